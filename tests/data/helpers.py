@@ -95,7 +95,7 @@ class Tracked:
 @contextlib.asynccontextmanager
 async def coordinator(cluster, **settings):
     """One more coordinator's data plane, in this process, with no lease and nothing in the background."""
-    settings.setdefault("recovery", Location.at(str(cluster.home.recovery)))
+    settings.setdefault("recovery", cluster.home.recovery and Location.at(str(cluster.home.recovery)))
     config = CoordinatorConfig(
         name="test", machine="test", url="", etcd=(), security=cluster.security, **settings
     )

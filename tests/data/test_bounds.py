@@ -13,7 +13,7 @@ from medoid.cli.settings import retention_options
 from medoid.errors import TooLarge
 from medoid.protocol.copies import COPIES
 from tests.data.helpers import Tracked, copies
-from tests.data.test_restore_doubts import collect_garbage
+from tests.support.purging import collect_garbage
 
 LONGEST_WINDOW = 9_000_000_000
 

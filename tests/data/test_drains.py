@@ -17,8 +17,8 @@ from medoid.coordinator.steward import garbage, repair
 from medoid.net.peers import Unreachable
 from medoid.protocol.files import COPY
 from tests.data.helpers import Tracked, coordinator, copies
-from tests.data.test_restore_nodes import lose_catalog_without
 from tests.support.backups import back_up
+from tests.support.purging import lose_catalog_without
 
 
 @pytest.fixture

@@ -3,50 +3,14 @@
 import json
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from medoid.errors import Forbidden, NotFound, Unavailable
 from tests.data.helpers import copies
 from tests.golden import folder, history
-from tests.golden.test_stored_data import FOR_EVER, reopen, rows
-from tests.operations.test_quotas import team_client
-from tests.support.cluster import eventually
-
-DIM = 16
-
-
-class People:
-    """Rows whose ID, vector and attribute are each easy to find on a disk."""
-
-    def __init__(self, client, name, partitions=3, **options):
-        self.points = client.create_collection(name, DIM, id_type="string", partitions=partitions, **options)
-        self.written = {}
-        self._random = np.random.default_rng(list(name.encode()))
-
-    def write(self, names):
-        vectors = self._random.normal(size=(len(names), DIM)).astype(np.float32)
-        notes = [f"note-{self._random.bytes(8).hex()}" for _ in names]
-        self.points.insert(names, vectors, note=notes)
-        for name, vector, note in zip(names, vectors, notes, strict=True):
-            self.written.setdefault(name, []).extend([vector.tobytes(), note.encode()])
-
-    def ids(self, snapshot=None):
-        pieces = self.points.read_rows(snapshot or self.points.snapshot().name)
-        return {name for piece in pieces for name in piece["$id"].to_pylist()}
-
-
-def holders(cluster, needles, under=""):
-    """The folders of the processes that have any of the bytes, in a file or a log."""
-    found = set()
-    for path in cluster.dir.glob(under + "**/*"):
-        try:
-            content = path.read_bytes() if path.is_file() else b""
-        except FileNotFoundError:
-            continue
-        if any(needle in content for needle in needles):
-            found.add(path.relative_to(cluster.dir).parts[1])
-    return found
+from tests.support.cluster import eventually, team_client
+from tests.support.purging import People, holders
+from tests.support.stored import FOR_EVER, reopen, rows
 
 
 def test_a_purge_reaches_every_file_result_backup_and_absent_node(start_cluster, tmp_path):

@@ -25,11 +25,8 @@ from medoid.coordinator.steward.survey import Holdings, Listing
 from medoid.errors import BadRequest, NotFound
 from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import coordinator, copies
-from tests.data.test_purge import People, holders
-from tests.support.backups import back_up, lose_catalog
-
-NAMES = [f"person-{number:03}" for number in range(200)]
-NODES = "data/node-*/"
+from tests.support.backups import back_up
+from tests.support.purging import NODES, Crowd, holders
 
 
 @pytest.fixture(scope="module")
@@ -41,37 +38,6 @@ def cluster(start_shared_cluster):
 def no_backup_is_left(cluster):
     yield
     cluster.up().transport().request("DELETE", "/v1/catalog/backups")
-
-
-class Crowd(People):
-    """Its IDs are no other collection's."""
-
-    def __init__(self, cluster, **options):
-        self.name, self._cluster = "c" + secrets.token_hex(4), cluster
-        super().__init__(cluster.client(), self.name, **options)
-        self.names = [f"{self.name}-{name}" for name in NAMES]
-        self.write(self.names)
-
-    def purge(self, names, **query):
-        """Begins it, and returns what tells its state."""
-        path, call = f"/v1/collections/{self.name}", self._cluster.transport().call
-        reply = call("POST", f"{path}/deletes", message={"ids": names, "purge": True}, query=query)
-        return lambda: call("GET", f"{path}/purges/{reply['purges'][0]['purge']}")
-
-    def left_of(self, names):
-        """Who has any byte of the rows."""
-        needles = [needle for name in names for needle in (name.encode(), *self.written[name])]
-        return holders(self._cluster, needles, NODES)
-
-    def restore(self, file):
-        lose_catalog(self._cluster)
-        self._cluster.run("catalog", "restore", file)
-        self.points = self._cluster.client().collection(self.name)
-
-    def keep(self, k, **options):
-        job = self.points.submit(k, columns=["note"], **options)
-        job.keep()
-        return job
 
 
 def test_a_row_that_is_written_before_the_purge_commits_is_erased(cluster, steward):

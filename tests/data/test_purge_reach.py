@@ -1,6 +1,5 @@
 """A purge reaches downloads, jobs' lists and dropped namesakes, and takes nothing else from them."""
 
-import asyncio
 import secrets
 import socket
 import time
@@ -9,19 +8,14 @@ import numpy as np
 import pyarrow as pa
 import pytest
 import urllib3
-from msgspec.structs import replace
 
 from medoid.api.jobs import ARROW
-from medoid.catalog.data import BLOBS, USED_NAMES
-from medoid.catalog.holds import HOLDS, decode_hold, encode_hold
 from medoid.coordinator.data import purge_watch
 from medoid.errors import BadRequest
-from tests.data.helpers import coordinator
 from tests.data.test_downloads import ROWS
-from tests.data.test_purge import People
-from tests.data.test_purge_orders import Crowd
-from tests.operations.test_quotas import team_client
-from tests.support.backups import back_up, lose_catalog
+from tests.support.backups import back_up
+from tests.support.cluster import team_client
+from tests.support.purging import Crowd, People, forget_the_names, lose_catalog_without
 
 
 @pytest.fixture(scope="module")
@@ -186,24 +180,10 @@ def test_a_purge_does_not_respell_an_id_for_a_dropped_collection(cluster, stewar
     message = {"ids": ["20.0", "21"], "purge": True}
     cluster.transport().call("POST", "/v1/collections/respelled/deletes", message=message)
     steward.until()
-    lose_catalog(cluster)
+    lose_catalog_without(cluster)
     cluster.run("catalog", "restore", file)
     points = cluster.client().collection("respelled")
     assert pa.concat_tables(points.read_rows(points.snapshot().name))["$id"].to_pylist() == [20]
-
-
-def forget_the_names(cluster, backup):
-    """Release 0.3.0 kept none, of a backup's collections or of those that it dropped."""
-
-    async def forget():
-        async with coordinator(cluster) as data:
-            label, files = decode_hold(await data.blobs.read(HOLDS + backup))
-            await data.context.etcd.txn((), [BLOBS.delete(HOLDS + backup), USED_NAMES.delete_under("")])
-            await data.blobs.put(
-                HOLDS + backup, encode_hold(replace(label, collections={}, begun=None), files)
-            )
-
-    asyncio.run(forget())
 
 
 def test_a_backup_of_release_3_that_may_have_such_a_collection_is_named(cluster, steward, tmp_path):

@@ -5,19 +5,27 @@ import shutil
 from unittest.mock import patch
 
 import pytest
-import urllib3
 
 from medoid.api.operations import RestoreOptions
 from medoid.catalog import backups, etcd
-from medoid.catalog.data import BLOBS
 from medoid.catalog.purges import ERASED_BY, PURGES
+from medoid.catalog.rolls import PUBLISHED
 from medoid.catalog.tokens import Tokens
-from medoid.coordinator.restoring import restore
+from medoid.coordinator.restoring import restore as restore_into
 from medoid.errors import Conflict, NotFound, Unauthorized
 from tests.data.helpers import coordinator, copies
-from tests.data.test_purge import holders
-from tests.data.test_purge_orders import NODES, Crowd
 from tests.support.backups import back_up, backups_held, lose_catalog
+from tests.support.purging import (
+    NODES,
+    Crowd,
+    as_release_2_wrote_them,
+    assert_waits,
+    holders,
+    lose_catalog_without,
+    restoring,
+    scan,
+    stop_without,
+)
 
 
 @pytest.fixture
@@ -36,7 +44,6 @@ def test_a_purge_that_no_steward_has_seen_goes_on_after_a_restore(cluster, stewa
 
     crowd.restore(older)
     assert crowd.ids() == set(crowd.names) - set(purged)
-    steward.take_over()
     steward.until()
     assert (states[0]()["state"], states[0]()["matched"]) == ("done", 1)
     assert (crowd.left_of(purged), unknown.left_of(unknown.names[:1])) == (set(), set())
@@ -61,7 +68,6 @@ def test_a_purge_that_goes_on_spares_the_rows_that_were_written_after_it(cluster
     back_up(cluster, file)
 
     crowd.restore(file)
-    steward.take_over()
     steward.until()
     assert not holders(cluster, [*old, second.encode()], NODES)
     crowd.restore(file)
@@ -83,7 +89,6 @@ def test_a_purge_after_a_restore_ends_and_mends_the_backups_that_were_not_restor
 
     crowd.restore(older)
     assert (crowd.ids(), cluster.client().collection("empty").describe().rows) == (set(crowd.names), 0)
-    steward.take_over()
     state = crowd.purge(crowd.names[:1])
     steward.until()
     assert (len(state()["backups"]), crowd.left_of(crowd.names[:1])) == (2, set())
@@ -125,12 +130,11 @@ def test_no_purge_ends_while_a_restore_is_cut_short(cluster, steward, tmp_path):
     cluster.run("token", "create", "--team", "a", "--role", "read")
     back_up(cluster, file)
     state = crowd.purge(crowd.names[:1])
-    lose_catalog(cluster)
-    steward.take_over()
+    lose_catalog_without(cluster)
 
     async def all_but_the_end():
         async with coordinator(cluster) as data:
-            await restore(data, file.read_bytes(), RestoreOptions(with_tokens=True))
+            await restore_into(data, file.read_bytes(), RestoreOptions(with_tokens=True))
 
     with patch.object(Tokens, "add", side_effect=ConnectionError), pytest.raises(ConnectionError):
         asyncio.run(all_but_the_end())
@@ -163,7 +167,6 @@ def test_a_purge_that_is_asked_for_again_spares_later_rows_in_later_backups(clus
     back_up(cluster, newer)
 
     crowd.restore(older)
-    steward.take_over()
     steward.until()
     assert crowd.ids() == set(crowd.names[2:])
     assert not holders(cluster, [*old, second.encode()], NODES)
@@ -186,12 +189,11 @@ def test_what_a_returning_node_has_of_a_released_backup_and_a_finished_purge_is_
     old = crowd.written.pop(crowd.names[0])
     crowd.write(crowd.names[:1])
     kept = back_up(cluster, file)
-    cluster.down()
+    cluster.kill("coordinator", "node")
     shutil.copytree(tmp_path / "away", folder, dirs_exist_ok=True)
 
     crowd.restore(file)
     assert (backups_held(cluster), crowd.ids()) == ({kept}, set(crowd.names))
-    steward.take_over()
     steward.do("mend", "mend", "mend")  # the first only notes them
     assert not holders(cluster, old, NODES)
 
@@ -203,64 +205,17 @@ def test_a_purge_ends_after_a_restore_of_a_released_backup(cluster, steward, tmp
     of_the_hold = [path for path in set(copies(cluster)) - before if b'["@{' in path.read_bytes()]
     crowd.write(crowd.names[:2])
     back_up(cluster, kept)
-    cluster.down()
+    cluster.kill("coordinator", "node")
     assert len(of_the_hold) == 3
     for path in of_the_hold:  # as garbage collection does first
         path.unlink()
 
     crowd.restore(released)
-    steward.take_over()
     state = crowd.purge(crowd.names[:1])
     steward.until("waiting")
     assert (state()["state"], len(state()["backups"]), crowd.left_of(crowd.names[:1])) == ("done", 2, set())
     crowd.restore(kept)
     assert crowd.ids() == set(crowd.names[1:])
-
-
-def stop_without(cluster, chosen):
-    """Takes every copy of the chosen files out of reach, and returns what brings them back."""
-    cluster.down()
-    hidden = {path: path.read_bytes() for path in copies(cluster) if chosen(path)}
-    assert hidden
-    for path in hidden:
-        path.unlink()
-
-    def bring_back():
-        cluster.down()
-        for path, content in hidden.items():
-            path.write_bytes(content)
-
-    return bring_back
-
-
-def as_release_2_wrote_it(cluster, file):
-    backup = backups.decode(file.read_bytes())
-    backup.nodes = []
-    file.write_bytes(backups.encode(backup))
-    stop_without(cluster, lambda path: "-roll-" in path.name)
-
-
-def assert_waits(cluster, path, message):
-    headers = {"Authorization": f"Bearer {cluster.token}"}
-    reply = urllib3.request("POST", cluster.urls[0] + path, json=message, headers=headers, timeout=60)
-    assert (reply.status, "until the restore is finished" in reply.json()["error"]) == (503, True)
-
-
-def scan(cluster, table, under=""):
-    async def read():
-        async with cluster.etcd() as store:
-            return await table.scan(store, under)
-
-    return asyncio.run(read())
-
-
-def file_under(cluster, prefix):
-    return scan(cluster, BLOBS, prefix)[-1].record.name
-
-
-def restoring(cluster, file, **options):
-    lose_catalog(cluster)
-    return cluster.transport().request("POST", "/v1/catalog/restore", query=options, body=file.read_bytes())
 
 
 def test_a_released_backup_brings_no_purged_row_back_from_a_node_that_was_away(cluster, steward, tmp_path):
@@ -300,47 +255,13 @@ def test_a_mend_that_lacks_a_file_does_not_give_way_to_the_purged_rows(cluster, 
     assert crowd.ids() == set(crowd.names[1:])
 
 
-@pytest.mark.parametrize(("prefix", "cause"), [("purges/", "cannot go on"), ("holds/", "which files are")])
-def test_a_restore_waits_for_a_list_or_a_hold_that_is_out_of_reach(cluster, steward, tmp_path, prefix, cause):
-    crowd, file = Crowd(cluster), tmp_path / "backup.json"
-    back_up(cluster, file)
-    back_up(cluster, tmp_path / "later.json")
-    state, name = crowd.purge(crowd.names[:1]), file_under(cluster, prefix)
-    bring_back = stop_without(cluster, lambda path: path.name.startswith(name))
-    with pytest.raises(Conflict, match=cause):
-        restoring(cluster, file)
-    bring_back()
-    crowd.restore(file)
-    steward.take_over()
-    steward.until()
-    assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())
-
-
-def test_a_roll_from_before_the_backup_does_not_purge_rows_that_were_written_again(
-    cluster, steward, tmp_path
-):
-    crowd, file, folder = Crowd(cluster), tmp_path / "backup.json", cluster.data_dir("node-0") / "files"
-    crowd.purge(crowd.names[:1])
-    shutil.copytree(folder, tmp_path / "away")
-    steward.until()
-    crowd.write(crowd.names[:1])
-    back_up(cluster, file)
-    stop_without(cluster, lambda path: "-roll-" in path.name)
-    shutil.copytree(tmp_path / "away", folder, dirs_exist_ok=True)
-    with pytest.raises(Conflict, match="as late as this backup"):
-        restoring(cluster, file)
-    cluster.run("catalog", "restore", file, "--skip-lost")
-    crowd.points.refresh()
-    assert crowd.ids() == set(crowd.names)
-
-
 def test_a_backup_that_a_purge_waits_for_restores_without_the_rows(cluster, steward, tmp_path):
     crowd, older, newer = Crowd(cluster), tmp_path / "older.json", tmp_path / "newer.json"
     back_up(cluster, older)
     crowd.write(crowd.names[:2])
     held = back_up(cluster, newer)
-    as_release_2_wrote_it(cluster, newer)
-    lose_catalog(cluster)
+    as_release_2_wrote_them(cluster, older, newer)
+    lose_catalog_without(cluster)
     assert f"Ask again for any of: {crowd.name}" in cluster.run("catalog", "restore", newer).stdout
     steward.take_over()
     state = crowd.purge(crowd.names[:1])
@@ -349,7 +270,6 @@ def test_a_backup_that_a_purge_waits_for_restores_without_the_rows(cluster, stew
 
     crowd.restore(older)
     assert crowd.ids() == set(crowd.names[1:])
-    steward.take_over()
     cluster.run("catalog", "release")
     steward.until()
     assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())
@@ -363,13 +283,11 @@ def test_a_purge_that_goes_on_marks_the_backups_of_every_history(cluster, stewar
     steward.until("collecting")
     back_up(cluster, erased)
     crowd.restore(before)
-    steward.take_over()
     back_up(cluster, again)  # later than the first erasure, and v1 may have the row again
     cluster.run("catalog", "release")
     steward.do("purge")
 
     crowd.restore(erased)
-    steward.take_over()
     cluster.kill("node-0")
     steward.until("waiting")
     with pytest.raises(Conflict, match="was released"):
@@ -385,12 +303,12 @@ def test_the_roll_names_more_purges_than_one_reply_of_etcd_holds(cluster, stewar
     async def publish():
         async with coordinator(cluster) as data:
             await data.context.etcd.txn((), [ERASED_BY.put("new", 0)])
-            await data.publish_roll()
+            await data.rolls.publish()
 
-    before = file_under(cluster, "roll/")
+    before = scan(cluster, PUBLISHED)
     with patch.object(etcd, "_MAX_REPLY", 6000):
         asyncio.run(publish())
-    assert file_under(cluster, "roll/") != before
+    assert scan(cluster, PUBLISHED) != before
     crowd.restore(file)
     assert crowd.ids() == set(crowd.names[30:])
 
@@ -410,7 +328,7 @@ def test_a_restore_that_another_has_overtaken_is_refused(cluster, tmp_path):
 
     async def with_tokens():
         async with coordinator(cluster) as data:
-            await restore(data, file.read_bytes(), RestoreOptions(with_tokens=True))
+            await restore_into(data, file.read_bytes(), RestoreOptions(with_tokens=True))
 
     with (
         patch.object(backups, "begin_restore", begin_and_be_overtaken),

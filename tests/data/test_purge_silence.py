@@ -11,12 +11,15 @@ from medoid.cli.launcher.planning import Wishes, plan
 from medoid.coordinator.data import builds
 from medoid.coordinator.steward.migration import MIGRATED
 from tests.data.helpers import coordinator, copies
-from tests.data.test_purge_orders import Crowd
-from tests.data.test_purge_restores import stop_without
-from tests.data.test_restore_doubts import await_copies, collect_garbage, come_back, restore
-from tests.data.test_restore_nodes import lose_catalog_without, nodes
 from tests.support.backups import back_up
-from tests.support.cluster import eventually
+from tests.support.purging import (
+    Crowd,
+    await_copies,
+    collect_garbage,
+    lose_catalog_without,
+    restore,
+    stop_without,
+)
 
 
 @pytest.fixture
@@ -79,28 +82,6 @@ def test_a_restore_without_the_listed_holders_is_readable_from_other_copies(clus
         folders = (cluster.data_dir(f"node-{each}") / "files" for each in (number, number + 3))
         shutil.copytree(*folders)
     lose_catalog_without(cluster, "node-0", "node-1", "node-2")
-    restore(cluster, crowd, file, "--skip-lost")
+    restore(cluster, crowd, file)
     steward.do("mend", "mend")
     assert crowd.ids() == set(crowd.names)
-
-
-def test_a_restore_is_refused_while_only_silent_new_machines_know_of_a_purge(cluster, steward, tmp_path):
-    crowd, file, new = Crowd(cluster), tmp_path / "backup.json", ("node-3", "node-4", "node-5")
-    back_up(cluster, file)
-    await_copies(cluster, steward)
-    cluster.kill("node-0")  # its roll names none of the new nodes
-    plan(cluster.home, Wishes(nodes=6))
-    cluster.start(*new)
-    eventually(lambda: all(map(nodes(cluster).get, new)), what="the new nodes")
-    steward.do("purge")
-    cluster.kill("node-1", "node-2")
-    crowd.purge(crowd.names[:1])
-    cluster.start("node-1", "node-2")
-    eventually(lambda: sum(nodes(cluster).values()) == 5, what="the old nodes")
-    collect_garbage(steward)
-
-    lose_catalog_without(cluster, *new)
-    assert "node-3, node-4" in cluster.run("catalog", "restore", file, code=2).stderr
-    come_back(cluster)
-    restore(cluster, crowd, file)
-    assert crowd.ids() == set(crowd.names[1:])

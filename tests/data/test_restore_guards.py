@@ -6,39 +6,27 @@ from unittest.mock import patch
 import pytest
 
 from medoid.api.collections import CreateCollection
-from medoid.api.operations import RestoreOptions
 from medoid.catalog import backups
 from medoid.catalog.data import HEADS
 from medoid.coordinator.data import collections
 from medoid.coordinator.http.bodies import MAX_BODY
-from medoid.coordinator.restoring import _Restore, restore
 from medoid.errors import Unavailable
 from tests.data.helpers import coordinator, copies
-from tests.data.test_purge_orders import Crowd
-from tests.data.test_purge_restores import assert_waits, restoring, scan, stop_without
 from tests.support.backups import back_up, lose_catalog
+from tests.support.purging import (
+    Crowd,
+    assert_waits,
+    cut_short,
+    lose_catalog_without,
+    restoring,
+    scan,
+    stop_without,
+)
 
 
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(nodes=3, coordinators=1)
-
-
-def cut_short(cluster, file, **options):
-    """A restore that stops just before its end."""
-
-    async def run():
-        async with coordinator(cluster) as data:
-            await restore(data, file.read_bytes(), RestoreOptions(**options))
-
-    resume = _Restore._resume_purges
-
-    async def resume_and_stop(*arguments):
-        await resume(*arguments)
-        raise ConnectionError
-
-    with patch.object(_Restore, "_resume_purges", resume_and_stop), pytest.raises(ConnectionError):
-        asyncio.run(run())
 
 
 def test_a_backup_past_the_limits_of_a_body_and_of_one_request_to_etcd_is_restored(cluster, tmp_path):
@@ -72,8 +60,7 @@ def test_nothing_else_acts_until_a_restore_is_finished(cluster, steward, tmp_pat
         crowd.points.snapshot()
     back_up(cluster, file)
     crowd.purge(crowd.names[:1])
-    lose_catalog(cluster)
-    steward.take_over()
+    lose_catalog_without(cluster)
     cut_short(cluster, file)
     segments, heads = set(copies(cluster, "segment")), scan(cluster, HEADS)
 

@@ -1,7 +1,6 @@
 """What a lost catalog had begun or named means the same after its restore."""
 
 import asyncio
-import shutil
 
 import pytest
 
@@ -11,14 +10,13 @@ from medoid.cli.launcher.planning import Wishes, plan
 from medoid.errors import NotFound
 from tests.data.helpers import Tracked, copies
 from tests.data.test_drains import left_on, tick
-from tests.data.test_meant import CHANGES, plain
-from tests.data.test_purge import People
-from tests.data.test_purge_orders import Crowd
-from tests.data.test_purge_reach import forget_the_names
-from tests.data.test_restore_doubts import await_copies, come_back, miss_a_purge, problems, restore
-from tests.data.test_restore_nodes import lose_catalog_without, nodes
 from tests.support.backups import back_up, lose_catalog
-from tests.support.cluster import eventually
+from tests.support.bare_http import CHANGES, plain
+from tests.support.purging import (
+    Crowd,
+    await_copies,
+    lose_catalog_without,
+)
 
 
 @pytest.fixture
@@ -67,35 +65,6 @@ def test_a_node_with_only_a_lost_catalogs_layouts_is_not_drained(cluster, stewar
     plan(cluster.home, Wishes(nodes=4))
     lose_catalog_without(cluster)
     assert asyncio.run(drain()) == 1
-
-
-def test_word_of_a_missed_purge_is_neither_drained_nor_lost_with_its_disk(cluster, steward, tmp_path):
-    def start(name):
-        cluster.start(name)
-        eventually(lambda: nodes(cluster).get(name), what=name)
-
-    def add_a_node_that_stays_away(_):
-        plan(cluster.home, Wishes(nodes=5))
-        start("node-3")
-        steward.do("purge")  # which writes the roll
-
-    async def drain():
-        async with steward.steward() as (data, acting):
-            await data.context.members.set_draining(["node-1"], True)
-            for _ in range(5):
-                await tick(data, 20)
-                await acting._mend()
-            return await left_on(acting, "node-1")
-
-    crowd = miss_a_purge(cluster, steward, file := tmp_path / "backup.json", add_a_node_that_stays_away)
-    lose_catalog_without(cluster, "node-1", "node-3")
-    restore(cluster, crowd, file)
-    start("node-1")
-    assert asyncio.run(drain())
-    cluster.kill("node-1")
-    eventually(lambda: f"back into {crowd.name}: ask" in problems(cluster), what="word of the purge")
-    crowd.purge(crowd.names[:3])
-    assert "back into" not in problems(cluster)
 
 
 def test_a_write_with_only_a_request_id_is_not_made_again_after_a_restore(cluster, tmp_path):
@@ -153,33 +122,6 @@ def test_a_late_request_for_a_collection_that_no_backup_had_is_refused(cluster, 
     cluster.run("catalog", "restore", file)
     cluster.client().create_collection("lost", 2)
     assert plain(cluster, "DELETE", "collections/lost").status == 412
-
-
-@pytest.mark.parametrize("seen_by", ["the steward", "the next restore"])
-def test_a_missed_purge_that_waited_for_a_namesake_is_told_of(cluster, steward, tmp_path, seen_by):
-    crowd, bystander, file = Crowd(cluster), Crowd(cluster), tmp_path / "backup.json"
-    forget_the_names(cluster, back_up(cluster, file))
-    crowd.points.drop()
-    People(cluster.client(), crowd.name).write(crowd.names[:1])
-    await_copies(cluster, steward)
-    cluster.kill("node-2")
-    shutil.copytree(cluster.data_dir("node-0"), image := tmp_path / "image")
-    crowd.purge(crowd.names[:1])
-    steward.until("waiting")
-    cluster.down()
-    cluster.wipe("node-0")
-    shutil.copytree(image, cluster.data_dir("node-0"))
-    lose_catalog_without(cluster, "node-1")
-    restore(cluster, crowd, file)
-    if seen_by == "the steward":
-        come_back(cluster)
-        eventually(lambda: steward.do("mend") or f"back into {crowd.name}: ask" in problems(cluster), 120)
-        assert bystander.name not in problems(cluster)
-    else:
-        cluster.run("catalog", "release")  # so that only the next has the collection
-        cluster.run("catalog", "backup", file := tmp_path / "with-the-rows.json")
-        lose_catalog_without(cluster)
-        assert f"a purge of {crowd.name} was" in cluster.run("catalog", "restore", file, code=2).stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.3.0 saved no receipts")

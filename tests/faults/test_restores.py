@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import medoid
-from tests.data.test_purge_orders import Crowd
 from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import MEDOID, eventually
+from tests.support.purging import Crowd
 
 SMALL = 40
 

@@ -8,7 +8,7 @@ import json
 import tempfile
 from pathlib import Path
 
-from medoid.catalog.gaps import ASK_AGAIN
+from medoid.catalog.rolls import ASK_AGAIN
 from tests.golden import folder
 from tests.support.backups import lose_catalog
 from tests.support.cluster import Cluster

@@ -6,11 +6,11 @@ import pytest
 
 from medoid.errors import Conflict, NotFound
 from tests.data.helpers import copies
-from tests.data.test_purge_restores import restoring
 from tests.golden import folder, kept, purged
-from tests.golden.test_stored_data import holds, reopen, rows
 from tests.support.backups import back_up, lose_catalog
+from tests.support.purging import come_back, lose_catalog_without, refusal, restoring, stop_without
 from tests.support.stepping import Stepper
+from tests.support.stored import holds, reopen, rows
 
 
 def assert_result_stays(cluster, stored, fields):
@@ -90,3 +90,23 @@ def test_a_restore_does_not_end_a_purge_of_format_2_without_a_word(start_cluster
     assert rows(cluster, "cited").keys() == set(range(kept.ROWS))
     with pytest.raises(NotFound, match="ask for it again"):
         cluster.transport().call("GET", f"/v1/collections/cited/purges/{key.rpartition('/')[2]}")
+
+
+def test_without_a_location_the_backup_needs_every_machine(start_cluster):
+    cluster = start_cluster(nodes=folder.NODES, coordinators=1)
+    folder.load_files(cluster, purged.FOLDER)
+    lose_catalog_without(cluster, "node-0")
+    assert "the disks of node-0 are out of reach" in refusal(cluster, purged.FOLDER / "backup.json")
+
+
+def test_an_upgrade_carries_the_hold_the_mend_and_the_purge_into_the_location(start_cluster):
+    cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), purged.FOLDER)
+    steward = Stepper(cluster).take_over()
+    steward.do("purge")
+    stop_without(cluster, lambda path: "-roll-" in path.name or "-mend" in path.name)
+    lose_catalog_without(cluster, "node-0")
+    assert "again" not in cluster.run("catalog", "restore", purged.FOLDER / "backup.json").stdout
+    assert rows(cluster, "mended").keys() == set(range(purged.ROWS)) - {purged.PURGED, purged.BEGUN}
+    come_back(cluster)
+    steward.until()
+    assert not any(purged.note(purged.BEGUN).encode() in path.read_bytes() for path in copies(cluster))

@@ -35,12 +35,12 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.gaps import ASK_AGAIN, Moment
 from medoid.catalog.holds import HOLDS, Identity, Label, Since, begun_at
 from medoid.catalog.jobs import JOBS, JobRecord, erased, erasing, job_blob, read_kept, storing, unrepeatable
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.mends import MENDS, Mend
-from medoid.catalog.purges import PURGES, Purge, ids_name
+from medoid.catalog.purges import PURGES, Moment, Purge, ids_name
+from medoid.catalog.rolls import ASK_AGAIN
 from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.catalog.used_names import add_marks, was_used
 from medoid.errors import BadRequest, Conflict, Error, Unavailable
@@ -99,8 +99,8 @@ class Backup(msgspec.Struct, kw_only=True):
     """For a restore that finds no roll."""
     stand_ins: list[str] = []
     """Likewise."""
-    founding: str = ""
-    """Likewise."""
+    recovery: str | None = None
+    """The recovery location that has the later purges, or "". None before the upgrade to release 0.5.0."""
     used_names: dict[str, str] = {}
     dropped: dict[str, Dropped | str] = {}
     """With these two, a late request for a dropped collection is still refused."""
@@ -130,6 +130,8 @@ class Done(msgspec.Struct, frozen=True):
     lost: list[int]
     purge_again: list[int]
     with_tokens: bool
+    is_sure: bool = True
+    """The roll that it followed was the last."""
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -148,7 +150,8 @@ RUN_AGAIN = "If it was cut short, run `medoid catalog restore FILE` again."
 def encode(backup: Backup) -> bytes:
     parts = (part for saved in backup.collections for part in (saved.head, *saved.snapshots.values()))
     latest = max((part.least_format for part in parts), default=1)
-    if any(each.tables for each in _with_tables(backup)):  # an earlier release would pass over them
+    # An earlier release would pass over these, and over the purges in a recovery location.
+    if any(each.tables for each in _with_tables(backup)) or backup.recovery:
         latest = records.FORMAT
     content = msgspec.Raw(msgspec.json.encode(backup))
     return records.encode(_Sealed(digest_of(content), content, latest))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from medoid.api.operations import MOST_BACKUPS, HeldBackup
 from medoid.catalog.data import BLOBS, Collection
 from medoid.catalog.etcd import MAX_OPS, Etcd
-from medoid.catalog.gaps import Moment
+from medoid.catalog.purges import Moment
 from medoid.catalog.tables import InBackup, Table
 from medoid.errors import NotFound
 from medoid.rows.schema import IdType
@@ -23,7 +23,7 @@ HOLDS = "holds/"
 UNKNOWN = ""
 """In place of a uid, for files of which it is not known whose they are."""
 _OF = "@"  # in a hold, this and a collection's uid come before that collection's files
-_LEDGER = Table("backups", list[HeldBackup], InBackup.REBUILT)
+LEDGER = Table("backups", list[HeldBackup], InBackup.REBUILT)
 
 Ledger = list[HeldBackup]
 
@@ -171,16 +171,16 @@ class Holds:
     async def _change(self, change: Callable[[Ledger], Ledger]) -> Ledger:
         """Returns the backups that are held afterwards."""
         while True:
-            reads = (await self._etcd.txn((), [_LEDGER.read(""), BLOBS.read_under(HOLDS)])).reads
-            stored = _LEDGER.one(reads[0])
+            reads = (await self._etcd.txn((), [LEDGER.read(""), BLOBS.read_under(HOLDS)])).reads
+            stored = LEDGER.one(reads[0])
             before = stored.record if stored else []
             blobs = sorted(map(BLOBS.decode, reads[1]), key=lambda blob: blob.created)
             written = [blob.key.removeprefix(HOLDS) for blob in blobs]
             after = change([*_adopted(written, before), *before])
             ended = [each for each in after if each.left <= 0][: MAX_OPS - 1]  # any others go next time
             after = [each for each in after if each not in ended]
-            writes = [_LEDGER.put("", after), *(BLOBS.delete(HOLDS + each.id) for each in ended)]
-            unchanged = _LEDGER.unchanged(stored) if stored else _LEDGER.absent("")
+            writes = [LEDGER.put("", after), *(BLOBS.delete(HOLDS + each.id) for each in ended)]
+            unchanged = LEDGER.unchanged(stored) if stored else LEDGER.absent("")
             if (after == before and not ended) or (await self._etcd.txn([unchanged], writes)).succeeded:
                 return [each for each in after if each.left > 0 and each.id in written]
 

@@ -5,8 +5,10 @@ from collections.abc import Mapping
 import msgspec
 
 from medoid.api.purges import PurgeInfo
-from medoid.catalog.gaps import Moment
 from medoid.catalog.tables import InBackup, Table
+
+Moment = tuple[float, int]
+"""The cluster's clock, which a restore puts forward, and the catalog's revision."""
 
 EVERY_EPOCH = 1 << 32
 RECORD_KEY = b"medoid.purge"
@@ -16,7 +18,7 @@ _BY_NAME = "@"
 
 
 class Remade(msgspec.Struct, frozen=True):
-    """Of a purge that stands for finished ones which a restore had missed."""
+    """Of a purge that release 0.4.0 made in place of finished ones which a restore had missed."""
 
     through: int
     """An epoch from before those, and since which none of its IDs has been written here."""
@@ -88,11 +90,6 @@ def erased_by(marks: Mapping[str, int], uid: str) -> int:
     if shared >= 0 and any(at == shared and key != short == mark_of(key) for key, at in marks.items()):
         shared = -1
     return max(marks.get(uid, -1), marks.get(short + _ANYONES, -1), shared)
-
-
-def marked_uids(marks: Mapping[str, int]) -> set[str]:
-    """The collections that have marks of their own, which release 0.3.0 did not write."""
-    return {key for key in marks if key.removesuffix(_ANYONES) != mark_of(key) and key[0] != _BY_NAME}
 
 
 def marked(marks: Mapping[str, int], uid: str, at: int) -> dict[str, int]:

@@ -94,8 +94,12 @@ def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
     if done.absent_nodes:
         click.echo(
             f"Not back yet: {some_of(done.absent_nodes)}. Purges wait until they are, or until "
-            "`medoid nodes remove NAME`. If one shows a purge that the other disks do not, it is made again, "
-            "or `medoid status` names the collection"
+            "`medoid nodes remove NAME`"
+        )
+    if done.may_miss_purges:
+        click.echo(
+            "With no recovery location, only those nodes may know of a purge: ask again for any that was "
+            "made after this backup"
         )
     if not with_tokens:
         click.echo("Teams need new tokens: medoid token create")

@@ -57,6 +57,7 @@ class Backups:
         tokens = Tokens(self._etcd)
         await tokens.refresh()
         keep = max([asked.keep, *(each.left for each in await self._holds.held())])
+        recovery = await self._data.rolls.whereabouts()
         for _ in range(_ATTEMPTS):
             began = time.monotonic()
             await self._data.clock.refresh()
@@ -67,9 +68,9 @@ class Backups:
                 collections=[],
                 tokens=tokens.by_digest,
                 keep=keep,
+                recovery=recovery,
                 nodes=list(self._data.context.members.nodes.values()),
                 stand_ins=sorted(await foreign.abandoned(self._etcd)),
-                founding=self._etcd.founding,
             )
             await backups.read_into(self._etcd, backup)
             for saved in backup.collections:
@@ -81,7 +82,7 @@ class Backups:
                 is_known = not (unsealed or any(map(_lacks_segments, backup.collections, needed)))
                 if is_known and (await whereabouts(self._data.context)).keys() >= set().union(*needed):
                     await self._holds.mark_whole(backup.id)
-                await self._data.publish_roll()
+                await self._data.rolls.publish()
                 return backups.encode(backup)
         raise Unavailable("the cluster is too slow just now to make a backup")
 

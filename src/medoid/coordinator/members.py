@@ -29,7 +29,6 @@ CHANGED = Table("nodes-changed", bytes, InBackup.REBUILT).prefix
 _REMOVED = Table("nodes-removed", bytes, InBackup.DROPPED).prefix
 RECORDS = "nodes"
 """How all three kinds of key start."""
-ENROLLED = Table("enrolled", int, InBackup.REBUILT)  # the roll names the nodes as they were at this revision
 REFUSED = Table("refused-nodes/", str, InBackup.DROPPED)  # why, for as long as the process goes on asking
 _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
@@ -46,21 +45,18 @@ class Members:
         self._peers = peers
         self._revision = 0
         self._warmed: dict[str, float] = {}
-        self._enrolled = 0
         self._asked: dict[str, float] = {}
         self.least_release = 0
         self._stored: list[Stored[NodeInfo]] = []
         self.nodes: dict[str, NodeInfo] = {}
-        self.newcomers: dict[str, NodeInfo] = {}
-        """Those that the roll has yet to name. They get no rows, since a restore would not know of them."""
 
     def is_up(self, name: str) -> bool:
         node = self.nodes.get(name)
         return bool(node and node.url and self._peers.is_up(node.url))
 
     async def refresh(self) -> None:
-        reads = [etcd.read(CHANGED), ENROLLED.read(""), LEAST_RELEASE.read("")]
-        changed, enrolled, least = (await self._etcd.txn((), reads)).reads
+        reads = [etcd.read(CHANGED), LEAST_RELEASE.read("")]
+        changed, least = (await self._etcd.txn((), reads)).reads
         self.least_release = max([self.least_release, *(LEAST_RELEASE.decode(each).record for each in least)])
         if changed and changed[0].revision > self._revision:
             stored = await NODES.scan(self._etcd)
@@ -71,9 +67,6 @@ class Members:
                 for node in self.nodes.values():
                     machines[node.machine].append(node.url)
                 self._peers.kin = {node.url: machines[node.machine] for node in self.nodes.values()}
-        if through := ENROLLED.one(enrolled):
-            self._enrolled = max(self._enrolled, through.record)
-            self.newcomers = {each.key: each.record for each in self._stored if each.created > self._enrolled}
 
     def _as_used(self, node: NodeInfo) -> NodeInfo:
         """One of too early a release counts as down. A coordinator of 0.3.0 lets in any."""

@@ -1,12 +1,12 @@
 """Filling a new catalog from a backup. Every step can be taken again, if it is cut short."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Iterator
 from itertools import starmap
 from typing import NamedTuple
 
-import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.collections import Write
@@ -14,30 +14,33 @@ from medoid.api.operations import HeldBackup, Restored, RestoreOptions, some_of
 from medoid.catalog import backups, foreign, records
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Done, Progress, Saved
 from medoid.catalog.clock import Time, setting
-from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, HEADS, File, name_bucket
+from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, name_bucket
 from medoid.catalog.etcd import Compare, Etcd
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.gaps import ASK_AGAIN, GAPS, Gap
 from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, latest
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
-from medoid.catalog.mends import Mend, mend_name
-from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Purge, ids_name
+from medoid.catalog.mends import Mend, mend_kind, mend_name
+from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Moment, Purge, ids_name
+from medoid.catalog.rolls import ASK_AGAIN, GAPS, Gap
 from medoid.catalog.tokens import Tokens
 from medoid.catalog.used_names import add_marks
+from medoid.coordinator import upgrade
 from medoid.coordinator.backups import files_of
-from medoid.coordinator.data.generations import CONFIRMED_FOR, take_over
+from medoid.coordinator.data.generations import CONFIRMED_FOR, confirm, take_over
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list
 from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, whereabouts
-from medoid.coordinator.leftovers import FoundPurge, Leftovers
-from medoid.coordinator.upgrade import RELEASE_0_4, Finished, require_upgraded
+from medoid.coordinator.last_roll import LastRoll
+from medoid.coordinator.leftovers import Leftovers
+from medoid.coordinator.steward.reach import Look
 from medoid.errors import Conflict, Unavailable
-from medoid.protocol.copies import QUORUM
-from medoid.protocol.nodes import NodeInfo
 from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete
 
-_TAKEN_OVER = "another attempt at this restore has taken over"
+
+class _TakenOver(Unavailable):
+    def __init__(self) -> None:
+        super().__init__("another attempt at this restore has taken over")
 
 
 class _Whole(NamedTuple):
@@ -48,7 +51,6 @@ class _Whole(NamedTuple):
     names: set[str]
     """Of those files."""
     mend: Mend
-    mend_file: File | None
 
 
 async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
@@ -59,12 +61,12 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
         raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
     request, progress = options.request_id or secrets.token_hex(8), await RESTORE.get(store, "")
     if progress is None or progress.record.finished_by is None:
-        # Its steward would delete what late disks have, unread.
-        await require_upgraded(data.context, "a restore", RELEASE_0_4)
-        await _Restore(data, backup, await whereabouts(data.context)).run(options, request)
+        await upgrade.require_finished(data.context, "a restore")
+        with contextlib.suppress(_TakenOver):
+            await _Restore(data, backup, await whereabouts(data.context)).run(options, request)
         progress = await RESTORE.get(store, "")  # another request may have got there first
     if progress is None or progress.record.finished_by is None:
-        raise Unavailable(_TAKEN_OVER)
+        raise _TakenOver
     if progress.record.backup != backup.id or (done := progress.record.done) is None:
         raise backups.in_use()
     names = [saved.collection.name for saved in backup.collections]
@@ -77,16 +79,17 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
         told = {"It left out": lost, "Ask again for the unfinished purges of": again}
         more = "".join(f". {what} {some_of(some)}" for what, some in told.items() if some)
         raise Conflict(f"{backups.in_use()}. This backup was restored into it before{more}")
-    await Finished(data.context, RELEASE_0_4)()  # the lost catalog's least release went with it
     await asyncio.sleep(CONFIRMED_FOR)  # by then every coordinator has also read the new clock
-    await data.publish_roll()
+    await data.rolls.publish()
     await data.context.members.refresh()
+    absent = [node.name for node in data.context.members.nodes.values() if not node.url]
     return Restored(
         created=backup.created,
         collections=[names[at] for at in restored],
         lost=lost,
         purge_again=again,
-        absent_nodes=[node.name for node in data.context.members.nodes.values() if not node.url],
+        absent_nodes=absent,
+        may_miss_purges=not done.is_sure and bool(absent),
         earlier=is_earlier,
     )
 
@@ -105,74 +108,81 @@ class _Restore:
         self._data = data
         self._etcd = data.context.etcd
         self._backup = backup
+        self._saved = {saved.collection.uid: saved for saved in backup.collections}
         self._places = places
-        self._left = Leftovers(data, places)
+        self._last = LastRoll(data, backup, places)
+        self._left = Leftovers(self._last, backup, places)
         self._writers = {backup.time.catalog}
         """The catalogs that wrote the files which it takes over."""
         self._holders: set[str] = set()
         """The nodes on which the backup expects its files."""
 
     async def run(self, options: RestoreOptions, request: str) -> None:
-        backup, clock = self._backup, self._data.clock
-        await self._left.find(backup)
-        self._writers |= self._left.stand_ins
+        backup, clock, last, left = self._backup, self._data.clock, self._last, self._left
+        await last.find()
+        await left.find()
+        roll = last.roll
+        self._writers.update(last.stand_ins, (foreign.writer(file.name) for file in roll.blobs.values()))
         found = {saved.collection.name: await self._locate(saved) for saved in backup.collections}
         whole, lost = list(filter(None, found.values())), [name for name in found if not found[name]]
-        again = [each.saved.collection.name for each in whole if each.mend.uid in self._left.lost_purges]
-        for hold in self._left.holds.values():
+        again = [each.saved.collection.name for each in whole if each.mend.uid in left.lost_purges]
+        for hold in left.holds.values():
             self._writers.update(map(foreign.writer, hold.needed))
-        self._writers.update(foreign.writer(each.file.name) for each in self._left.purges.values())
-        missing = self._left.missing(self._holders, self._writers)
-        doubt = self._doubt(missing)
-        is_sure = self._left.has_roll and not doubt
-        if not options.skip_lost and (causes := "; ".join([*doubt, *self._obstacles(lost, again)])):
+        missing = last.missing(self._holders, self._writers)
+        doubts = last.doubts(missing)
+        if not options.skip_lost and (causes := "; ".join([*doubts, *self._obstacles(lost, again)])):
             raise Conflict(causes)
+        is_trusted = last.is_found and not doubts
+        is_last = is_trusted and bool(last.location or not missing)
         await clock.refresh()
         progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog, self._plan(whole))
-        if progress.record.finished_by is None:
-            guard = RESTORE.unchanged(progress)
-            await self._data.context.members.expect(missing, guard)
-            # An earlier restore may have put the clock further than this backup knows.
-            now = max(int(self._left.known_until[0]), self._places.latest_stamp) + LEAP
-            leap = now - int(backup.time.now)
-            await add_marks(self._etcd, ((name_bucket(name), name) for name in self._used(whole)), guard)
-            for each in whole:
-                await self._write(each.saved, guard, leap)
-            await backups.write_shared(self._etcd, backup, guard, leap)
-            await backups.write_receipts(self._etcd, backup, guard, self._data.context.config.request_ttl)
-            await self._hold(whole, guard, is_sure and not (self._left.lost_holds or self._left.others), now)
-            await self._resume_purges(whole, guard, now)
-            await self._etcd.in_batches(starmap(ERASED_BY.put, self._left.erased_by.items()), [guard])
-            await self._etcd.in_batches(
-                (ASK_AGAIN.put(uid, True) for uid in {*self._left.lost_purges}), [guard]
-            )
-            for hashed, info in backup.tokens.items() if options.with_tokens else ():
-                await Tokens(self._etcd).add(hashed, info, guard)
-            # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
-            # What this restore and earlier ones wrote is named after an empty catalog. Those files stay
-            # while they are listed, and the floor keeps more from being listed.
-            stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
-            await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)])
-            await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
-            asked = set(again) if is_sure else found.keys() - lost
-            done = Done(
-                lost=[at for at, name in enumerate(found) if not found[name]],
-                purge_again=[at for at, name in enumerate(found) if name in asked],
-                with_tokens=options.with_tokens,
-            )
-            finish = [
-                *setting(Time(backup.time.catalog, now, now, now)),
-                ABANDONED.delete(backup.time.catalog),
-                GAPS.put("", [*self._left.gaps, Gap(self._left.known_until, now)]),
-                RESTORE.put("", Progress(backup.id, request, done=done)),
-            ]
-            await self._etcd.txn([guard], finish)
+        if progress.record.finished_by is not None:
+            return
+        guard = RESTORE.unchanged(progress)
+        await self._data.context.members.expect(missing, guard)
+        # An earlier restore may have put the clock further than this backup knows.
+        now = max(int(last.latest_clock), self._places.latest_stamp) + LEAP
+        leap = now - int(backup.time.now)
+        await add_marks(self._etcd, ((name_bucket(name), name) for name in self._used(whole)), guard)
+        for each in whole:
+            await self._write(await self._hide_purged(each.saved), guard, leap)
+        await backups.write_shared(self._etcd, backup, guard, leap)
+        await backups.write_receipts(self._etcd, backup, guard, self._data.context.config.request_ttl)
+        await self._hold(whole, guard, is_last and not left.lost_holds, now)
+        await self._resume_purges(whole, guard, now)
+        await self._etcd.in_batches(starmap(ERASED_BY.put, roll.erased_by.items()), [guard])
+        await self._etcd.in_batches((ASK_AGAIN.put(uid, True) for uid in left.lost_purges), [guard])
+        for hashed, info in backup.tokens.items() if options.with_tokens else ():
+            await Tokens(self._etcd).add(hashed, info, guard)
+        # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
+        # What this restore and earlier ones wrote is named after an empty catalog. Those files stay
+        # while they are listed, and the floor keeps more from being listed.
+        stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
+        await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)])
+        await last.check_unchanged()
+        await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
+        asked = set(again) if is_trusted else found.keys() - lost
+        done = Done(
+            lost=[at for at, name in enumerate(found) if not found[name]],
+            purge_again=[at for at, name in enumerate(found) if name in asked],
+            with_tokens=options.with_tokens,
+            is_sure=is_last,
+        )
+        finish = [
+            *setting(Time(backup.time.catalog, now, now, now)),
+            ABANDONED.delete(backup.time.catalog),
+            GAPS.put("", roll.gaps if is_last else [*roll.gaps, Gap(roll.at, now)]),
+            RESTORE.put("", Progress(backup.id, request, done=done)),
+        ]
+        await confirm(self._data.context, backup.time.catalog)
+        await self._etcd.txn([guard], finish)
 
     def _plan(self, whole: list[_Whole]) -> str:
         """The same for two attempts that would write the same."""
-        left, mends = self._left, {each.mend.uid: each.mend_file and each.mend_file.name for each in whole}
+        left, files = self._left, {each.mend.uid: sorted(each.names) for each in whole}
         others = {name: sorted(hold.needed) for name, hold in left.holds.items()}
-        return digest_of(mends, others, sorted(left.purges), sorted(left.lost_purges), sorted(left.others))
+        watched = [each.key for each in self._last.roll.watching]
+        return digest_of(files, others, sorted(left.purges), watched, sorted(left.lost_purges))
 
     def _used(self, whole: list[_Whole]) -> set[str]:
         """The names that are known to have stood for other collections than these."""
@@ -181,25 +191,10 @@ class _Restore:
         lost = {its.name for label in labels for uid, its in label.collections.items() if uid not in restored}
         return lost | {each.saved.collection.name for each in whole if each.saved.has_used_name}
 
-    def _doubt(self, missing: list[NodeInfo]) -> list[str]:
-        """Why the roll and the mends that were found may not be the last, if that is so."""
-        if len({node.machine for node in missing}) >= QUORUM:
-            cause = f"the disks of {some_of([node.name for node in missing])} are out of reach, and"
-        elif self._left.unread:
-            cause = f"the files {some_of(sorted(self._left.unread))} are damaged or out of reach, and"
-        elif self._backup.nodes and not self._left.has_roll:  # release 0.2.0 wrote neither
-            cause = "no running node has a roll that is as late as this backup, and others"
-        else:
-            return []
-        return [
-            f"{cause} may have the only word of later purges and backups: start every node and try again, "
-            "or restore with --skip-lost and then ask again for every purge that was unfinished"
-        ]
-
     def _obstacles(self, lost: list[str], purged: list[str]) -> Iterator[str]:
         """What the user must agree to lose."""
         saved = {each.collection.name: each for each in self._backup.collections}
-        if unmended := [name for name in lost if self._left.is_unmended(self._backup, saved[name])]:
+        if unmended := [name for name in lost if self._left.is_unmended(saved[name])]:
             yield (
                 f"this backup was released, and may have rows of {some_of(unmended)} that have been purged "
                 "since: restore a later one, or leave such collections out with --skip-lost"
@@ -220,11 +215,6 @@ class _Restore:
                 "it, no running node has its list, or an earlier restore missed it: start every node and try "
                 "again, or restore with --skip-lost and then ask for that purge again"
             )
-        if self._left.has_stray_list:
-            yield (
-                "a purge by release 0.2.0 was unfinished, and its list does not name its collection: restore "
-                "with --skip-lost and then ask for that purge again"
-            )
         if holds := self._left.lost_holds:
             yield (
                 f"no running node says which files are those of the backups {some_of(holds)}: start every "
@@ -234,9 +224,9 @@ class _Restore:
     async def _locate(self, saved: Saved) -> _Whole | None:
         """With its latest mend that is whole."""
         places = self._places
-        if self._left.is_unmended(self._backup, saved):
+        if self._left.is_unmended(saved):
             return None
-        for mend, source in await self._left.mends(self._backup.id, saved.collection.uid):
+        for mend in await self._left.mends(self._backup.id, saved.collection.uid):
             now = backups.mended(saved, mend)
             now.head = replace(now.head, layout=now.head.layout and places.moved(now.head.layout))
             now.blobs = {key: places.moved(file) for key, file in now.blobs.items()}
@@ -245,8 +235,37 @@ class _Restore:
                 self._holders.update(name for file in files.values() for name in file.holders)
                 if (names := set(files)) <= places.keys():
                     self._writers.update(map(foreign.writer, names))
-                    return _Whole(now, names, mend, source)
+                    return _Whole(now, names, mend)
         return None
+
+    async def _hide_purged(self, saved: Saved) -> Saved:
+        """Without the snapshots and results that have an unfinished purge's rows, so none is ever served."""
+        data, uid = self._data, saved.collection.uid
+        for purge, ids in self._left.purges.values():
+            if purge.uid == uid:
+                through = bound.through if (bound := self._bounded(purge)) else EVERY_EPOCH
+                look = Look(data, replace(purge, through=through), ids, set())
+                changes, results = await look.in_saved(saved, self._places)
+                async with data.clock.stamp() as stamp:
+                    replaced = {
+                        name: None if rest is None else await data.replicas.write("blob", rest, stamp)
+                        for name, rest in results.items()
+                    }
+                saved = backups.mended(saved, Mend(backup="", uid=uid, replaced=replaced, changes=changes))
+        return saved
+
+    def _bounded(self, purge: Purge) -> Purge | None:
+        """Its record, if the backup has its delete."""
+        saved = self._saved.get(purge.uid)
+        # With no later epoch, the backup has nothing from after the purges that this one stands for.
+        if (
+            saved
+            and purge.remade
+            and purge.spares(self._backup.id)
+            and saved.head.epoch > purge.remade.through
+        ):
+            return replace(purge, through=purge.remade.through, bounded=True)
+        return saved.purges.get(purge.key) if saved else None
 
     async def _write(self, saved: Saved, guard: Compare, leap: int) -> None:
         """Epochs go on from the latest in any backup, since a purge erases up to an epoch in all of them."""
@@ -262,25 +281,24 @@ class _Restore:
     async def _put(self, name: str, content: bytes, kind: str, guard: Compare) -> None:
         async with self._data.blobs.staged({name: content}, kind) as (in_time, named):
             if not (await self._etcd.txn([guard, *in_time], named)).succeeded:
-                raise Unavailable(_TAKEN_OVER)
+                raise _TakenOver
 
     async def _hold(self, whole: list[_Whole], guard: Compare, has_all_holds: bool, now: int) -> None:
         """This may be the wrong backup, so all of them stay usable for a while."""
-        backup, ledger, holds = self._backup, Holds(self._etcd), self._left.holds
+        backup, ledger, found = self._backup, Holds(self._etcd), self._left.holds
+        listed = {each.id: each for each in self._last.roll.ledger}
         held = HeldBackup(id=backup.id, left=backup.keep, saved=True, whole=True, restored=True)
-        own = self._own_hold(whole, has_all_holds, now)
-        blobs = {mend_name(backup.id, each.mend.uid): each.mend_file for each in whole}
-        if backup.id not in holds:
+        if backup.id not in found:
             await ledger.add(replace(held, whole=len(whole) == len(backup.collections)))
-        for name, hold in sorted(holds.items()):
-            blobs = {mend_name(name, mend.uid): file for mend, file in hold.mends} | blobs
-            await ledger.add(replace(held, id=name))
-            if name != backup.id or own == hold.hold:
-                blobs[HOLDS + name] = hold.file
-        if HOLDS + backup.id not in blobs:
-            await self._put(HOLDS + backup.id, encode_hold(*own), "blob", guard)
-        # The holds first: a steward of an earlier release drops a mend that has none.
-        await self._etcd.in_batches((BLOBS.put(key, to) for key, to in sorted(blobs.items()) if to), [guard])
+        for name in sorted(found, key=lambda name: (found[name].hold.label.begun or (0, 0), name)):
+            entry = listed.get(name) or replace(held, id=name)
+            await ledger.add(replace(entry, left=max(entry.left, held.left), saved=True, restored=True))
+        holds = {name: each.hold for name, each in found.items()}
+        for name, hold in (holds | {backup.id: self._own_hold(whole, has_all_holds, now)}).items():
+            await self._put(HOLDS + name, encode_hold(*hold), "blob", guard)
+        mends = [*(mend for each in found.values() for mend in each.mends), *(each.mend for each in whole)]
+        for (name, uid), mend in {(mend.backup, mend.uid): mend for mend in mends if mend.number}.items():
+            await self._put(mend_name(name, uid), records.encode(mend), mend_kind(name, uid), guard)
 
     def _own_hold(self, whole: list[_Whole], has_all_holds: bool, now: int) -> Hold:
         """It keeps whatever the one that was found did: a file that is out of reach may only be late."""
@@ -292,41 +310,34 @@ class _Restore:
             files[each.mend.uid] = names.union(files.get(each.mend.uid, ()))
         if not has_all_holds:  # so any file may be another backup's
             rest = {name for name in self._places if foreign.writer(name) in self._writers}
-            lists = {each.file.name for each in left.purges.values()}
+            lists = {file.name for file in self._last.roll.under(ids_name("")).values()}
             files[UNKNOWN] = frozenset(rest - lists).union(files.get(UNKNOWN, ()))
             disks, others = list(map(disk_of, self._places.answered)), dict.fromkeys(left.lost_holds, now)
-            label = replace(backup.label, disks=disks, others=latest(label.others, left.others, others))
+            label = replace(backup.label, disks=disks, others=latest(label.others, others))
         return Hold(label, files)
 
     async def _resume_purges(self, whole: list[_Whole], guard: Compare, now: int) -> None:
         """In their order. One whose delete the backup lacks is asked for again, and takes every version."""
-        sealed = {key: each for saved in self._backup.collections for key, each in saved.purges.items()}
-        restored, found = {each.mend.uid for each in whole}, dict(self._left.purges)
-        for purge, ids in self._left.widened:
-            await self._put(name := ids_name(purge.key), bytes(encode_list(purge, ids)), "blob", guard)
-            if (written := await BLOBS.get(self._etcd, name)) is None:
-                raise Unavailable(_TAKEN_OVER)
-            found[purge.key] = FoundPurge(purge, written.record, ids)
-        epochs = self._backup.label.epochs
-        for key, (purge, *_) in found.items():
-            # With no later epoch, it has nothing from after the purges that this one stands for.
-            if (
-                purge.remade
-                and purge.spares(self._backup.id)
-                and epochs.get(purge.uid, 0) > purge.remade.through
-            ):
-                sealed[key] = replace(purge, through=purge.remade.through, bounded=True)
+        restored, found = {each.mend.uid for each in whole}, self._left.purges.values()
+        # Revisions start again in a new etcd, so each backup is searched again, or is named as clean.
+        cleared = [self._backup.id, *self._left.holds]
+        for purge in self._last.roll.watching:
+            record = replace(purge, at=now, erased=0, cleared=cleared)
+            await self._etcd.txn([guard, PURGES.absent(purge.key)], [PURGES.put(purge.key, record)])
 
-        async def resume(key: str, purge: Purge, file: File, ids: pa.Table) -> None:
-            # Revisions start again in a new etcd, and every backup is searched again.
-            record = replace(sealed.get(key, purge), at=now, erased=0, cleared=[], ids_file="")
-            along = [guard, PURGES.absent(key)], [PURGES.put(key, record), BLOBS.put(ids_name(key), file)]
-            if key in sealed or purge.uid not in restored:
-                await self._etcd.txn(*along)
-            elif not await PURGES.get(self._etcd, key):
-                if (stored := await COLLECTIONS.get(self._etcd, purge.info.collection)) is None:
-                    raise Unavailable(_TAKEN_OVER)
-                await self._data.intake.write(stored, Write(), IdsToDelete(ids[ID]), 0, "", along=along)
+        def place(purge: Purge) -> tuple[int, Moment]:
+            bounded = self._bounded(purge)
+            return bounded.through if bounded else EVERY_EPOCH, purge.asked or (0, 0)
 
-        for key in sorted(found, key=lambda key: sealed[key].through if key in sealed else EVERY_EPOCH):
-            await resume(key, *found[key])
+        for purge, ids in sorted(found, key=lambda each: place(each.record)):
+            if await PURGES.get(self._etcd, key := purge.key):
+                continue
+            bounded = self._bounded(purge)
+            record = replace(bounded or purge, at=now, erased=0, cleared=[], ids_file="")
+            async with self._data.blobs.staged({ids_name(key): encode_list(purge, ids)}) as (in_time, named):
+                along = [guard, PURGES.absent(key), *in_time], [PURGES.put(key, record), *named]
+                is_deleted = bounded or purge.uid not in restored
+                if not is_deleted and (stored := await COLLECTIONS.get(self._etcd, purge.info.collection)):
+                    await self._data.intake.write(stored, Write(), IdsToDelete(ids[ID]), 0, "", along=along)
+                elif not (is_deleted and (await self._etcd.txn(*along)).succeeded):
+                    raise _TakenOver

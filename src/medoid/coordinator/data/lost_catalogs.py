@@ -5,9 +5,9 @@ import contextlib
 from medoid.catalog import foreign, records
 from medoid.catalog.backups import LEAP
 from medoid.catalog.holds import HOLDS, decode_hold
+from medoid.catalog.rolls import Roll, is_roll
 from medoid.coordinator.data.generations import tell
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.roll import Roll, is_roll
 from medoid.coordinator.data.whereabouts import read_named, whereabouts
 from medoid.errors import Error
 from medoid.protocol.generations import highest

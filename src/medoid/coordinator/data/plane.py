@@ -16,7 +16,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.purges import Purges
 from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.data.roll import publish_roll
+from medoid.coordinator.data.roll import Rolls
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
 from medoid.coordinator.data.snapshots import Snapshots
@@ -41,15 +41,8 @@ class Data:
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
         self.import_order = order = ImportOrder(context, replicas, self.layouts, self.sealer, self.search)
-        self.purges = Purges(context, self.blobs, quota, order)
-
-    async def publish_roll(self) -> None:
-        """In a task of its own, since it is no write of a request that may be fenced."""
-        await asyncio.create_task(publish_roll(self.context, self.clock, self.blobs))
-
-    async def _enrol(self) -> None:
-        if self.context.members.newcomers:
-            await self.publish_roll()
+        self.rolls = Rolls(context, clock, replicas, self.blobs)
+        self.purges = Purges(context, self.blobs, quota, order, self.rolls)
 
     async def health(self) -> Health:
         doubts = await self.context.members.doubts() + await upgrade.shut_out(self.context)
@@ -60,7 +53,6 @@ class Data:
             every(1, self.clock.refresh),
             upgrade.watch(self.context),
             every(1, self.quota.refresh),
-            every(0.5, self._enrol),
             every(1, self.context.members.date_drains),
             every(0.5, self.sealer.seal_what_is_due),
         )

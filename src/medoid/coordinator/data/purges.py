@@ -15,18 +15,19 @@ from medoid.catalog import records
 from medoid.catalog.clock import TIME
 from medoid.catalog.data import BLOBS, HEADS, PARTS, Collection, File
 from medoid.catalog.etcd import Compare, Etcd, Op
-from medoid.catalog.gaps import ASK_AGAIN, MISSED
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
-from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, Remade, ids_name
+from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, ids_name
+from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import InBackup, Stored, Table
+from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.import_order import ImportOrder
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
-from medoid.coordinator.upgrade import RELEASE_0_3, RELEASE_0_4, not_upgraded, require_upgraded
-from medoid.errors import Busy, NotFound, Unavailable
+from medoid.coordinator.data.roll import Rolls
+from medoid.errors import Busy, Conflict, NotFound, Unavailable
 from medoid.net.loops import every
 from medoid.rows.ids import integers_in_text, usable_ids
 from medoid.rows.ipc import encode_table
@@ -91,7 +92,10 @@ async def let_purges_start(store: Etcd, uid: str) -> None:
 
 
 class Purges:
-    def __init__(self, context: Context, blobs: Blobs, quota: Quota, order: ImportOrder) -> None:
+    def __init__(
+        self, context: Context, blobs: Blobs, quota: Quota, order: ImportOrder, rolls: Rolls
+    ) -> None:
+        self._rolls = rolls
         self._order = order
         self._context = context
         self._etcd = context.etcd
@@ -99,19 +103,32 @@ class Purges:
         self._quota = quota
         self._labels: Cache[Label] = Cache(500_000, lambda label: len(label.epochs) + 100)
 
+    async def check_allowed(self) -> list[Compare]:
+        """Refuses a purge that a restore could undo. Returns what must still hold when it is committed."""
+        await upgrade.require_finished(self._context, "a purge")
+        if await self._rolls.location():
+            return []
+        if await BLOBS.scan(self._etcd, HOLDS):
+            raise Conflict(
+                "a purge beside kept backups needs a recovery location, or a restore could bring the rows "
+                "back: restart the coordinators with --recovery URL, a folder or bucket off the cluster. Or "
+                "give up the backups with `medoid catalog release`, purge, and make a new one"
+            )
+        return [BLOBS.none_under(HOLDS)]
+
     @contextlib.asynccontextmanager
     async def starting(
-        self, collection: Collection, purge: str, ids: pa.Array, remade: Remade | None = None
+        self, collection: Collection, purge: str, ids: pa.Array
     ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
         """What the transaction that commits the delete must also do."""
-        await require_upgraded(self._context, "a purge", RELEASE_0_3, nodes=True)
+        still_allowed = await self.check_allowed()
         key = f"{collection.uid}/{purge}"
         async with self._place(collection, key) as still_claimed:
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
             no_later_part = PARTS.none_under(collection.uid + "/", written_after=self._etcd.revision)
             await self._order.check_purge(collection, wanted)
-            record, formers = (replace(record, remade=remade), {}) if remade else await self.widened(record)
+            record, formers = await self.widened(record)
             files, ops = {}, [MISSED.delete(collection.uid)]
             for each, its_ids in (record, wanted), *await former_purges(record, wanted, formers):
                 files[ids_name(each.key)] = encode_list(each, its_ids)
@@ -119,16 +136,14 @@ class Purges:
             await self._quota.reserve(collection.owner, catalog=RECORD_BYTES * len(files))
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
-                yield [still_claimed, no_later_part, *in_time], [*ops, *named]
+                yield [*still_allowed, still_claimed, no_later_part, *in_time], [*ops, *named]
 
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
         """A new record with its `formers`. The steward names a backup with one that is missed here."""
         name, formers = purge.info.collection, dict[str, Identity]()
-        # An earlier release would erase every result on a dropped collection.
-        if not await not_upgraded(self._context, RELEASE_0_4):
-            for hold in await BLOBS.scan(self._etcd, HOLDS):
-                with contextlib.suppress(Unavailable, NotFound):
-                    formers |= (await self._label(hold)).namesakes(name, purge.owner, purge.uid)
+        for hold in await BLOBS.scan(self._etcd, HOLDS):
+            with contextlib.suppress(Unavailable, NotFound):
+                formers |= (await self._label(hold)).namesakes(name, purge.owner, purge.uid)
         formers = dict(list(formers.items())[-_MOST_FORMERS:])  # the oldest backups are released first
         now = await self._etcd.txn((), [TIME.read("")])
         asked = (time.record.now, now.revision) if (time := TIME.one(now.reads[0])) else None

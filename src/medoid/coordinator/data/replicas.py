@@ -25,7 +25,6 @@ from medoid.storage.preparing import ArrowRows, Shape
 
 T = TypeVar("T")
 
-ROLL_KIND = "roll"
 _GROWTH = 2  # of a batch over its request. One that unfolds further must first pass its quota
 _INTAKE_NODES = 33
 _BULK_INTAKE_NODES = 120  # but only one on each box: past a few dozen, more nodes help only with more links
@@ -41,7 +40,6 @@ class Replicas:
         self._peers = context.peers
         self._clock = clock
         self._known: dict[str, NodeInfo] | None = None
-        self._newcomers: dict[str, NodeInfo] = {}
         self._machines: list[list[Target]] = []
         self._version = 0
         self._copier = Copier(context.peers)
@@ -117,9 +115,6 @@ class Replicas:
         """Plain bytes as a file."""
         file = pack([data]) if len(data) <= _PACKED_INLINE else await asyncio.to_thread(pack, [data])
         targets = self.targets()
-        if kind == ROLL_KIND:  # or new nodes could never relieve a cluster that has lost too many
-            targets += map(_target, self._members.newcomers.values())
-            targets.sort(key=lambda target: not self._works(target))
         return await self._write(Put(self._clock.new_name(kind), file.digest, stamp), file.data, targets)
 
     async def read(self, file: File) -> memoryview:
@@ -179,7 +174,7 @@ class Replicas:
         return self._peers.is_up(target.url) and self._shunned.get(target.name, 0) < time.monotonic()
 
     def _is_open(self, node: NodeInfo) -> bool:
-        return not (node.draining or node.name in self._members.newcomers)
+        return not node.draining
 
     def _walk(self, start: int) -> Iterator[Target]:
         machines = self._by_machine()
@@ -190,8 +185,7 @@ class Replicas:
                     yield machine[((start >> 32) + lap) % len(machine)]
 
     def _by_machine(self) -> list[list[Target]]:
-        if self._known is not self._members.nodes or self._newcomers != self._members.newcomers:
-            self._newcomers = self._members.newcomers
+        if self._known is not self._members.nodes:
             machines = defaultdict(list)
             for node in self._members.nodes.values():
                 if self._is_open(node):

@@ -1,14 +1,9 @@
-"""The roll: a file on the nodes that names them, the holds and the purges' lists, for a restore.
-
-That the nodes have such a file proves nothing. It may be of a request that was refused, or have stayed on a
-node that was away.
-"""
+"""Publishing the roll. A purge erases nothing, and is not acknowledged, until a roll names it."""
 
 import asyncio
 import contextlib
-from typing import ClassVar
+from typing import NamedTuple, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
 from medoid.catalog import etcd, records
@@ -16,100 +11,183 @@ from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import TIME, Clock
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.gaps import ASK_AGAIN, Gap, Moment, read_gaps
-from medoid.catalog.holds import HOLDS
+from medoid.catalog.holds import HOLDS, LEDGER
 from medoid.catalog.layout import digest_of
 from medoid.catalog.mends import MENDS
-from medoid.catalog.purges import ERASED_BY, erased_by, ids_name
+from medoid.catalog.purges import ERASED_BY, PURGES, ids_name
+from medoid.catalog.rolls import ASK_AGAIN, GAPS, MISSED, PUBLISHED, ROLL_KIND, Published, Roll
+from medoid.catalog.tables import Stored, Table
+from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
-from medoid.coordinator.data.replicas import ROLL_KIND
-from medoid.coordinator.members import CHANGED, ENROLLED, NODES
-from medoid.coordinator.upgrade import RELEASE_0_3, RELEASE_0_4, not_upgraded
-from medoid.errors import Error
-from medoid.protocol.nodes import DISK, NodeInfo
+from medoid.coordinator.data.generations import confirm
+from medoid.coordinator.data.recovery import own_folder
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.members import CHANGED, NODES
+from medoid.errors import Unavailable
+from medoid.storage.location import Location
 
-_ROLL = "roll/"  # one blob, followed by the digest of what it names
+T = TypeVar("T")
 
-
-class Roll(msgspec.Struct, frozen=True):
-    """Of one moment, so it is true whether or not it was committed."""
-
-    least_format: ClassVar[int] = 3
-
-    catalog: str
-    at: Moment
-    blobs: dict[str, File]
-    erased_by: dict[str, int] = {}
-    """A released backup from before its collection's mark has not been mended."""
-    nodes: list[NodeInfo] = []
-    stand_ins: list[str] = []
-    """The catalogs that this one has abandoned. Their files are its own, and some may be in use."""
-    gaps: list[Gap] = []
-    ask_again: list[str] = []
-    mends: dict[str, str] | None = None
-    """The name of the file of each, by its blob's. Release 0.3.0 did not say."""
-    founding: str = ""
-    """Of the catalog that wrote it."""
-
-    def under(self, prefix: str) -> dict[str, File]:
-        return {key.removeprefix(prefix): file for key, file in self.blobs.items() if key.startswith(prefix)}
-
-    def has_erased(self, uid: str, since: Moment) -> bool:
-        return erased_by(self.erased_by, uid) >= int(since[0])
+ROLLS = "rolls"
+"""A folder of the recovery location. Each roll has its own name, so a late write replaces no later one."""
+COPIES = "files"
+"""Another, with a copy of each hold, mend and list of IDs that the latest roll names."""
+_ON_NODES = "roll/"  # one blob, followed by the roll's digest
 
 
-def is_roll(name: str) -> bool:
-    return f"-{ROLL_KIND}-" in name
+class _Draft(NamedTuple):
+    roll: Roll
+    """As yet without its nodes, which are many."""
+    digest: str
+    files: dict[str, File]
+    """By the blob's name, all that it names."""
+    published: Stored[Published] | None
+    on_nodes: Stored[File] | None
 
 
-async def _record_disk(context: Context, node: NodeInfo) -> None:
-    """A coordinator of release 0.2.0 dropped it from the node's join, and a restore goes by it."""
-    if node.algorithm < RELEASE_0_4 or not context.members.is_up(node.name):
-        return
-    with contextlib.suppress(Error):  # the next roll asks again
-        stored = await NODES.get(context.etcd, node.name)
-        if (
-            stored
-            and stored.record == node
-            and (disk := await context.peers.call(node.url, DISK, None, (), 2))
-        ):
-            writes = [NODES.put(node.name, replace(node, disk=disk)), etcd.put(CHANGED, b"")]
-            await context.etcd.txn([NODES.unchanged(stored)], writes)
+async def latest_roll(location: Location) -> tuple[str, Roll] | None:
+    """With its name."""
+    while names := await location.names(ROLLS):
+        if (content := await location.read(f"{ROLLS}/{names[-1]}")) is not None:
+            return names[-1], records.decode(content, Roll)
+    return None
 
 
-async def publish_roll(context: Context, clock: Clock, blobs: Blobs) -> None:
-    """Afterwards the nodes have a roll that is no older than this call."""
-    store = context.etcd
-    await asyncio.gather(
-        *(_record_disk(context, node) for node in context.members.nodes.values() if not node.disk)
-    )
-    while True:
-        asked = [TIME.read(""), BLOBS.read_under(_ROLL), etcd.read(CHANGED), RESTORE.read("")]
-        found = await store.txn((), asked)
-        if (restore := RESTORE.one(found.reads[3])) and restore.record.finished_by is None:
-            return  # it would be the empty catalog's
-        time, old, revision = TIME.one(found.reads[0]), BLOBS.one(found.reads[1]), found.revision
-        changed = max((entry.revision for entry in found.reads[2]), default=0)
-        marks = {each.key: each.record for each in await ERASED_BY.scan(store, revision=revision)}
-        entries = await BLOBS.scan(store, HOLDS, revision) + await BLOBS.scan(store, ids_name(""), revision)
-        named = {each.key: replace(each.record, holders=()) for each in entries}
-        stand_ins = [each.key for each in await ABANDONED.scan(store, revision=revision)]
-        again = [each.key for each in await ASK_AGAIN.scan(store, revision=revision)]
-        mends = {each.key: each.record.name for each in await BLOBS.scan(store, MENDS, revision)}
-        past = stand_ins, await read_gaps(store, revision), again, mends
-        # An earlier release would make backups that are not on the roll, and a restore would not spare them.
-        if time is None or (old is None and (not named or await not_upgraded(context, RELEASE_0_3))):
-            return
-        key = _ROLL + digest_of(time.record.catalog, named, marks, changed, past)
-        if old and old.key == key:
-            return
-        nodes = [stored.record for stored in await NODES.scan(store, revision=revision)]
+class Rolls:
+    def __init__(self, context: Context, clock: Clock, replicas: Replicas, blobs: Blobs) -> None:
+        self._context = context
+        self._etcd = context.etcd
+        self._clock = clock
+        self._replicas = replicas
+        self._blobs = blobs
+
+    async def location(self) -> Location | None:
+        """Where the rolls go. An earlier release purges without telling it, so not before the upgrade."""
+        if not await upgrade.is_finished(self._context):
+            return None
+        await self._clock.refresh()
+        folder = await own_folder(self._context, self._clock.time.catalog)
+        return folder and folder.files
+
+    async def whereabouts(self) -> str | None:
+        """For a backup's `recovery`."""
+        return str(await self.location() or "") if await upgrade.is_finished(self._context) else None
+
+    async def publish(self, purge: str = "") -> None:
+        """Afterwards a restore finds a roll that is no older than this call, and the lists of that purge."""
+        # In a task of its own, since it is no write of a request that may be fenced.
+        await asyncio.create_task(self._publish(purge))
+
+    async def publish_changes(self) -> None:
+        """The same, on the catalog's word for what the location has."""
+        if (draft := await self._draft()) and not (draft.published and _is_out(draft, draft.published)):
+            await self._publish("")
+
+    async def _publish(self, purge: str) -> None:
+        location = await self.location()
+        while not await (self._to_location(location, purge) if location else self._to_nodes()):
+            location = await self.location()
+
+    async def _to_nodes(self) -> bool:
+        if (draft := await self._draft()) is None or (draft.on_nodes and _is_on(draft, draft.on_nodes)):
+            return True
+        # If the location has been chosen meanwhile, this roll must not follow the one that says so.
+        return await self._put_on_nodes(draft, await self._with_nodes(draft.roll), [PUBLISHED.absent("")], [])
+
+    async def _to_location(self, location: Location, purge: str) -> bool:
+        # Listed before the catalog is read: whatever is there and is not on the roll is then out of date.
+        rolls, copies = await location.names(ROLLS), set(await location.names(COPIES))
+        if (draft := await self._draft()) is None:
+            return True
+        roll, published = draft.roll, draft.published
+        for key, file in draft.files.items():
+            if file.name not in copies:
+                await self._copy(location, file, is_needed=bool(purge) and key.endswith(f"/{purge}"))
+        is_out = published and _is_out(draft, published) and [published.record.name] == rolls[-1:]
+        name = published.record.name if published and is_out else _name_of(roll)
+        if not is_out:
+            await confirm(self._context, roll.catalog)
+            roll = await self._with_nodes(roll)
+            await location.write(f"{ROLLS}/{name}", records.encode(roll))
+        # A restore takes its generation and then reads. So it sees this roll, or this call sees the restore.
+        await confirm(self._context, roll.catalog)
+        if not is_out:
+            same = PUBLISHED.unchanged(published) if published else PUBLISHED.absent("")
+            note = PUBLISHED.put("", Published(name, draft.digest, roll.at[1]))
+            if published:
+                await self._etcd.txn([same], [note])
+            elif not await self._put_on_nodes(draft, replace(roll, moved_to=str(location)), [same], [note]):
+                return False
+        for unneeded in copies - {file.name for file in draft.files.values()}:
+            await location.delete(f"{COPIES}/{unneeded}")
+        for earlier in (each for each in rolls if each < name):
+            await location.delete(f"{ROLLS}/{earlier}")
+        return True
+
+    async def _copy(self, location: Location, file: File, is_needed: bool) -> None:
+        """A file that is out of reach must not stop other purges and backups. A restore seeks it on nodes."""
+        content = None
+        with contextlib.suppress(*() if is_needed else (Unavailable,)):
+            content = await self._replicas.read(file)
+        if content is not None:
+            await location.write(f"{COPIES}/{file.name}", bytes(content))
+
+    async def _put_on_nodes(
+        self, draft: _Draft, roll: Roll, when: list[etcd.Compare], ops: list[etcd.Op]
+    ) -> bool:
+        old, key = draft.on_nodes, _ON_NODES + ("moved" if roll.moved_to else draft.digest)
+        await self._clock.refresh()
+        async with self._blobs.staged({key: records.encode(roll)}, ROLL_KIND) as (in_time, named):
+            same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ON_NODES)
+            named += [BLOBS.delete(old.key)] if old and old.key != key else []
+            return (await self._etcd.txn([same, *when, *in_time], [*ops, *named])).succeeded
+
+    async def _draft(self) -> _Draft | None:
+        """None while there is nothing to tell, or the catalog is half restored."""
+        single = TIME, RESTORE, PUBLISHED, LEDGER, GAPS
+        asked = [*(table.read("") for table in single), BLOBS.read_under(_ON_NODES), etcd.read(CHANGED)]
+        found = await self._etcd.txn((), asked)
+        time, restore, published, ledger, gaps, on_nodes, changed = found.reads
+        now, progress = TIME.one(time), RESTORE.one(restore)
+        if now is None or (progress and progress.record.finished_by is None):
+            return None
+
+        async def scan(table: Table[T], under: str = "") -> dict[str, T]:
+            return {each.key: each.record for each in await table.scan(self._etcd, under, found.revision)}
+
+        blobs, mends = await scan(BLOBS, HOLDS) | await scan(BLOBS, ids_name("")), await scan(BLOBS, MENDS)
+        if not (blobs or on_nodes):
+            return None
         roll = Roll(
-            time.record.catalog, (time.record.now, revision), named, marks, nodes, *past, store.founding
+            catalog=now.record.catalog,
+            at=(now.record.now, found.revision),
+            blobs={key: replace(file, holders=()) for key, file in blobs.items()},
+            mends={key: file.name for key, file in mends.items()},
+            ledger=[each for entry in ledger for each in LEDGER.decode(entry).record],
+            watching=[each for each in (await scan(PURGES)).values() if each.ids_file],
+            erased_by=await scan(ERASED_BY),
+            stand_ins=list(await scan(ABANDONED)),
+            gaps=[each for entry in gaps for each in GAPS.decode(entry).record],
+            ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
         )
-        await clock.refresh()
-        async with blobs.staged({key: records.encode(roll)}, ROLL_KIND) as (in_time, ops):
-            ops.append(ENROLLED.put("", changed))
-            same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ROLL)
-            await store.txn([same, *in_time], [*ops, BLOBS.delete(old.key)] if old else ops)
+        digest = digest_of(replace(roll, at=(0, 0)), [entry.revision for entry in changed])
+        return _Draft(roll, digest, blobs | mends, PUBLISHED.one(published), BLOBS.one(on_nodes))
+
+    async def _with_nodes(self, roll: Roll) -> Roll:
+        return replace(
+            roll, nodes=[each.record for each in await NODES.scan(self._etcd, revision=roll.at[1])]
+        )
+
+
+def _name_of(roll: Roll) -> str:
+    """A restore puts the clock forward, so names sort by age across restores too."""
+    return f"{int(roll.at[0]):016}-{roll.at[1]:016}.json"
+
+
+def _is_out(draft: _Draft, published: Stored[Published]) -> bool:
+    return published.record.digest == draft.digest
+
+
+def _is_on(draft: _Draft, on_nodes: Stored[File]) -> bool:
+    return on_nodes.key == _ON_NODES + draft.digest

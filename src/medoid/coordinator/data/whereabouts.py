@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import Container, Iterable, Sequence
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -24,6 +25,14 @@ class Whereabouts(dict[str, tuple[str, ...]]):
         self.latest_stamp = 0
         self.answered: list[NodeInfo] = []
         self.damaged: set[str] = set()
+
+    @cached_property
+    def by_kind(self) -> dict[str, list[str]]:
+        """The names, with those of which only damaged copies were shown."""
+        kinds: dict[str, list[str]] = {}
+        for name in sorted(self.damaged.union(self)):
+            kinds.setdefault(name.partition("-")[2].partition("-")[0], []).append(name)
+        return kinds
 
     def absent(
         self, nodes: Iterable[NodeInfo], writers: Container[str], holders: Container[str] = ()

@@ -209,7 +209,7 @@ class _Handlers:
                 async with purges.starting(collection, purge, ids) as along:
                     await write(digest + "-purge", not call.uid, along)
                 info = await purges.get(collection.uid, purge)
-            await self._data.publish_roll()
+            await self._data.rolls.publish(purge)
             return api.Deleted(rows=len(ids), ticket=await self._data.clock.now(), purges=[info])
         deleted = api.Deleted(rows=await write(digest, not call.uid), ticket=await self._data.clock.now())
         if not (call.body.find_snapshots and deleted.rows):

@@ -7,9 +7,9 @@ from collections import defaultdict
 from collections.abc import Container
 
 from medoid.catalog.clock import Clock
+from medoid.catalog.rolls import PUBLISHED, is_roll
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.generations import names_lost
-from medoid.coordinator.data.roll import is_roll
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
@@ -56,8 +56,6 @@ class Garbage:
         keeps_rolls = not all(held.answers for held in survey.holdings.values())
         for node, held in survey.holdings.items():
             stray = (held.names - expected[node] - weak).union(set(held.damaged) - expected[node] - weak)
-            if not survey.nodes[node].is_named:  # this may be a holder's own disk, under another name
-                stray -= listed
             if keeps_rolls:
                 stray = {name for name in stray if not is_roll(name)}
             since = self._unlisted_since[node] = {
@@ -69,8 +67,9 @@ class Garbage:
             if names and held.answers and node not in spared_nodes:
                 due[node] = names
             await asyncio.sleep(0)
-        if due:  # another catalog's clock says nothing about ours, so its stamps do not count
-            spared = set[str]().union(*(each.files for each in await self._held.read())) - listed
+        if due and (held_files := await self._held_files()) is not None:
+            spared = held_files - listed
+            # Another catalog's clock says nothing about ours, so its stamps do not count.
             await asyncio.gather(
                 *(
                     self._remove(node, {name for name in names if name.startswith(prefix)} - spared, floor)
@@ -78,6 +77,14 @@ class Garbage:
                     for prefix, floor in ((ours, listing.floor), (abandoned, ANY_STAMP))
                 )
             )
+
+    async def _held_files(self) -> set[str] | None:
+        """None while the recovery location lacks a mend, as a restore would then need what that replaced."""
+        holds = await self._held.read()
+        mended = max((each.mend_blob.revision for each in holds if each.mend_blob), default=0)
+        if mended and (roll := await PUBLISHED.get(self._context.etcd, "")) and roll.record.revision < mended:
+            return None
+        return set[str]().union(*(each.files for each in holds))
 
     async def _remove(self, node: str, names: set[str], floor: int) -> None:
         if names:

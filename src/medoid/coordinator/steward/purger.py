@@ -2,6 +2,7 @@
 
 import logging
 import math
+import time
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,7 +13,9 @@ from medoid.api.purges import PurgeInfo
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
+from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import Stored
+from medoid.coordinator import upgrade
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import former_purges, new_purge
@@ -22,7 +25,6 @@ from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
-from medoid.coordinator.upgrade import RELEASE_0_3, not_upgraded, require_upgraded
 from medoid.errors import Error, NotFound
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
@@ -30,6 +32,7 @@ from medoid.rows.schema import ID
 log = logging.getLogger(__name__)
 
 _CACHED_BYTES = 256 << 20
+_CHECK_EVERY = 20.0  # seconds, for what a late write has left in the recovery location
 
 
 class Purger:
@@ -42,14 +45,18 @@ class Purger:
         self._remnants = Remnants(data.context, survey)
         self._ids: Cache[pa.Table] = Cache(_CACHED_BYTES, lambda ids: ids.nbytes)
         self._clean: dict[str, set[str]] = {}
+        self._checked = -math.inf
 
     async def run(self) -> bool:
         """True if some purge has work that need not wait."""
         purges, busy = sorted(await PURGES.scan(self._etcd), key=lambda stored: stored.created), False
         self._clean = {stored.key: self._clean.get(stored.key, set()) for stored in purges}
-        await self._data.publish_roll()  # so that a restore knows of every purge that has erased anything
-        # A steward of an earlier release knows no mends, and would delete the files that they name.
-        if not purges or await not_upgraded(self._data.context, RELEASE_0_3, nodes=True):
+        if purges or time.monotonic() - self._checked > _CHECK_EVERY:
+            await self._data.rolls.publish()  # so a restore knows of every purge that has erased anything
+            self._checked = time.monotonic()
+        else:
+            await self._data.rolls.publish_changes()
+        if not purges or not await upgrade.is_finished(self._data.context):
             return False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
         listing, erasing = await self._survey.take() if erased else None, set()
@@ -79,7 +86,7 @@ class Purger:
         return busy
 
     async def dry_run(self, collection: Collection, ids: pa.Array) -> PurgeInfo:
-        await require_upgraded(self._data.context, "a purge", RELEASE_0_3, nodes=True)
+        await self._data.purges.check_allowed()
         await self._data.sealer.seal(collection)
         purge, wanted = await new_purge(collection, "", ids, EVERY_EPOCH)
         await self._data.import_order.check_purge(collection, wanted)
@@ -103,6 +110,15 @@ class Purger:
             found = ids[ID].filter(its.matched).cast(wanted[ID].type).combine_chunks()
             reach.matched |= pc.is_in(wanted[ID], found).to_numpy()
             reach.formers_in |= {each.held.backup for each in its.backups if not each.is_clear}
+
+    async def problems(self) -> list[str]:
+        uids = {stored.key for table in (ASK_AGAIN, MISSED) for stored in await table.scan(self._etcd)}
+        collections = await COLLECTIONS.scan(self._etcd) if uids else []
+        if not (names := sorted(each.key for each in collections if each.record.uid in uids)):
+            return []
+        return [
+            f"A restore may have brought purged rows back into {some_of(names)}: ask for those purges again."
+        ]
 
     async def notes(self) -> list[str]:
         found = {stored.key: stored.record for stored in await PURGES.scan(self._etcd)}

@@ -6,6 +6,7 @@ Looking changes nothing, and nothing is concluded from anything else: each layou
 import asyncio
 import logging
 import math
+from collections import Counter
 from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -21,6 +22,7 @@ from medoid.api.jobs import RESULT_KEY, Result
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.api.results import picks_alone
 from medoid.catalog import records
+from medoid.catalog.backups import Saved
 from medoid.catalog.data import COLLECTIONS, Collection, File, SnapshotRecord
 from medoid.catalog.holds import UNKNOWN, Since
 from medoid.catalog.jobs import ERASED, REASON, REQUEST, job_blob
@@ -168,6 +170,20 @@ class Look:
                     log.warning("backup %s cannot be searched for a purge: %s", each.backup, error)
                     reach.unsearched.append(each.backup)
         return reach
+
+    async def in_saved(
+        self, saved: Saved, places: Whereabouts
+    ) -> tuple[Counter[int], dict[str, pa.Buffer | None]]:
+        """For a restore: how many of the rows each epoch added, and what may stay of the kept results."""
+        layout = await self._data.layouts.load(saved.collection.uid, saved.head, saved.collection.partitions)
+        found = await self._search(places.moved_layout(layout), self._purge.through)
+        changes, snapshots = found.changes(), list(saved.snapshots.values())
+        counts = live_at(changes, [each.epoch for each in snapshots])
+        self._staying = {each.name: each.digest for each, n in zip(snapshots, counts, strict=True) if not n}
+        results: dict[str, pa.Buffer | None] = {}
+        for file in filter(None, (saved.blobs.get(job_blob(job.info, "result")) for job in saved.jobs)):
+            results |= await self._in_blob(file)
+        return changes, results
 
     async def _search(self, layout: Layout, through: int) -> Findings:
         found = await self._data.search.trace(layout, self._wanted, through, self._clean)

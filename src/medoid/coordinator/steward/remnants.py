@@ -92,7 +92,7 @@ class Remnants:
         unread = {collection for name in left for collection in listing.may_have_missed(name)}
         info = replace(
             purge.info,
-            state="collecting" if left else "waiting" if kept_by or away else "done",
+            state="collecting" if left or ops else "waiting" if kept_by or away else "done",
             waits_for_backups=kept_by[:MOST_NAMED],
             waits_for_collections=sorted(unread)[:MOST_NAMED],
             waits_for_nodes=sorted(away)[:MOST_NAMED],

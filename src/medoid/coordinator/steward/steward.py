@@ -21,7 +21,6 @@ from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health, publish_blob_count
 from medoid.coordinator.steward.held import HeldFiles
-from medoid.coordinator.steward.latecomers import Latecomers
 from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.losses.accepting import Acceptor
 from medoid.coordinator.steward.losses.watch import LossWatch
@@ -30,6 +29,7 @@ from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.repair import Repair
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
+from medoid.coordinator.steward.unseen_disks import keep_unseen
 from medoid.errors import Unavailable
 from medoid.net.loops import every
 
@@ -49,14 +49,12 @@ class Steward:
         self._layouts = layouts = data.layouts
         replicas, snapshots = data.replicas, data.snapshots
         blobs = Mirror(context.etcd, BLOBS)
-        held = HeldFiles(context.etcd, replicas)
+        self._held = held = HeldFiles(context.etcd, replicas)
         self._survey = Survey(context, clock, layouts, blobs, held)
         self._health_survey = Survey(context, clock, layouts, blobs, held)
         self._health_lock = Turns()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
         self._garbage = Garbage(context, clock, held, self._survey)
-        self._latecomers = Latecomers(data, held, self._survey)
-        self._health_latecomers = Latecomers(data, held, self._health_survey)
         self._compaction = Compaction(context, clock, replicas, layouts, snapshots)
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
@@ -90,7 +88,7 @@ class Steward:
             health = await check_health(
                 self._context.etcd, self._health_survey, self._health_losses, now, self._lost_catalogs
             )
-            await self._health_latecomers.check(health)
+        health.problems += await self.purger.problems()
         health.notes += await self.purger.notes()
         return health
 
@@ -129,7 +127,8 @@ class Steward:
             rest = _rest_since(start, max(1, len(self._survey.nodes) / _NODES_A_SECOND))
             await self._losses.tend(listing)
             busy = await self._repair.run(listing)
-            await self._garbage.collect(listing, spared_nodes=await self._latecomers.look(listing))
+            unseen = await keep_unseen(self._data, self._held, self._survey, listing)
+            await self._garbage.collect(listing, spared_nodes=unseen)
             await publish_blob_count(self._context.etcd, self._survey, listing, await self._clock.now())
         except Unavailable:
             await asyncio.sleep(1)

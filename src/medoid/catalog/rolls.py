@@ -1,0 +1,77 @@
+"""The roll: what a restore must know of the time since its backup.
+
+It names the kept backups' holds and mends, the unfinished purges and the nodes. It lies in the recovery
+location. A cluster with none keeps it on the nodes, as releases 0.3.0 and 0.4.0 did.
+"""
+
+from typing import ClassVar
+
+import msgspec
+
+from medoid.api.operations import HeldBackup
+from medoid.catalog.data import File
+from medoid.catalog.purges import Moment, Purge
+from medoid.catalog.tables import InBackup, Table
+from medoid.protocol.nodes import NodeInfo
+
+ROLL_KIND = "roll"
+"""Of its file on the nodes."""
+
+
+class Gap(msgspec.Struct, frozen=True):
+    """The time from the roll that a restore followed to that restore, if there may have been a later roll."""
+
+    after: Moment
+    before: int
+    """The clock as the restore set it."""
+
+
+class Roll(msgspec.Struct, frozen=True, kw_only=True):
+    """Of one moment, so it is true whether or not it was committed."""
+
+    least_format: ClassVar[int] = 3
+
+    catalog: str
+    at: Moment
+    blobs: dict[str, File] = {}
+    """The holds, and the purges' lists of IDs."""
+    mends: dict[str, str] | None = None
+    """The name of the file of each, by its blob's. Release 0.3.0 did not say."""
+    ledger: list[HeldBackup] = []
+    """Up to release 0.4.0 it was left out."""
+    watching: list[Purge] = []
+    """The purges that need no list any more, and wait for old files to go."""
+    erased_by: dict[str, int] = {}
+    """A released backup from before its collection's mark has not been mended."""
+    nodes: list[NodeInfo] = []
+    stand_ins: list[str] = []
+    """The catalogs that this one has abandoned. Their files are its own, and some may be in use."""
+    gaps: list[Gap] = []
+    ask_again: list[str] = []
+    moved_to: str = ""
+    """In the last roll on the nodes, the recovery location that has the later ones."""
+
+    def under(self, prefix: str) -> dict[str, File]:
+        return {key.removeprefix(prefix): file for key, file in self.blobs.items() if key.startswith(prefix)}
+
+
+class Published(msgspec.Struct, frozen=True):
+    """The latest roll in the recovery location."""
+
+    least_format: ClassVar[int] = 5
+
+    name: str
+    digest: str
+    """Of what it says, but for its moment."""
+    revision: int
+
+
+PUBLISHED = Table("published-roll", Published, InBackup.REBUILT)
+GAPS = Table("restore-gaps", list[Gap], InBackup.REBUILT)
+# By uid: it may have rows that were purged, until its next purge. Only release 0.4.0 wrote the second.
+ASK_AGAIN = Table("purge-again/", bool, InBackup.REBUILT)
+MISSED = Table("missed-purges/", bool, InBackup.DROPPED)
+
+
+def is_roll(name: str) -> bool:
+    return f"-{ROLL_KIND}-" in name

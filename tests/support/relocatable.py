@@ -1,0 +1,73 @@
+"""A local cluster whose one coordinator runs in the foreground, with any recovery location or none."""
+
+import subprocess
+
+from medoid.cli.launcher.planning import Wishes, plan
+from medoid.errors import Unavailable
+from tests.support.cluster import MEDOID, Cluster, eventually
+
+_OWN = {"coordinator", "coordinator-0"}
+
+
+class Relocatable(Cluster):
+    def __init__(self, folder):
+        super().__init__(folder)
+        self._coordinator = None
+
+    def begin(self, nodes=3):
+        """With no location, and a catalog that has never had one."""
+        super().up(nodes=nodes, coordinators=1)
+        super().wipe("coordinator", "node", "etcd")
+        self.home.recovery = None
+        self.env |= {"MEDOID_URL": self.urls[0], "MEDOID_TOKEN": self.token}
+        return self.up()
+
+    def relocate(self, folder):
+        """Restart the coordinator with that location."""
+        self.kill("coordinator")
+        self.home.recovery = folder
+        self.start("coordinator")
+        eventually(self._answering, what="the coordinator")
+
+    def up(self, **options):
+        if options:
+            plan(self.home, Wishes(**options))
+        self.start("etcd", "coordinator", "node")
+        everyone = {slot.name for slot in self.slots("node", "coordinator")}
+        eventually(lambda: self._answering() >= everyone, what="the nodes")
+        return self
+
+    def down(self):
+        self.kill("coordinator", "node", "etcd")
+
+    def start(self, *targets):
+        if others := set(targets) - _OWN:
+            super().start(*others)
+        if _OWN & set(targets) and self._coordinator is None:
+            (slot,), members = self.slots("coordinator"), self.slots("etcd")
+            options = {
+                "credentials": self.home.credentials,
+                "host": "127.0.0.1",
+                "port": slot.port,
+                "name": slot.name,
+                "machine": slot.machine,
+                "etcd": ",".join(f"127.0.0.1:{member.port}" for member in members),
+                "recovery": self.home.recovery,
+            }
+            command = [*MEDOID, "coordinator", *(f"--{name}={to}" for name, to in options.items() if to)]
+            with self.home.log_file(slot.name).open("a") as log:
+                self._coordinator = subprocess.Popen(command, stdout=log, stderr=log, env=self.env)
+
+    def kill(self, *targets):
+        if _OWN & set(targets) and self._coordinator:
+            self._coordinator.kill()
+            self._coordinator.wait()
+            self._coordinator = None
+        super().kill(*targets)
+
+    def _answering(self):
+        try:
+            status = self.transport().call("GET", "/v1/status", query={"brief": True}, patience=0)
+        except Unavailable:
+            return set()
+        return {each["name"] for each in status["processes"] if each["up"]}
