@@ -137,7 +137,7 @@ class Fuzzer:
         if self.draw.random() < 0.1:
             return self.draw.choice(ODDITIES)
         if schema.get("type") == "array":
-            return [self.value(schema.get("items", {})) for _ in range(self.draw.randint(0, 3))]
+            return [self.value(schema.get("items") or {}) for _ in range(self.draw.randint(0, 3))]
         if schema.get("type") == "object":
             return {self.draw.choice(TEXTS): self.value(schema.get("additionalProperties") or {})}
         fitting = {"integer": NUMBERS, "number": NUMBERS, "string": TEXTS, "boolean": [True, False]}
