@@ -56,7 +56,7 @@ class Files(http.server.BaseHTTPRequestHandler):
             text(name, ["first", *NAMES])
         if way == "chunks":
             body, headers["Transfer-Encoding"] = b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), body), "chunked"
-        elif way != "endless":
+        elif way != "endless" and (way, self.command) != ("terse", "HEAD"):
             headers["Content-Length"] = str(len(body))
         self.send_response(status)
         for header in headers.items():
@@ -122,6 +122,12 @@ def test_an_encoded_stream_that_was_stored_in_part_is_refused(url):
     raw("b.txt", gzip.compress(Path("a.txt").read_bytes())[:-999])
     with pytest.raises(BadRequest, match="ended before"):
         read_ids(f"{url}/labelled/b.txt", "string")
+
+
+@pytest.mark.parametrize("way", ["usual", "terse"])
+def test_a_server_with_ranges_needs_no_room_on_the_disk(url, way, monkeypatch):
+    monkeypatch.delattr(web_files.tempfile, "TemporaryFile")
+    assert read_ids(f"{url}/{way}/a.txt", "string").to_pylist() == NAMES
 
 
 def test_an_empty_file_is_an_empty_list(url):

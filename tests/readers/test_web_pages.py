@@ -63,6 +63,8 @@ def web():
         '<a href="/d/page/{}/"><b>Next page</b> &raquo;</a>',
         '<a href="/list?dir=d&amp;from={}">&rarr;</a>',
         '<a rel="next" href="/list/{}">suivant</a>',
+        '<a href="page-{}.html">weiter</a>',
+        '<a aria-label="Next page" href="/list/{}"><svg></svg></a>',
         '<link rel="next" href="/list/{}">',
         '</list/{}>; rel="next"',
     ],
@@ -79,12 +81,19 @@ def test_pages_that_go_on_past_the_files_come_to_an_end(web):
 
 @pytest.mark.parametrize(("fault", "error"), [(404, BadRequest), (403, BadRequest), (503, Unavailable)])
 def test_a_page_that_fails_is_not_the_last(web, fault, error):
-    web.onward, web.fault = '<a href="?page={}">next</a>', fault
+    web.onward, web.fault = '<a href="?page={}">weiter</a>', fault
     with pytest.raises(error):
         read(web.pattern)
 
 
-@pytest.mark.parametrize("onward", ['<button onclick="go({})">Load more</button>', '<a href="#">Next</a>'])
+@pytest.mark.parametrize(
+    "onward",
+    [
+        '<button onclick="go({})">Load more</button>',
+        '<a href="#">Next</a>',
+        '<input type="submit" value="Next">',
+    ],
+)
 def test_a_listing_that_only_a_browser_can_continue_is_refused(web, onward):
     web.onward = onward
     with pytest.raises(BadRequest, match="name each URL"):

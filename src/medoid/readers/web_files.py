@@ -8,6 +8,7 @@ import tempfile
 import threading
 import weakref
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cache, partial
 from typing import Any, TypeVar
 from urllib.parse import unquote
@@ -96,10 +97,10 @@ class _Remote:
         return os.fstat(self._copy).st_size
 
     def _ask(self) -> dict[str, Any]:
-        try:
-            return fetch(self._url, self._described, "HEAD")
-        except (OSError, Unavailable):  # a signed URL is good for GET alone
-            return fetch(self._url, self._described)
+        with suppress(OSError, Unavailable):  # a signed URL is good for GET alone
+            if (info := fetch(self._url, self._described, "HEAD"))["size"]:
+                return info
+        return fetch(self._url, self._described)
 
     def _described(self, reply: Reply) -> dict[str, Any]:
         size = 0 if self._is_encoded(reply) else int(reply.headers.get("Content-Length", 0))

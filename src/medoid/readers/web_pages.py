@@ -12,6 +12,7 @@ ENDING = re.compile(r"\.[0-9]?[A-Za-z][A-Za-z0-9]*$")
 # Only a link that is not made of pieces.
 _IN_SCRIPT = re.compile(r"""<a\s[^>]*?href=(\\?["'])([-\w@:%.~/=][-+\w@:%.~/=?&;]*)\1""")
 _NAME_WITH_COLON = re.compile(r"(?i)(?!(mailto|javascript|tel|data):)[a-z][-+.a-z0-9]*:(?!/)")
+_NUMBERED_PAGE = re.compile(r"\?.*[0-9].*|(index|page|list)[-_/]?[0-9]+(\.html?|/)")
 _ONWARD = re.compile(r"(?i)[^\w/]*((load |show )?(next|more|older)( \w+)?|[>›»→])[^\w/]*")  # noqa: RUF001
 
 
@@ -29,10 +30,12 @@ class Page(HTMLParser):
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
         given = {name: (value or "").strip() for name, value in attrs}
-        is_next = "next" in given.get("rel", "").split()
-        if is_next or tag == "a" or (tag == "button" and "disabled" not in given):
-            self.links.append((link := given.get("href", ""), "next" if is_next else ""))
-            self._open = None if tag == "link" else link
+        marks = " ".join(given.get(name, "") for name in ("rel", "class", "title", "aria-label"))
+        is_next = bool(re.search(r"(?i)\bnext\b", marks))
+        is_button = tag in ("button", "input") and "disabled" not in given
+        if tag == "a" or is_button or (tag == "link" and is_next):
+            self.links.append((link := given.get("href", ""), "next" if is_next else given.get("value", "")))
+            self._open = None if tag in ("link", "input") else link
 
     def handle_endtag(self, tag: str) -> None:
         if tag in ("a", "button"):
@@ -48,7 +51,7 @@ class Page(HTMLParser):
 def entries_at(folder: str, page_at: Callable[[str], Page]) -> list[dict[str, Any]]:
     """The links to somewhere under a folder, in the form of `ls`. An "other" may be a folder.
 
-    Its further pages are its own URL with any query, and whatever a link such as "next" leads to.
+    Further pages are its own URL with any query, numbered ones, and whatever a link such as "next" leads to.
     """
     top, kinds, seen = f"{folder.rstrip('/')}/", dict[str, str](), set[object]()
     pages, needed, has_control = [top], {top}, False
@@ -72,6 +75,7 @@ def entries_at(folder: str, page_at: Callable[[str], Page]) -> list[dict[str, An
             path = inside.partition("?")[0]
             has_control |= bool(_ONWARD.fullmatch(text) and re.fullmatch("#?|javascript:.*", link))
             is_onward = (_ONWARD.fullmatch(text) or text.isdigit()) and unquote(path).rstrip("/") != text
+            is_onward = is_onward or bool(_NUMBERED_PAGE.fullmatch(inside))
             if inside.startswith("?") or (is_onward and bare.split("/")[0] == heres[0].split("/")[0]):
                 further.append(top + inside if inside else url)
                 needed.update(further[-1:] if is_onward else ())
