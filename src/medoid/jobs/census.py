@@ -78,7 +78,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
     def scan_task(partition: int) -> Task:
         rows = job.rows[partition]
-        memory = share_bytes(job, rows) + list_bytes
+        memory = share_bytes(job, 2 * rows) + list_bytes
         return Task(
             index=partition, partition=partition, attachments=lists, memory=memory, seconds=rows * 5e-8
         )

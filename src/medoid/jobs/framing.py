@@ -31,7 +31,7 @@ def next_stage(job: Job, reports: Reports, fits: bool = True) -> Stage | None:
     lacking = (wanted - before for before in itertools.accumulate(job.rows, initial=0))
     for partition, (rows, count) in enumerate(zip(job.rows, lacking, strict=False)):
         if count > 0 and (partition or not fits):
-            memory = share_bytes(job, rows + min(rows, count)) + (16 << 20)
+            memory = share_bytes(job, 2 * rows + min(rows, count)) + (16 << 20)
             params = msgspec.msgpack.encode(count)
             draws.append(
                 Task(index=len(draws), partition=partition, params=params, memory=memory, seconds=0.01)

@@ -44,7 +44,7 @@ def next_stage(job: Job, reports: Reports, round: int) -> Stage | None:
             index=partition,
             partition=partition,
             attachments=attachments,
-            memory=share_bytes(job, rows + min(rows, listed)) + list_bytes,
+            memory=share_bytes(job, 2 * rows + min(rows, listed)) + list_bytes,
             seconds=(rows + listed) * 5e-8,
         )
 

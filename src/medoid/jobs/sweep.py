@@ -25,7 +25,10 @@ def concatenate(replies: Sequence[Parts]) -> Parts:
 
 
 def share_bytes(job: Job, rows: int) -> int:
-    """The size of so many rows' IDs, hashes and vectors."""
+    """The size of so many rows' IDs, hashes and vectors.
+
+    A task holds its partition twice if that has several segments: as mapped from them, and as gathered.
+    """
     return rows * (job.schema.dim * np.dtype(job.schema.vector_type).itemsize + 64)
 
 

@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 PING = Rpc("ping", type(None), type(None))
 _LONGEST_CALL = 32 << 30  # bytes; twice what a task may hold
-_HELD_WHOLE = 16 << 20
+HELD_WHOLE = 16 << 20
 _FIRST_HEADERS = 60.0  # seconds, at the least
 _TO_FINISH = 0.2  # seconds that requests have once the process is told to stop
 _SECURITY = web.AppKey("security", Security)
@@ -74,7 +74,7 @@ def serve(
         if (size := request.content_length or 0) > _LONGEST_CALL:
             raise TooLarge(f"a call may have {_LONGEST_CALL:,} bytes")
         try:
-            if if_large and size > _HELD_WHOLE:
+            if if_large and size > HELD_WHOLE:
                 call: Any = partial(if_large, *await read_head(request.content, size, rpc.message))
             else:
                 call = partial(handler, *await read_body(request.content, size, rpc.message))

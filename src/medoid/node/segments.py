@@ -8,9 +8,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.net.loops import all_of
+from medoid.net.server import HELD_WHOLE
 from medoid.node.box.board import Board
 from medoid.node.rewriting import Rewrite, in_pieces
 from medoid.node.shelf import Shelf
+from medoid.protocol.copies import COPIES
 from medoid.protocol.fetching import cut, fetch_many
 from medoid.protocol.files import Built, Compact, Erase, FileRef, MadeFrom, Put, Seal, Spread, Trace, Traces
 from medoid.rows.digest import total
@@ -23,6 +25,9 @@ from medoid.storage.container import verify_all
 from medoid.storage.drafts import Draft
 
 _COPIES_IN_MEMORY = 6  # the inputs, the rows as labelled, sorted and merged, their encoding, and the file
+_COPIES_IN_TRANSIT = 1 + 2 * (COPIES - 1)
+"""A seal's inputs as they are sent, and its replicas as they are received and joined. None of these asks for
+room, and a box does about as much of that for others' seals as others do for its own."""
 _PIECES_IN_MEMORY = 4 * _COPIES_IN_MEMORY  # work in pieces leaves most of the memory to others
 _LEAST_PIECE = 1 << 20
 _NO_FILE = memoryview(b"")
@@ -41,7 +46,7 @@ class Segments:
     async def seal(self, order: Seal, bulk: memoryview) -> Built:
         folded = order.segments[len(order.segments) - order.fold :]
         size = order.size + len(bulk) + sum(file.size for file in folded)
-        async with self._board.room(_COPIES_IN_MEMORY * size):
+        async with self._board.room(_COPIES_IN_MEMORY * size + _COPIES_IN_TRANSIT * min(size, HELD_WHOLE)):
             return await self._seal(order, bulk)
 
     async def compact(self, order: Compact, _: memoryview) -> Built:
