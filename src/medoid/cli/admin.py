@@ -135,6 +135,8 @@ def remove(names: tuple[str, ...]) -> None:
     still = {each.name for each in cluster.call("GET", "/v1/status", Status, query={"brief": True}).processes}
     meant = [each.name for each in removable if {each.name, each.machine} & set(names) and not each.spare]
     removed += [name for name in meant if name not in still and name not in removed]
+    coordinators = {each.name for each in processes if each.role == "coordinator"}
+    removed.sort(key=lambda name: (name in coordinators, name))
     if local:
         removed += [each.name for each in spares if {each.name, each.machine} & set(names)]
         lifecycle.retire(Home(), removed)
