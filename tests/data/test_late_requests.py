@@ -14,6 +14,7 @@ from medoid.rows.checks import check_rows
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.cluster import eventually
 from tests.support.held_commits import HeldCommits
+from tests.support.leases import lease_held
 
 
 @pytest.fixture(scope="module")
@@ -77,10 +78,10 @@ async def test_a_sealer_that_wakes_after_another_has_sealed_publishes_nothing(cl
     points = Tracked(cluster)
     points.insert(range(100))
     async with coordinator(cluster) as data:
-        await data.context.lease.renew()  # once: it runs out, as in a pause
-        commits = HeldCommits(data, "heads/")
-        late = asyncio.create_task(data.snapshots.take(points.name, None))
-        await commits.reached.wait()
+        async with lease_held(data):  # then it is gone, as after a pause
+            commits = HeldCommits(data, "heads/")
+            late = asyncio.create_task(data.snapshots.take(points.name, None))
+            await commits.reached.wait()
         points.delete(range(50))
         points.snapshot()
         commits.release.set()
@@ -91,8 +92,7 @@ async def test_a_sealer_that_wakes_after_another_has_sealed_publishes_nothing(cl
 async def test_every_read_that_decides_a_seal_or_a_snapshot_goes_through_the_log(cluster):
     points = Tracked(cluster)
     points.insert(range(100))
-    async with coordinator(cluster) as data:
-        await data.context.lease.renew()
+    async with coordinator(cluster) as data, lease_held(data):
         store, calls = data.context.etcd, []
         send = store.call
 

@@ -13,6 +13,7 @@ from medoid.rows.placement import SPLIT_AT
 from tests.data.helpers import Tracked, coordinator, copies, shares_files
 from tests.support.cluster import eventually
 from tests.support.held_commits import HeldCommits
+from tests.support.leases import lease_held
 
 REQUEST = {"k": 20, "seed": 3}
 
@@ -100,10 +101,10 @@ async def test_a_sealer_that_dies_or_sleeps_just_before_it_splits_changes_nothin
     points.snapshot()
     points.insert(range(1500))
     async with coordinator(cluster) as data:
-        await data.context.lease.renew()  # once: it runs out, as in a pause
-        commits = HeldCommits(data, "heads/")
-        late = asyncio.create_task(data.snapshots.take(points.name, None))
-        await commits.reached.wait()
+        async with lease_held(data):  # then it is gone, as after a pause
+            commits = HeldCommits(data, "heads/")
+            late = asyncio.create_task(data.snapshots.take(points.name, None))
+            await commits.reached.wait()
         points.insert(range(5000))
         assert partitions(points) == 8
         commits.release.set()

@@ -18,7 +18,7 @@ from medoid.cli.launcher.ports import choosing_ports
 from medoid.client.discovery import connect
 from medoid.client.layout import Home, Layout, Slot
 from tests.faults import network
-from tests.support.cluster import MEDOID, clean_env, run_medoid
+from tests.support.cluster import MEDOID, clean_env, run_medoid, start_server
 
 MACHINES = ("m0", "m1", "m2", "m3")
 NODES_EACH = 2
@@ -130,7 +130,7 @@ class Rig:
                     env = clean_env() | (
                         {"MEDOID_KERNEL": next(self._kernels)} if seat.role == "node" else {}
                     )
-                    seat.process = subprocess.Popen(self._command(seat), stdout=log, stderr=log, env=env)
+                    seat.process = start_server(self._command(seat), log, env)
 
     def _command(self, seat):
         members, coordinators = (

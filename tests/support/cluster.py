@@ -46,6 +46,11 @@ def run_medoid(*args, env, code=0, timeout=600, fresh=False, **options):
     return done
 
 
+def start_server(command, log, env):
+    """In a session of its own. Linux shares the cores out by session, and each `medoid up` starts three."""
+    return subprocess.Popen(command, stdout=log, stderr=log, env=env, start_new_session=True)
+
+
 def eventually(condition, timeout=60, what="the condition"):
     """Wait for `condition()` to be true, and return its value. For the steward's work, see `stepping`."""
     deadline = time.monotonic() + timeout

@@ -9,6 +9,7 @@ what another has left behind, unless the file is marked `in_order`.
 
 import collections
 import json
+import os
 from pathlib import Path
 
 import pytest
@@ -48,7 +49,9 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "in_order: the file's tests run on one worker, one after the other")
-    if config.getoption("record_durations") and not hasattr(config, "workerinput"):
+    if hasattr(config, "workerinput"):
+        os.setsid()  # Linux shares the cores out by session: all workers would get as much as one cluster
+    elif config.getoption("record_durations"):
         config.pluginmanager.register(_Recorder())
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import shutil
-import subprocess
 
 import psutil
 
@@ -12,7 +11,7 @@ from medoid.cli.launcher.ports import choosing_ports
 from medoid.client.layout import Home, Layout, Slot
 from medoid.net.peers import open_session
 from medoid.net.security import load_security
-from tests.support.cluster import MEDOID, clean_env, eventually, run_medoid
+from tests.support.cluster import MEDOID, clean_env, eventually, run_medoid, start_server
 
 
 class Machines:
@@ -80,7 +79,7 @@ class Machines:
         place = ["--credentials", self.credentials, "--host", self.host, "--port", self.ports[role, i]]
         with (self.folder / f"{role}-{i}.log").open("a") as log:
             command = list(map(str, [*MEDOID, role, *own, *place, *more]))
-            self.processes[role, i] = subprocess.Popen(command, stdout=log, stderr=log, env=clean_env())
+            self.processes[role, i] = start_server(command, log, clean_env())
         return self.processes[role, i]
 
     def kill(self, role, i):

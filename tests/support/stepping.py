@@ -14,12 +14,11 @@ from types import SimpleNamespace
 from unittest import mock
 
 from medoid.catalog.backups import is_being_restored
-from medoid.catalog.lease import RENEW_EVERY
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.steward import garbage, steward
 from medoid.errors import NotFound, Unavailable
-from medoid.net.loops import every, running
 from tests.data.helpers import coordinator
+from tests.support.leases import lease_held
 
 _MOST_ROUNDS = 60
 _STEP = 3  # seconds from round to round; the longest tick of a live steward
@@ -58,10 +57,8 @@ class Stepper:
             mock.patch.object(steward, "_rest_since", lambda *_: 0),
         ):
             retention = self._cluster.layout.retention
-            async with coordinator(self._cluster, **retention) as data, contextlib.AsyncExitStack() as stack:
+            async with coordinator(self._cluster, **retention) as data, lease_held(data):
                 await data.clock.refresh()
-                await (lease := data.context.lease).renew()  # to seal
-                await stack.enter_async_context(running(every(RENEW_EVERY, lease.renew)))
                 with contextlib.suppress(NotFound):
                     store = data.context.etcd
                     for stored in [] if await is_being_restored(store) else await PURGES.scan(store):
