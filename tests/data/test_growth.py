@@ -7,7 +7,7 @@ from medoid.catalog import etcd
 from medoid.catalog.data import BLOBS
 from medoid.catalog.layout import FRAMES
 from tests.data.helpers import Tracked, coordinator, copies
-from tests.support.cluster import eventually
+from tests.support.stepping import Stepper
 
 
 def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
@@ -40,9 +40,11 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
         points.insert([step, 10_000 + step])
         last = points.snapshot()
     assert all(len(partition.segments) <= 9 for partition in points.layout().partitions)
+    steward = Stepper(cluster).take_over()
     for round in (0, 1, 3, 4, 5):
         points.call("DELETE", f"/snapshots/v{round}")
-    eventually(lambda: {blob.key for blob in asyncio.run(frames())} <= {its_frame}, timeout=120)
+    steward.run_until(lambda: {blob.key for blob in asyncio.run(frames())} <= {its_frame}, within=120)
+    kept_until -= steward.seconds
     if not has_its_frame():
         points.call("POST", "/snapshots", {"name": "v2", "request_id": "v2"})  # which makes it again
 
@@ -58,22 +60,24 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
             ).succeeded
 
     last = points.snapshot()
-    eventually(lambda: asyncio.run(pinned("pin")))
-    eventually(lambda: [found["name"] for found in points.call("GET", "/snapshots")] == ["v2", last])
+    assert asyncio.run(pinned("pin"))
+    steward.run_until(lambda: [found["name"] for found in points.call("GET", "/snapshots")] == ["v2", last])
 
     def segments():
         return [segment for partition in points.layout().partitions for segment in partition.segments]
 
     # The rows of v2 and of today. The 60 that small inserts replaced are too few to be worth a merge.
-    eventually(lambda: sum(segment.versions for segment in segments()) <= 10_000 + 10_060 + 60)
-    # Besides segments: the layout, two manifests and v2's frame.
-    eventually(
-        lambda: len(copies(cluster)) == 3 * (len(segments()) + 4) + 1, timeout=120, what="garbage collection"
+    steward.run_until(lambda: sum(segment.versions for segment in segments()) <= 10_000 + 10_060 + 60)
+    # Besides segments: v2's frame, the layout and two manifests on all four machines, and the stranger.
+    steward.run_until(
+        lambda: len(copies(cluster)) == 3 * (len(segments()) + 1) + 4 * 3 + 1,
+        within=120,
+        what="garbage collection",
     )
     assert stranger.exists()
     points.check("v2", last)
     asyncio.run(pinned("unpin"))
-    eventually(lambda: len(points.call("GET", "/snapshots")) == 1)
+    steward.run_until(lambda: len(points.call("GET", "/snapshots")) == 1)
 
     async def history_is_gone():
         async with cluster.etcd() as store:
@@ -82,4 +86,4 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
             except etcd.Refused:
                 return True
 
-    eventually(lambda: asyncio.run(history_is_gone()))
+    steward.run_until(lambda: asyncio.run(history_is_gone()))

@@ -15,6 +15,7 @@ from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.cluster import eventually
 from tests.support.held_commits import HeldCommits
 from tests.support.leases import lease_held
+from tests.support.stepping import Stepper
 
 
 @pytest.fixture(scope="module")
@@ -43,7 +44,9 @@ async def test_a_commit_that_etcd_runs_again_after_the_seal_changes_nothing(clus
     points.check()
 
 
-async def test_a_batch_that_is_collected_before_its_commit_arrives_is_written_again(cluster):
+async def test_a_batch_that_is_collected_before_its_commit_arrives_is_written_again(start_cluster):
+    cluster = start_cluster(nodes=4)
+    steward = await asyncio.to_thread(Stepper(cluster).take_over)
     points = Tracked(cluster)
     async with coordinator(cluster) as data:
         commits = HeldCommits(data, "batches/")
@@ -52,7 +55,7 @@ async def test_a_batch_that_is_collected_before_its_commit_arrives_is_written_ag
         )
         await commits.reached.wait()
         assert copies(cluster, "batch")
-        await asyncio.to_thread(eventually, lambda: not copies(cluster, "batch"), 120)
+        await asyncio.to_thread(steward.run_until, lambda: not copies(cluster, "batch"), 120)
         commits.release.set()
         await late
         assert len(commits.held) == 2

@@ -11,9 +11,9 @@ from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows
 from medoid.rows.placement import SPLIT_AT
 from tests.data.helpers import Tracked, coordinator, copies, shares_files
-from tests.support.cluster import eventually
 from tests.support.held_commits import HeldCommits
 from tests.support.leases import lease_held
+from tests.support.stepping import Stepper
 
 REQUEST = {"k": 20, "seed": 3}
 
@@ -58,7 +58,9 @@ def test_a_collection_that_was_told_nothing_splits_and_one_that_was_told_a_count
         collection.drop()
 
 
-def test_old_snapshots_keep_their_rows_and_subsets_while_files_are_shared_and_afterward(cluster):
+def test_old_snapshots_keep_their_rows_and_subsets_while_files_are_shared_and_afterward(start_cluster):
+    cluster = start_cluster(nodes=4)
+    steward = Stepper(cluster).take_over()
     points, counts = growing(cluster, partitions=3), []
     for number, stop in enumerate([3000, 3400, 7000, 30_000]):
         points.insert(range(len(points.rows) // 2, stop))
@@ -70,8 +72,8 @@ def test_old_snapshots_keep_their_rows_and_subsets_while_files_are_shared_and_af
     held = points.delete([5, 3200, 20_000])["snapshots"]
     assert {name: held[name] for name in ("v0", "v1", "v3")} == {"v0": 1, "v1": 2, "v3": 3}
 
-    eventually(lambda: not shares_files(points.layout()), what="each part to get its own files")
-    cluster.wait_healthy()
+    steward.run_until(lambda: not shares_files(points.layout()), what="each part to get its own files")
+    steward.run_until(cluster.is_healthy, within=120)
     firsts = [part.homes[0] for part in points.layout().partitions]
     assert {firsts.count(node.name) for node in cluster.slots("node")} == {12}
     points.check()

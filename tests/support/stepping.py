@@ -29,6 +29,8 @@ class Stepper:
 
     def __init__(self, cluster):
         self._cluster = cluster
+        self.seconds = 0
+        """That have passed in `run_until`."""
 
     def take_over(self):
         async def claim():
@@ -82,6 +84,7 @@ class Stepper:
                         if value := await asyncio.to_thread(condition):
                             return value
                         let_pass(_STEP)
+                        self.seconds += _STEP
                         await data.clock.advance(_STEP, data.context.config.request_ttl)
                         await data.clock.refresh()
                         await data.sealer.seal_what_is_due()
