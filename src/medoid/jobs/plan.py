@@ -12,7 +12,7 @@ ALGORITHM_VERSION = 5
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     """The stage to run now, or None if the job is done. Raises BadRequest if it can never be done."""
     if stage := kind_named(job.kind).next_stage(job, reports):
-        _check_memory(stage)
+        check_memory(stage)
     return stage
 
 
@@ -25,7 +25,7 @@ def largest_sure_stage(job: Job) -> Stage:
     kind = kind_named(job.kind)
     stages = kind.sure_stages(job) if kind.sure_stages else filter(None, [kind.next_stage(job, {})])
     stage = max(stages, key=_memory)
-    _check_memory(stage)
+    check_memory(stage)
     return stage
 
 
@@ -33,7 +33,7 @@ def _memory(stage: Stage) -> int:
     return max(task.memory for task in stage.tasks)
 
 
-def _check_memory(stage: Stage) -> None:
+def check_memory(stage: Stage) -> None:
     if (memory := _memory(stage)) > TASK_MEMORY:
         raise TooLarge(
             f"a task of the stage {stage.name!r} would need {memory / 2**30:.1f} GiB of memory, and the "
