@@ -13,11 +13,12 @@ from msgspec.structs import replace
 
 import medoid
 from medoid.catalog.data import HEADS, SEALERS
-from medoid.catalog.etcd import delete, put
+from medoid.catalog.etcd import delete, put, read
 from medoid.catalog.member import audit
 from medoid.catalog.member.admission import STANCE
 from medoid.catalog.member.config import keeper_address, name_of
 from medoid.catalog.member.notice import BUSY
+from medoid.catalog.member.originals import open_catalog
 from medoid.catalog.member.program import find_etcd
 from medoid.catalog.member.seats import COMMIT, PROGRESS
 from medoid.errors import Unavailable
@@ -246,6 +247,27 @@ async def test_a_copy_of_damaged_history_does_not_outvote_the_sound_member(tmp_p
         assert (await member_ids(store))[2] == before[2]
 
 
+async def send_damage_to_a_voter(machines, store, ids, pattern):
+    """A follower is paused until the leader's log has moved on. Returns the leader, and that follower."""
+
+    async def status(i):
+        return await store.call_member(store.urls[i], "maintenance/status", {}, 60)
+
+    away = (ids.index((await status(0))["leader"]) + 1) % 3
+    keeper = psutil.Process(machines.processes["etcd", away].pid)
+    paused = [keeper, *keeper.children()]
+    for process in paused:
+        process.suspend()
+    store.leave(store.urls[away])
+    while int((await status((away + 1) % 3))["raftIndex"]) < 10_300:
+        await asyncio.gather(*(store.call(*COMMIT, 60, confirm=False) for _ in range(200)))
+    leader = ids.index((await status((away + 1) % 3))["leader"])
+    flip_on_disk(machines.data_dir("etcd", leader), pattern)
+    for process in paused:
+        process.resume()
+    return leader, away
+
+
 async def test_a_voter_that_is_sent_the_leaders_damage_does_not_outvote_the_sound_member(tmp_path):
     """It is paused until the leader's log has moved on, so its keeper sees no start."""
     with Machines(tmp_path, count=3) as machines:
@@ -254,22 +276,7 @@ async def test_a_voter_that_is_sent_the_leaders_damage_does_not_outvote_the_soun
         async with machines.etcd() as store:
             ids = await member_ids(store)
             await store.txn((), [put("precious", b"the right value")])
-
-            async def status(i):
-                return await store.call_member(store.urls[i], "maintenance/status", {}, 60)
-
-            away = (ids.index((await status(0))["leader"]) + 1) % 3
-            keeper = psutil.Process(machines.processes["etcd", away].pid)
-            paused = [keeper, *keeper.children()]
-            for process in paused:
-                process.suspend()
-            store.leave(store.urls[away])
-            while int((await status((away + 1) % 3))["raftIndex"]) < 10_300:
-                await asyncio.gather(*(store.call(*COMMIT, 60, confirm=False) for _ in range(200)))
-            leader = ids.index((await status((away + 1) % 3))["leader"])
-            flip_on_disk(machines.data_dir("etcd", leader), rb"the (r)ight value")
-            for process in paused:
-                process.resume()
+            leader, away = await send_damage_to_a_voter(machines, store, ids, rb"the (r)ight value")
 
             async def is_mended():
                 return (await member_ids(store))[leader] != ids[leader]
@@ -278,3 +285,28 @@ async def test_a_voter_that_is_sent_the_leaders_damage_does_not_outvote_the_soun
             assert (await member_ids(store))[3 - away - leader] == ids[3 - away - leader]
             for url in store.urls:
                 assert (await until(partial(store.get_from, url, "precious"))).value == b"the right value"
+
+
+async def test_a_voters_fresh_copy_confirms_no_damage(tmp_path):
+    """The keepers' comparisons are held up, so that the copy stays unvetted."""
+    with Machines(tmp_path, count=3) as machines:
+        for i in range(3):
+            machines.start("etcd", i)
+        async with machines.etcd() as store:
+            ids, urls = await member_ids(store), store.urls
+            await store.txn((), [put("precious", b"an earlier value")])
+            await store.txn((), [put("precious", b"the right value")])
+            await store.call("kv/compaction", {"revision": store.revision, "physical": True})
+            right = await store.get("precious")
+            await store.txn((), [BUSY.put("", Address("127.0.0.1", 1))])
+            for number in range(130):
+                await store.txn((), [put(f"ballast/{number}", bytes(130_000))])
+            leader, away = await send_damage_to_a_voter(machines, store, ids, rb"/medoid/precious\x10(.)")
+            damaged = await until(partial(store.get_from, urls[away], "precious"))
+            assert damaged == await until(partial(store.get_from, urls[leader], "precious")) != right
+
+            order = [urls[leader], urls[3 - away - leader], urls[away]]  # the last is the first witness
+            async with open_catalog(order, load_security(machines.credentials, tls=True)) as catalog:
+                await catalog.txn((), ())
+                with pytest.raises(Unavailable):
+                    await catalog.call("kv/txn", {"success": [read("precious")]}, patience=0)

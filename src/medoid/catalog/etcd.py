@@ -8,7 +8,8 @@ counts as not answering unless its answer passes two checks:
 
 - Each value ends in a digest of itself and its key.
 - A second member reads the same at the same revision, which covers revisions and absence too. A transaction
-  that compares leaves a note of the branch that it took, and that note is among what is read.
+  that compares leaves a note of the branch that it took, and that note is among what is read. If one of the
+  two may be a copy of the other, the third must not contradict them.
 """
 
 import asyncio
@@ -75,6 +76,10 @@ class LeaseEnded(Unavailable):
 
 class Fenced(Unavailable):
     """A write was stopped by its task's `Fence`."""
+
+
+class _Contradicted(Unavailable):
+    """Another member gave another answer."""
 
 
 class Entry(msgspec.Struct, frozen=True, gc=False):
@@ -284,7 +289,13 @@ def next_page_limit(limit: int, size: int) -> int:
 
 
 class Etcd:
-    def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession, wary: bool = True) -> None:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        session: aiohttp.ClientSession,
+        wary: bool = True,
+        are_originals: Callable[[Sequence[str]], Awaitable[bool]] | None = None,
+    ) -> None:
         """One that is not `wary` takes one member's word, about any catalog. That is for the keepers, who
         must act just when members disagree."""
         self.urls = list(urls)
@@ -301,6 +312,7 @@ class Etcd:
         self._failing_since = math.inf
         self._behind: set[str] = set()
         self._wary = wary
+        self._are_originals = are_originals
         self._founding: bytes | None = None
         self._session = session
         self._current = self.urls[0]
@@ -593,14 +605,22 @@ class Etcd:
         async def ask(url: str) -> str:
             if not await agrees(url):
                 self.disputed = f"{member} and {url}", time.monotonic()
-                raise Unavailable(f"{url} says otherwise")
+                raise _Contradicted(f"{url} says otherwise")
             return url
 
         known = [*self.urls, *self.configured]
         others = [url for url in dict.fromkeys([self._witness, *known]) if url != member and url in known]
-        self._witness = await Hedges(len(others)).first_answer(
+        self._witness = witness = await Hedges(len(others)).first_answer(
             (partial(ask, url) for url in others), wait, f"no other member confirms the answer of {member}"
         )
+        if self._are_originals and not await self._are_originals([member, witness]):
+            for third in (url for url in self.urls if url not in (member, witness)):
+                try:
+                    await ask(third)
+                except _Contradicted:
+                    raise
+                except Unavailable:  # these two are then all that there is to go by
+                    continue
 
     async def call_member(self, url: str, path: str, body: dict[str, Any], timeout: float) -> dict[str, Any]:
         reply = await self.call_unchecked(url, path, body, timeout)
