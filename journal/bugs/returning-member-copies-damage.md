@@ -10,5 +10,19 @@
   record back. It now compares its own copy too, and copies the other member if that differs. It is no witness until the other two files have one hash.
 - **Tests.** `tests/faults/test_catalog_damage.py`, the last two.
 - **Cost.** A defragmented file looked the same, until `defragmented-member-gives-up-disk`. A member that was long away is a learner for a while.
-- **Limit.** After a pause or a cut, the copy votes for as long as that comparison takes. Meanwhile it can confirm a damaged key or revision, though not a damaged value.
 - **Not chosen.** Looking for impossible records before giving up a disk. It misses a bit that makes another possible revision, and leaves two damaged members in place.
+
+## The moments before the comparison
+
+After a pause or a cut, the copy voted for as long as that comparison took, and could confirm a damaged key or revision meanwhile. That had only been read from the code.
+With the keepers' comparisons held up, it shows every time: the leader and its copy both give a record another revision of creation, and a coordinator believed them.
+
+- **Fix.** A coordinator knows which members have answered it within the last second. Those cannot have lagged by 5,000 entries. For any other it asks the keeper, which looks at the
+  database's file just then. While one of the two that agree may be a copy, the third is asked too, and must not contradict them.
+- **Cost.** One call to a keeper whenever a coordinator turns to another member, and none while it stays with the same two.
+- **What is left.** If the third member gives no answer at all, the two are believed. That takes three faults at once: damage, a long pause, and a member that is down.
+  Refusing there would stop a cluster with no damage whenever one member returned while another was away.
+- **Not chosen.** Asking all three members every time, which adds half to etcd's reads. Having the keeper stop a member that it has seen cut off, which does nothing for a pause,
+  since both wake together.
+- **Test.** `test_a_voters_fresh_copy_confirms_no_damage`. My first version paused all three keepers to hold the moment still, and hung once in two runs. I did not find out why;
+  my guess is the pipe for etcd's log, which a paused keeper does not empty.
