@@ -9,3 +9,4 @@
 - **Test.** `tests/readers/test_kept.py`. By hand: all 64 pairs of 8 files from pyarrow, polars and DuckDB were refused, and 32,000 damaged footers ended no process.
 - **Cost.** A file with indexes has as many bytes read again.
 - **Tried.** Asking Arrow for the columns' offsets, which ends the process on some damaged footers.
+- **Since.** A Parquet file within a cell is no longer told from an appended one ([what-files-hold](../what-files-hold.md)).

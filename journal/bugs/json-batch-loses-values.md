@@ -8,3 +8,4 @@
 - **Test.** `tests/readers/test_kept.py`.
 - **Cost.** None that was noticed.
 - **Tried.** Refusing uneven lists in a list of IDs too: a result's own JSON has them.
+- **Since.** Only short values at the top are now shared, and a list of another length is left out ([what-files-hold](../what-files-hold.md)).

@@ -7,3 +7,4 @@
 - **Test.** `tests/readers/test_look_alikes.py`.
 - **Cost.** None.
 - **Tried.** Nothing that failed.
+- **Since.** The case for `shape` is gone: any list of another length is left out ([what-files-hold](../what-files-hold.md)).

@@ -6,3 +6,4 @@
 - **Fix.** A file that is one object, with an ID and any list that has no floats, is no list of IDs. A line of JSONL, an entry of a list, and metadata are rows as before.
 - **Test.** `tests/readers/test_rare_inputs.py`.
 - **Cost.** One row with a list of tags, saved alone as `.json`, is refused as a list of IDs.
+- **Since.** Any other key now refuses such an object ([what-files-hold](../what-files-hold.md)).

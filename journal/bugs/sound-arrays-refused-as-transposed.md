@@ -11,3 +11,4 @@
 - **Open.** Transposed points with no negative value, or each with a mean of 0, still get the note. They are the very arrays that pooled or standardised
   features make, so no test of the values can refuse one and read the other. An `.npy` holds nothing else: its order flag is set by any `.T`, also the one that puts the points in rows.
   The first has a test that is expected to fail.
+- **Since.** The refusal now needs a model's width in rows and none in columns ([what-files-hold](../what-files-hold.md)).

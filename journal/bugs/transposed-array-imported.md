@@ -8,3 +8,4 @@
   ([sound-arrays-refused-as-transposed](sound-arrays-refused-as-transposed.md)).
 - **Test.** `tests/readers/test_kept.py`.
 - **Cost.** A few hundred raw images may need `--vector-column '*'`.
+- **Since.** Other counts than a model's width now get a note ([what-files-hold](../what-files-hold.md)).

@@ -81,6 +81,18 @@ def test_lists_are_told_apart_over_http(cluster, collection, sizes, cause):
         cluster.transport().call("POST", "/v1/jobs", JobInfo, job)
 
 
+def test_a_stray_space_hides_no_id(collection):
+    path = save("a.txt", [IDS[0], f"{IDS[1]} ", "  "])
+    with pytest.raises(BadRequest, match=r"'images/1\.jpg '"):
+        medoid.Points(X, IDS).select(3, exclude=path)
+    with pytest.raises(BadRequest, match="remove the spaces"):
+        collection.delete(path)
+    collection.insert([f"{IDS[1]} "], X[:1])
+    assert len(collection.select(31, exclude=path).ids) == 29
+    collection.delete(path)
+    assert collection.snapshot().rows == 29
+
+
 FAILED = [
     "version https://git-lfs.github.com/spec/v1\noid sha256:00\nsize 60\n",
     "\ufeff\n\n<!DOCTYPE html>\n<p>Sign in",

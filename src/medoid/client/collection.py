@@ -12,6 +12,7 @@ from typing import Any, Unpack
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from medoid.api.collections import (
     MAX_DELETE,
@@ -52,6 +53,7 @@ from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.describe import Description
+from medoid.rows.ids import are_padded, show_id
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import hash_ids, last_write_order
 from medoid.rows.schema import ID, Schema
@@ -183,8 +185,8 @@ class Collection:
         A file that holds no ID, as a failed command leaves it, is refused unless `allow_empty` is true.
         """
         distinct = as_ids(ids, self.schema, self._read_ids).unique()
-        if isinstance(ids, str | os.PathLike) and not (len(distinct) or allow_empty):
-            raise BadRequest(f"{shown(ids)} holds no ID to delete. If that is meant, add --allow-empty")
+        if isinstance(ids, str | os.PathLike):
+            self._refuse_miss(shown(ids), distinct, allow_empty)
         total = Deleted(rows=0, ticket=self._ticket[0])
         for start in range(0, len(distinct), MAX_DELETE):
             message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge, dry_run)
@@ -206,6 +208,19 @@ class Collection:
         return msgspec.structs.replace(
             total, purges=[self._await_purge(each, progress) for each in total.purges]
         )
+
+    def _refuse_miss(self, file: str, ids: pa.Array, allow_empty: bool) -> None:
+        def matched(some: pa.Array) -> int:
+            return sum(each.matched or 0 for each in self.delete(some, purge=True, dry_run=True).purges)
+
+        if not (len(ids) or allow_empty):
+            raise BadRequest(f"{file} holds no ID to delete. If that is meant, add --allow-empty")
+        padded = ids.filter(are_padded(ids))
+        if len(padded) and matched(pc.utf8_trim_whitespace(padded)) > matched(padded):
+            raise BadRequest(
+                f"{file} has IDs with a space at an end, such as {show_id(padded[0].as_py())}, while the "
+                "rows have none there; remove the spaces"
+            )
 
     def _read_ids(self, path: str) -> pa.ChunkedArray:
         info = self.refresh()  # an import may have brought other columns since

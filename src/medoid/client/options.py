@@ -17,7 +17,7 @@ from medoid.readers import ReadOptions, Source, open_source
 from medoid.readers.files import shown
 from medoid.rows.filters import all_of
 from medoid.rows.foreign import is_dataset, native
-from medoid.rows.ids import cast_ids
+from medoid.rows.ids import are_padded, cast_ids
 from medoid.rows.schema import Schema
 
 Paths: TypeAlias = PathLike | Iterable[PathLike]
@@ -156,6 +156,9 @@ def list_option(name: str, options: Mapping[str, Any], schema: Schema, read_file
             raise BadRequest(
                 f"{which} holds no ID to exclude. If that is meant, add --allow-unmatched-exclude"
             )
+        for ids in list(lists) if name == "exclude" else ():  # a stray space must not hide among sound IDs
+            if 0 < len(padded := ids.filter(are_padded(ids))) < len(ids):
+                lists.append(padded)
         return lists
 
     lists = list(options[name]) if isinstance(options[name], Iterator) else options[name]

@@ -72,6 +72,14 @@ def cast_ids(ids: Any, id_type: IdType) -> pa.Array:
     return cast.combine_chunks() if isinstance(cast, pa.ChunkedArray) else cast
 
 
+def are_padded(ids: pa.Array) -> pa.Array:
+    """Marks texts with a space at an end, which may be part of the ID or a slip."""
+    if not is_text(ids.type):
+        return pa.repeat(False, len(ids))
+    trimmed = pc.utf8_trim_whitespace(ids)
+    return pc.and_(pc.not_equal(trimmed, ids), pc.not_equal(trimmed, ""))
+
+
 def refuse_mask(ids: Column) -> None:
     if _is_mask(ids):
         raise BadRequest("the list holds only 0 and 1, as a mask does; give the IDs, as np.flatnonzero does")
