@@ -1,6 +1,5 @@
 """A URL's password or signed query is used to fetch the file, and shows nowhere."""
 
-import asyncio
 import base64
 import http.server
 import re
@@ -16,9 +15,11 @@ from msgspec.structs import replace
 import medoid
 from medoid.api.collections import BeginImport, ImportInfo
 from medoid.catalog.data import IMPORTS
+from medoid.coordinator.steward.migration import MIGRATED, migrate
 from medoid.errors import without_credentials
 from medoid.readers import ReadOptions, open_source
 from tests.client.helpers import attempt, cli, cli_json
+from tests.data.helpers import coordinator
 from tests.readers.saving import IDS, ROWS, X, npy, text
 
 SECRET = "hunter2"
@@ -165,9 +166,10 @@ async def test_what_an_earlier_release_stored_is_hidden_and_then_erased(client, 
         )
         (shown,) = client._transport.call("GET", f"/v1/collections/{name}/imports")
         assert (shown["source"], shown["fingerprint"]) == ("https://***@host/a.parquet", "***")
-        async with asyncio.timeout(120):
-            while (await IMPORTS.get(store, key)).record.source != shown["source"]:
-                await asyncio.sleep(0.2)
+        async with coordinator(cluster) as data:
+            await store.txn((), [MIGRATED.delete("")])  # which that release never wrote
+            await migrate(data)
+        assert (await IMPORTS.get(store, key)).record.source == shown["source"]
     assert collection.begin_import(BeginImport(fingerprint="f")).import_id == begun.import_id
 
 

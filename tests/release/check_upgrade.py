@@ -97,7 +97,9 @@ class Upgrading(Rig):
 
     def _command(self, seat):
         command = super()._command(seat)
-        return command if seat in self.upgraded else self.release.command + command[len(MEDOID) :]
+        if seat not in self.upgraded:
+            return self.release.command + command[len(MEDOID) :]
+        return command + ["--recovery", str(self.folder / "recovery")] * (seat.role == "coordinator")
 
 
 def check_an_old_coordinator_adopts(rig, new_url, old_url):
@@ -177,8 +179,7 @@ def test_a_machine_at_a_time(order, release, old, tmp_path):
                 check_a_new_coordinator_adopts(rig, old, new_url, old_url)
                 for run, url in (keepsakes.old, new_url), (keepsakes.new, new_url), (keepsakes.old, old_url):
                     keepsakes.back_up(partial(run, url=url), load.named_snapshots())
-                keepsakes.await_purges()  # they end while the releases are mixed
-                keepsakes.purge_with_each(new_url, old_url)  # and these meet the rest of the upgrade
+                keepsakes.purge_a_note(keepsakes.old, url=f"{old_url},{new_url}")  # of those backups too
         end(load, keepsakes, lose_catalog, single_faults=True)
 
 

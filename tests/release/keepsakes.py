@@ -71,10 +71,6 @@ class Keepsakes:
         command = ["delete", "notes", "--ids", file, "--purge"]
         self._purges.append(ThreadPoolExecutor(1).submit(run, *command, timeout=900, **options))
 
-    def purge_with_each(self, new_url, old_url):
-        self.purge_a_note(self.new, url=f"{new_url},{old_url}")
-        self.purge_a_note(self.old, url=f"{old_url},{new_url}")
-
     def await_purges(self):
         for purge in self._purges:
             purge.result()
@@ -94,7 +90,9 @@ class Keepsakes:
         run("catalog", "backup", self.backups[-1][0], "--keep", 20)
 
     def check_while_mixed(self, new_url, old_url):
-        self.purge_with_each(new_url, old_url)
+        """A new coordinator refuses a purge. One that an old one takes must outlast the upgrade."""
+        assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
+        self.purge_a_note(self.old, url=f"{old_url},{new_url}")
         self.new("jobs", "keep", self._result["job"], url=new_url)
         wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}
         pq.write_table(

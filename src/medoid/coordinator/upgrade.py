@@ -13,10 +13,8 @@ from medoid.coordinator.members import NODES
 from medoid.errors import Conflict, Error
 from medoid.net.loops import every
 from medoid.protocol.coordinators import is_running
+from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.release import LEAST_BESIDE, RELEASE
-
-RELEASE_0_3 = 3
-RELEASE_0_4 = 4
 
 
 def is_known_finished(context: Context) -> bool:
@@ -31,7 +29,11 @@ async def is_finished(context: Context) -> bool:
 
 async def require_finished(context: Context, what: str) -> None:
     """For a request that cannot be carried out in the earlier format."""
-    _refuse(what, await _finish(context))
+    if earlier := await _finish(context):
+        raise Conflict(
+            f"{what} must wait until the upgrade is finished, and an earlier release still runs on "
+            f"{some_of(earlier)}. If one is gone for good, forget it with `medoid nodes remove NAME`"
+        )
 
 
 async def watch(context: Context) -> None:
@@ -95,41 +97,13 @@ async def _raise_least(context: Context, release: int, when: list[Compare]) -> N
         await shut_out_before(context.etcd, release, [*when, *unchanged], clock)
 
 
-def _refuse(what: str, earlier: list[str]) -> None:
-    if earlier:
-        raise Conflict(
-            f"{what} must wait until the upgrade is finished, and an earlier release still runs on "
-            f"{some_of(earlier)}. If one is gone for good, forget it with `medoid nodes remove NAME`"
-        )
-
-
-async def not_upgraded(context: Context, least: int, nodes: bool = False) -> list[str]:
-    """The coordinators, and with `nodes` those too, that last ran a release before `least`."""
-    releases = [(each.name, each.release) for each in await coordinators.list_all(context.etcd)]
-    if nodes:
-        await context.members.refresh()
-        releases += [(each.name, each.release) for each in context.members.nodes.values()]
-    return [name for name, release in releases if release < least]
-
-
-async def require_upgraded(context: Context, what: str, least: int, nodes: bool = False) -> None:
-    _refuse(what, await not_upgraded(context, least, nodes))
-
-
 async def shut_out(context: Context) -> list[str]:
     """For `status`: the processes that have gone back since the upgrade was finished."""
-    least = await LEAST_RELEASE.get(context.etcd, "")
-    if least and (names := await not_upgraded(context, least.record, nodes=True)):
+    await context.members.refresh()
+    known: list[coordinators.CoordinatorInfo | NodeInfo] = [
+        *await coordinators.list_all(context.etcd),
+        *context.members.nodes.values(),
+    ]
+    if names := [each.name for each in known if each.release < context.members.least_release]:
         return [f"An earlier release than the cluster's data needs last ran on {some_of(names)}: upgrade it."]
     return []
-
-
-class Finished:
-    """Whether no process of a release before `least` can join any more."""
-
-    def __init__(self, context: Context, least: int) -> None:
-        self._context = context
-        self._least = least
-
-    async def __call__(self) -> bool:
-        return self._context.members.least_release >= self._least or await is_finished(self._context)

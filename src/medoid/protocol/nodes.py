@@ -42,12 +42,7 @@ class NodeInfo(StatesRelease, frozen=True, kw_only=True, dict=True):
     @property
     def origin(self) -> str:
         """The URL of its port."""
-        return self.url.removesuffix(node_url("", self.name)) if self.is_named else self.url
-
-    @property
-    def is_named(self) -> bool:
-        """Whether no other node answers at its URL. Up to release 0.3, any node on that port did."""
-        return bool(urlsplit(self.url).path)
+        return self.url.removesuffix(node_url("", self.name))
 
     def has_address_of(self, other: "NodeInfo") -> bool:
         return urlsplit(self.url).netloc == urlsplit(other.url).netloc
