@@ -36,7 +36,9 @@ def shrunk():
         mock.patch.object(merge, "_MOST_EDGES", 100_000),
         mock.patch.object(Costs, "room", lambda _, picks: max(1500, 2 * picks)),
         mock.patch.object(Costs, "most_visits", lambda _, rows, *__: rows % 2 * 10**9),
-        mock.patch.object(avoid, "is_dear", lambda _, inputs, rows: bool(inputs.avoided) and rows > 2000),
+        mock.patch.object(
+            avoid, "is_dear", lambda _, inputs, rows: "avoided" in inputs.pulled and rows > 2000
+        ),
     ):
         yield
 
