@@ -44,10 +44,12 @@ async def test_files_are_written_listed_and_deleted(tmp_path, scheme):
     await location.write("b/c", b"two")
     assert not await location.create("b/c", b"three")
     assert await location.create("b/a", b"four")
-    (tmp_path / "new/a/b/.cut-short.partial").touch()
+    for name in "a", "c":
+        (tmp_path / f"new/a/b/.{name}.1-abc.partial").touch()
     assert (await location.read("b/c"), await location.names("b")) == (b"two", ["a", "c"])
     await location.delete("b/c")
     assert (await location.names(), await location.names("b")) == (["b"], ["a"])
+    assert [path.name for path in tmp_path.rglob("*.partial")] == [".a.1-abc.partial"]
 
 
 async def test_one_of_many_creates_wins_and_only_the_owner_can_read_it(tmp_path):

@@ -123,7 +123,9 @@ class HeldBackup(msgspec.Struct, kw_only=True, frozen=True):
 
     id: str
     left: int
-    """How many more backups must be saved before it is released."""
+    """How many more backups of its own kind must be saved before it is released."""
+    automatic: bool = False
+    """The cluster has made it by itself, and keeps it in the recovery location."""
     saved: bool = False
     whole: bool = False
     """Each of its files was on some node. Only such a backup counts against earlier ones."""
@@ -131,15 +133,33 @@ class HeldBackup(msgspec.Struct, kw_only=True, frozen=True):
     """It is from before a restore. A backup of release 0.2.0 or earlier may then be kept and not listed."""
 
 
+class LostBackup(msgspec.Struct, kw_only=True, frozen=True):
+    """An automatic backup in the recovery location, of a lost catalog whose rows the nodes hold."""
+
+    catalog: str
+    id: str
+    created: float
+    """In Unix time."""
+
+
+class ListBackups(msgspec.Struct, forbid_unknown_fields=True):
+    lost: bool = False
+    """Also look for those of lost catalogs."""
+
+
 class HeldBackups(msgspec.Struct, kw_only=True):
     catalog: str
     backups: list[HeldBackup]
     """Oldest first."""
+    lost: list[LostBackup] = []
+    """Likewise, for each catalog."""
 
 
 class ReleaseQuery(msgspec.Struct, forbid_unknown_fields=True):
     through: str | None = None
     """The last backup to release, so that a request that arrives late spares those made since."""
+    automatic: bool = False
+    """Only those that the cluster has made by itself."""
 
 
 class Abandon(msgspec.Struct, forbid_unknown_fields=True):

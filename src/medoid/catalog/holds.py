@@ -2,6 +2,7 @@
 
 A hold is a blob that lists a backup's files. One record lists the holds, oldest first. Making a backup
 releases nothing: only word that a whole one is safely stored counts against those before it, and only once.
+Automatic backups count only against each other, and so do an operator's.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -22,6 +23,9 @@ HOLDS = "holds/"
 """Blobs under this prefix are JSON lists of the files that a backup of the catalog needs."""
 UNKNOWN = ""
 """In place of a uid, for files of which it is not known whose they are."""
+KEEP_AUTOMATIC = 2
+"""Each more keeps deleted rows on the disks for another hour."""
+_KEEP_AUTOMATIC_RESTORED = 24  # a day in which to notice that the wrong one was restored
 _OF = "@"  # in a hold, this and a collection's uid come before that collection's files
 LEDGER = Table("backups", list[HeldBackup], InBackup.REBUILT)
 
@@ -133,11 +137,14 @@ class Holds:
 
     async def add(self, new: HeldBackup) -> None:
         """Call it before the blob is written."""
+        if new.automatic and new.restored:
+            new = replace(new, left=_KEEP_AUTOMATIC_RESTORED)
 
         def append(ledger: Ledger) -> Ledger:
             if any(each.id == new.id for each in ledger):
                 return ledger
-            surplus = [each for each in ledger if not (each.saved and each.whole)][: 1 - MOST_BACKUPS]
+            alike = [each for each in ledger if each.automatic == new.automatic]
+            surplus = [each for each in alike if not (each.saved and each.whole)][: 1 - MOST_BACKUPS]
             return [*(_released(each) if each in surplus else each for each in ledger), new]
 
         await self._change(append)
@@ -153,18 +160,30 @@ class Holds:
                 raise NotFound(f"no files are kept for the backup {backup[:200]!r}: make a new one")
             earlier, (this, *later) = ledger[:at], ledger[at:]
             if this.whole and not this.saved:
-                earlier = [replace(each, left=each.left - 1) for each in earlier]
+                earlier = [replace(e, left=e.left - (e.automatic == this.automatic)) for e in earlier]
             return [*earlier, replace(this, saved=True), *later]
 
         return await self._change(count)
 
-    async def release(self, through: str | None) -> None:
+    async def release(self, through: str | None, only_automatic: bool = False) -> None:
         """This backup and those before it, or else all."""
 
         def end(ledger: Ledger) -> Ledger:
             if (at := len(ledger) if through is None else _place(ledger, through)) is None:
                 return ledger
-            return [*map(_released, ledger[: at + 1]), *ledger[at + 1 :]]
+            meant = [each for each in ledger[: at + 1] if each.automatic or not only_automatic]
+            return [_released(each) if each in meant else each for each in ledger]
+
+        await self._change(end)
+
+    async def release_failed_automatic(self) -> None:
+        """Or each attempt would keep more files. Of those that are stored but lack files, the last stays."""
+
+        def end(ledger: Ledger) -> Ledger:
+            own = [each for each in ledger if each.automatic and not each.restored]
+            last = [each for each in own if each.saved][-1:]
+            failed = [each for each in own if not (each.saved and each.whole) and each not in last]
+            return [_released(each) if each in failed else each for each in ledger]
 
         await self._change(end)
 

@@ -14,7 +14,7 @@ from medoid.cli import options
 from medoid.cli.display import clock, print_json, print_table
 from medoid.client.discovery import connect
 from medoid.client.transport import path_of
-from medoid.errors import BadRequest, Conflict, Unavailable
+from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
 from medoid.storage.private import locked, write_private
 
 _BACKUPS = "/v1/catalog/backups"
@@ -63,24 +63,37 @@ def backup(file: Path, keep: int) -> None:
 @catalog.command("list")
 @options.as_json
 def list_backups(as_json: bool) -> None:
-    """List the backups that the nodes keep files for, oldest first."""
-    held = connect().call("GET", _BACKUPS, HeldBackups)
+    """List the backups that the nodes keep files for, oldest first, and a lost catalog's automatic ones."""
+    held = connect().call("GET", _BACKUPS, HeldBackups, query={"lost": True})
     if as_json:
         return print_json(held)
+    word = {True: "yes", False: "no"}
     print_table(
-        ("backup", "saved", "whole", "later backups until released"),
-        ((b.id, "yes" if b.saved else "no", "yes" if b.whole else "no", b.left) for b in held.backups),
+        ("backup", "saved", "whole", "later backups until released", "automatic"),
+        ((b.id, word[b.saved], word[b.whole], b.left, word[b.automatic]) for b in held.backups),
     )
+    if held.lost:
+        click.echo("\nTo restore one of these: medoid catalog restore --id BACKUP")
+        print_table(
+            ("backup", "lost catalog", "made"), ((b.id, b.catalog, clock(b.created)) for b in held.lost)
+        )
 
 
 @catalog.command()
-@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path), required=False)
+@click.option("--latest", is_flag=True, help="In place of FILE, the lost catalog's last automatic backup.")
+@click.option("--id", "backup_id", metavar="BACKUP", help="Or another, as `medoid catalog list` shows it.")
 @click.option("--with-tokens", is_flag=True, help="Restore the tokens too, even those revoked since.")
 @click.option("--skip-lost", is_flag=True, help="Go on without what has lost files, instead of refusing.")
-def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
+def restore(
+    file: Path | None, latest: bool, backup_id: str | None, with_tokens: bool, skip_lost: bool
+) -> None:
     """Fill a new, empty catalog from FILE. Whatever was written after the backup is left out."""
+    if [bool(file), latest, bool(backup_id)].count(True) != 1:
+        raise BadRequest("give one of FILE, --latest and --id")
+    content = file.read_bytes() if file else _automatic_backup(backup_id)
     query = {"with_tokens": with_tokens, "skip_lost": skip_lost, "request_id": secrets.token_hex(8)}
-    reply = connect().request("POST", "/v1/catalog/restore", query=query, body=file.read_bytes())
+    reply = connect().request("POST", "/v1/catalog/restore", query=query, body=content)
     done = msgspec.json.decode(reply.data, type=Restored)
     click.echo(f"Restored {len(done.collections)} collections as they were at {clock(done.created)}")
     if done.earlier:
@@ -106,12 +119,13 @@ def restore(file: Path, with_tokens: bool, skip_lost: bool) -> None:
 
 
 @catalog.command()
-def release() -> None:
+@click.option("--automatic", is_flag=True, help="Only for those that the cluster has made by itself.")
+def release(automatic: bool) -> None:
     """Stop keeping files for backups. The backups made so far soon become unusable."""
     cluster = connect()
     if held := cluster.call("GET", _BACKUPS, HeldBackups).backups:
-        cluster.request("DELETE", _BACKUPS, query={"through": held[-1].id})
-    click.echo("No files are kept for backups now")
+        cluster.request("DELETE", _BACKUPS, query={"through": held[-1].id, "automatic": automatic or None})
+    click.echo(f"No files are kept for {'automatic ' * automatic}backups now")
 
 
 @catalog.command()
@@ -120,6 +134,21 @@ def abandon(name: str) -> None:
     """Delete the files of a lost catalog, which `status` names. Its backups become useless."""
     connect().call("POST", "/v1/catalog/abandon", message={"catalog": name})
     click.echo(f"The nodes will delete the files of catalog {name}")
+
+
+def _automatic_backup(backup_id: str | None) -> bytes:
+    cluster = connect()
+    if backup_id is None:
+        lost = cluster.call("GET", _BACKUPS, HeldBackups, query={"lost": True}).lost
+        if len(catalogs := sorted({each.catalog for each in lost})) > 1:
+            raise Conflict(f"{some_of(catalogs)} are all lost: choose from `medoid catalog list` with --id")
+        if not lost:
+            raise NotFound(
+                "the recovery location has no automatic backup of a lost catalog with rows on the running "
+                "nodes: start every node, and the coordinators with the lost catalog's --recovery"
+            )
+        backup_id = lost[-1].id
+    return cluster.request("GET", path_of("catalog", "backups", backup_id)).data
 
 
 def _earlier_backup(file: Path, catalog: str) -> Backup | None:

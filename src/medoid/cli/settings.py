@@ -25,6 +25,7 @@ _RETENTION = {
     "snapshot_ttl": "Keep automatic snapshots at least this long.  [default: 7 days]",
     "job_ttl": "Keep finished jobs and their results this long.  [default: 7 days]",
     "request_ttl": "Let a write be retried under its request ID for this long.  [default: 1 hour]",
+    "backup_every": "Back the catalog up into the recovery location this often.  [default: 1 hour]",
 }
 
 

@@ -47,7 +47,7 @@ class Backups:
         self._etcd = data.context.etcd
         self._holds = Holds(self._etcd)
 
-    async def make(self, asked: MakeBackup) -> bytes:
+    async def make(self, asked: MakeBackup, automatic: bool = False) -> bytes:
         """A backup that holds every write acknowledged before this call."""
         await backups.no_restore(self._etcd)
         # A backup of the empty catalog would look like a good one, to whatever rotates the files.
@@ -56,7 +56,7 @@ class Backups:
         unsealed = await self._seal()
         tokens = Tokens(self._etcd)
         await tokens.refresh()
-        keep = max([asked.keep, *(each.left for each in await self._holds.held())])
+        keep = max([asked.keep, *(each.left for each in await self._holds.held() if not each.automatic)])
         recovery = await self._data.rolls.whereabouts()
         for _ in range(_ATTEMPTS):
             began = time.monotonic()
@@ -77,7 +77,7 @@ class Backups:
                 saved.lacks_writes = saved.collection.uid in unsealed
             needed = await asyncio.gather(*map(self._files_of, backup.collections))
             files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
-            await self._hold(backup, asked.keep, files)
+            await self._hold(backup, HeldBackup(id=backup.id, left=asked.keep, automatic=automatic), files)
             if time.monotonic() - began < _HOLD_WITHIN * grace(sum(map(len, files.values()))):
                 is_known = not (unsealed or any(map(_lacks_segments, backup.collections, needed)))
                 if is_known and (await whereabouts(self._data.context)).keys() >= set().union(*needed):
@@ -133,8 +133,8 @@ class Backups:
     async def mark_saved(self, backup: str) -> HeldBackups:
         return HeldBackups(catalog=await self._catalog(), backups=await self._holds.mark_saved(backup))
 
-    async def release(self, through: str | None) -> None:
-        await self._holds.release(through)
+    async def release(self, through: str | None, only_automatic: bool = False) -> None:
+        await self._holds.release(through, only_automatic)
 
     async def abandon(self, catalog: str) -> None:
         unrestored = await backups.no_restore(self._etcd)
@@ -162,8 +162,8 @@ class Backups:
             await recovery.empty(folder)
         await asyncio.sleep(CONFIRMED_FOR)
 
-    async def _hold(self, backup: Backup, left: int, files: dict[str, set[str]]) -> None:
-        await self._holds.add(HeldBackup(id=backup.id, left=left))
+    async def _hold(self, backup: Backup, entry: HeldBackup, files: dict[str, set[str]]) -> None:
+        await self._holds.add(entry)
         await self._data.blobs.put(HOLDS + backup.id, encode_hold(backup.label, files))
 
     async def _catalog(self) -> str:

@@ -27,6 +27,8 @@ class CoordinatorConfig:
     """Seconds for which a finished job and its result are kept."""
     request_ttl: float = 3_600
     """Seconds within which a write may be retried under its request ID."""
+    backup_every: float = 3_600
+    """Seconds between the automatic backups."""
     catalog_room: float = 4 << 30
     """Bytes of records that the teams share: half of etcd's quota, as its file is never tightly packed."""
     disk_room: float = math.inf

@@ -5,8 +5,10 @@ import socket
 from medoid.catalog import history
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.lease import Lease
+from medoid.coordinator.automatic_backups import AutomaticBackups
 from medoid.coordinator.context import Context, CoordinatorConfig
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.recovery_watch import RecoveryWatch
 from medoid.coordinator.http.collections import collection_routes
 from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.public import PublicApi
@@ -37,6 +39,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         steward = Steward(data)
         executor = Executor(context, data)
         jobs = Jobs(context, data, executor)
+        recovery, automatic = RecoveryWatch(context, data.clock), AutomaticBackups(data)
 
         standing = Standing(context, data.clock)
         peers.caller = standing.caller
@@ -51,7 +54,12 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             *collection_routes(data, executor.frame, steward.purger.dry_run, steward.acceptor.accept),
             *JobRoutes(data, executor, jobs).routes(),
         ]
-        api = PublicApi(app, data, routes, copies=steward.health, checks=[data.health, jobs.health])
+        checks = [data.health, jobs.health, recovery.health, automatic.health]
+        api = PublicApi(app, data, routes, copies=steward.health, checks=checks)
+
+        async def back_up() -> None:
+            if steward.elected:
+                await automatic.make_if_due()
 
         async def work() -> None:
             async with running(
@@ -60,6 +68,8 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
                 every(0.5, members.refresh),
                 every(1, members.keep_warm),
                 every(0.3, jobs.oversee),
+                every(1, recovery.look),
+                every(1, back_up),
                 executor.crews.run(),
                 collect_seldom(),
                 data.background(),

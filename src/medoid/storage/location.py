@@ -3,10 +3,13 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import math
 import os
 import posixpath
+import re
 import secrets
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -19,6 +22,7 @@ T = TypeVar("T")
 _PATIENCE = 20.0  # seconds for a call
 _PATIENCE_WITH_CONTENT = 120.0
 _THREADS = 32
+_DRAFT = re.compile(r"\.(?P<of>.+)\.(?P<begun>[0-9]+)-[0-9a-f]+\.partial")
 
 
 class Location:
@@ -64,8 +68,16 @@ class Location:
         return sorted(name for name in found if not name.startswith("."))
 
     async def delete(self, name: str) -> None:
-        """A file, if there is one."""
+        """A file, if there is one, and what is left of any write of it that was cut short."""
         await self._store.call(_PATIENCE, self._store.delete, self._path(name))
+        await self.delete_drafts(posixpath.dirname(name), of=posixpath.basename(name))
+
+    async def delete_drafts(self, folder: str, before: float = math.inf, of: str = "") -> None:
+        """What writes that began before this Unix time left behind, when they were cut short."""
+        path = self._path(folder)
+        for name in await self._store.call(_PATIENCE, self._store.names, path):
+            if (draft := _DRAFT.fullmatch(name)) and int(draft["begun"]) < before and of in ("", draft["of"]):
+                await self._store.call(_PATIENCE, self._store.delete, posixpath.join(path, name))
 
     def _path(self, name: str) -> str:
         parts = name.split("/") if name else []
@@ -138,7 +150,7 @@ class _Folder(_Store):
         for folder in reversed([each for each in path.parents if not each.exists()]):
             folder.mkdir(mode=0o700, exist_ok=True)
             sync_folder(folder.parent)
-        draft = path.with_name(_draft_name())
+        draft = path.with_name(_draft_of(name))
         try:
             write_new(draft, content)
             with contextlib.suppress(FileExistsError):
@@ -191,7 +203,7 @@ class _Remote(_Store):
                 filesystem.pipe_file(path, content, mode="create" if exclusive else "overwrite")
         elif not (exclusive and filesystem.exists(path)):
             filesystem.makedirs(folder := posixpath.dirname(path), exist_ok=True)
-            filesystem.pipe_file(draft := posixpath.join(folder, _draft_name()), content)
+            filesystem.pipe_file(draft := posixpath.join(folder, _draft_of(name)), content)
             filesystem.mv(draft, path)
 
     def names(self, folder: str) -> list[str]:
@@ -207,5 +219,5 @@ class _Remote(_Store):
             filesystem.rm_file(path)
 
 
-def _draft_name() -> str:
-    return f".{secrets.token_hex(8)}.partial"
+def _draft_of(name: str) -> str:
+    return f".{posixpath.basename(name)}.{int(time.time())}-{secrets.token_hex(8)}.partial"

@@ -18,6 +18,7 @@ from medoid.catalog.clock import TIME
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
+from medoid.coordinator.data import recovery
 from medoid.coordinator.data.recovery import Folder, folder_of
 from medoid.coordinator.upgrade import require_finished
 from medoid.errors import Conflict, Error, Unavailable
@@ -41,7 +42,7 @@ CONFIRMED_FOR = 2.0
 """Seconds for which a coordinator takes changes without asking again. A restore or `abandon` outwaits it."""
 PATIENCE = 10.0
 _MACHINES_ASKED = 2 * QUORUM
-_FOLDER = "generations"
+_FOLDER = recovery.GENERATIONS
 
 
 class _Taken(msgspec.Struct, frozen=True):

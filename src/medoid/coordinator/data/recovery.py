@@ -16,6 +16,7 @@ from medoid.coordinator.context import Context
 from medoid.errors import Unavailable
 from medoid.storage.location import Location
 
+GENERATIONS = "generations"
 _MARK = "mark"
 _CLUSTERS = "clusters"
 
@@ -27,6 +28,14 @@ class Chosen(msgspec.Struct, frozen=True):
 
 
 CHOSEN = Table("recovery/", Chosen, InBackup.REBUILT)  # by the catalog's name, which a restore changes
+
+
+class Misplaced(Unavailable):
+    """This coordinator's location is not the cluster's."""
+
+    def __init__(self, message: str, mark: str) -> None:
+        super().__init__(message)
+        self.mark = mark
 
 
 class Folder(NamedTuple):
@@ -44,21 +53,20 @@ async def own_folder(context: Context, catalog: str) -> Folder | None:
     if (chosen := await CHOSEN.get(context.etcd, catalog)) is None:
         if location is None:
             return None
-        await location.under(catalog).write(_signature(context), b"")
+        await sign(context, location.under(catalog))
         await location.under(catalog).create(_MARK, secrets.token_hex(8).encode())
         if (made := await folder_of(context, catalog)) is None:
             raise Unavailable(f"the recovery location {location} does not keep what is written to it")
         choice = CHOSEN.put(catalog, Chosen(made.mark, str(location)))
         await context.etcd.txn([CHOSEN.absent(catalog)], [choice])
         return await own_folder(context, catalog)
-    if location is None:
-        raise Unavailable(f"{name} has no --recovery, and the cluster's location is {chosen.record.url}")
-    if (folder := await folder_of(context, catalog)) is None or folder.mark != chosen.record.mark:
-        raise Unavailable(
-            f"{name} does not find the cluster's recovery location in {location}: that must be "
-            f"{chosen.record.url} as it was, or a copy of it"
-        )
-    return folder
+    if (folder := await folder_of(context, catalog)) and folder.mark == chosen.record.mark:
+        return folder
+    lacks = f"does not find it in {location}" if location else "has no --recovery"
+    raise Misplaced(
+        f"The cluster's recovery location is {chosen.record.url}, or a copy of it, and {name} {lacks}",
+        chosen.record.mark,
+    )
 
 
 async def folder_of(context: Context, catalog: str) -> Folder | None:
@@ -70,6 +78,10 @@ async def folder_of(context: Context, catalog: str) -> Folder | None:
     return None if mark is None else Folder(files, mark.decode(errors="replace"))
 
 
+async def sign(context: Context, files: Location) -> None:
+    await files.write(_signature(context), b"")
+
+
 async def is_of_this_cluster(context: Context, folder: Folder) -> bool:
     """Whether its catalog has run here. A disk may bring stray files from a cluster that is alive."""
     return await folder.files.read(_signature(context)) is not None
@@ -79,8 +91,14 @@ def _signature(context: Context) -> str:
     return f"{_CLUSTERS}/{hashlib.sha256(context.config.security.header.encode()).hexdigest()[:16]}"
 
 
+async def parts_of(folder: Folder) -> set[str]:
+    """Its own folders. They have no further ones."""
+    return set(await folder.files.names()) - {_MARK}
+
+
 async def empty(folder: Folder) -> None:
     """Once its catalog is abandoned. The generations stay, since they keep that catalog out."""
-    for part in set(await folder.files.names()) - {_MARK, _CLUSTERS, "generations"}:
+    for part in await parts_of(folder) - {_CLUSTERS, GENERATIONS}:
+        await folder.files.delete_drafts(part)
         for name in await folder.files.names(part):
             await folder.files.delete(f"{part}/{name}")

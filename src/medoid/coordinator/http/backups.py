@@ -2,8 +2,18 @@
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
-from medoid.api.operations import Abandon, HeldBackups, MakeBackup, ReleaseQuery, Restored, RestoreOptions
+from medoid.api.operations import (
+    Abandon,
+    HeldBackups,
+    ListBackups,
+    MakeBackup,
+    ReleaseQuery,
+    Restored,
+    RestoreOptions,
+)
+from medoid.coordinator.automatic_backups import AutomaticBackups
 from medoid.coordinator.backups import Backups
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
@@ -16,12 +26,14 @@ class BackupRoutes:
     def __init__(self, data: Data) -> None:
         self._data = data
         self._backups = Backups(data)
+        self._automatic = AutomaticBackups(data)
 
     def routes(self) -> list[Route]:
         path = "/v1/catalog/backups"
         return [
             Route("POST", path, self._make, "admin", body=MakeBackup),
-            Route("GET", path, self._list, "admin", reply=HeldBackups),
+            Route("GET", path, self._list, "admin", query=ListBackups, reply=HeldBackups),
+            Route("GET", path + "/{backup}", self._read, "admin"),
             Route("POST", path + "/{backup}/saved", self._saved, "admin", reply=HeldBackups),
             Route("DELETE", path, self._release, "admin", query=ReleaseQuery),
             Route("POST", "/v1/catalog/abandon", self._abandon, "admin", body=Abandon),
@@ -44,9 +56,15 @@ class BackupRoutes:
         """
         return web.Response(body=await self._backups.make(call.body), content_type="application/json")
 
-    async def _list(self, _: Call) -> HeldBackups:
+    async def _list(self, call: Call) -> HeldBackups:
         """List the backups that the nodes keep files for."""
-        return await self._backups.held()
+        lost = await self._automatic.of_lost_catalogs() if call.query.lost else []
+        return replace(await self._backups.held(), lost=lost)
+
+    async def _read(self, call: Call) -> web.Response:
+        """Return an automatic backup from the recovery location, of this catalog or of a lost one."""
+        content = await self._automatic.read(call.path["backup"])
+        return web.Response(body=content, content_type="application/json")
 
     async def _saved(self, call: Call) -> HeldBackups:
         """Say that a backup is safely stored, so that older ones may go. Its ID is at .record.backup.id."""
@@ -54,7 +72,7 @@ class BackupRoutes:
 
     async def _release(self, call: Call) -> None:
         """Stop keeping files for backups."""
-        await self._backups.release(call.query.through)
+        await self._backups.release(call.query.through, call.query.automatic)
 
     async def _abandon(self, call: Call) -> None:
         """Have the nodes delete the files of another, lost catalog."""
