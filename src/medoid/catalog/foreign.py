@@ -28,5 +28,6 @@ def catalogs_with_rows(files: Iterable[str]) -> set[str]:
 def warning(catalog: str) -> str:
     return (
         f"The nodes hold the files of another catalog, {catalog}, which may have been lost. Bring it back "
-        f"with `medoid catalog restore FILE`, or delete them with `medoid catalog abandon {catalog}`."
+        f"with `medoid catalog restore FILE` (or `--latest`), or delete them with "
+        f"`medoid catalog abandon {catalog}`."
     )
