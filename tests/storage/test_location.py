@@ -31,11 +31,26 @@ class Share(LocalFileSystem):
         return path.removeprefix("share://")
 
 
+class Bucket(Share):
+    protocol, async_impl = "bucket", True
+
+    @classmethod
+    def _strip_protocol(cls, path):
+        return path.removeprefix("bucket://")
+
+    def pipe_file(self, path, value, mode):
+        if mode == "create" and self.exists(path):
+            raise OSError(22, "At least one of the pre-conditions you specified did not hold")  # as s3fs says
+        self.makedirs(self._parent(path), exist_ok=True)
+        super().pipe_file(path, value)
+
+
+fsspec.register_implementation("bucket", Bucket, clobber=True)
 fsspec.register_implementation("broken", Broken, clobber=True)
 fsspec.register_implementation("share", Share, clobber=True)
 
 
-@pytest.mark.parametrize("scheme", ["", "file://", "share://"])
+@pytest.mark.parametrize("scheme", ["", "file://", "share://", "bucket://"])
 async def test_files_are_written_listed_and_deleted(tmp_path, scheme):
     location = Location.at(f"{scheme}{tmp_path}/new").under("a")
     assert (await location.read("b/c"), await location.names("b")) == (None, [])

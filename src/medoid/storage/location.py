@@ -199,8 +199,11 @@ class _Remote(_Store):
     def write(self, name: str, content: bytes, exclusive: bool) -> None:
         filesystem, path = self._open(name)
         if filesystem.async_impl:  # an object store, which shows an object only once it is whole
-            with contextlib.suppress(FileExistsError):
+            try:
                 filesystem.pipe_file(path, content, mode="create" if exclusive else "overwrite")
+            except OSError:  # s3fs does not always say that the name is taken with FileExistsError
+                if not (exclusive and filesystem.exists(path)):
+                    raise
         elif not (exclusive and filesystem.exists(path)):
             filesystem.makedirs(folder := posixpath.dirname(path), exist_ok=True)
             filesystem.pipe_file(draft := posixpath.join(folder, _draft_of(name)), content)
