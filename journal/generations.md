@@ -1,0 +1,63 @@
+# Generations: keeping a lost catalog out
+
+## The problem
+
+A restored catalog takes the lost one's name, since its files bear that name. The lost one can come back on its old machines. Release 0.4.0 fenced it with
+*successions*: records on the nodes of who had taken a name over, and from whom. They were a partial order, built from whichever disks answered. Two tests were expected to fail:
+
+- A lost catalog's coordinator that reached under two informed machines still took changes that need no node. A token "revoked" there stayed valid.
+- Two restores that shared no disk were both served, for good.
+
+[bugs/lost-members-revive-old-catalog.md](bugs/lost-members-revive-old-catalog.md) had concluded that the disks alone cannot settle either. The [recovery location](../docs/operations.md#the-recovery-location) is a witness off the cluster.
+
+## The design
+
+A generation is a fencing token. A restore or `abandon` creates `generations/N` in the catalog's folder, exclusively, records the token in etcd, and then tells the nodes.
+Calls carry it, and a node refuses a lower one.
+
+A coordinator takes a change only if the location, or else two machines, have said within the last 2 s that there is no later generation. A restore outwaits those 2 s before it returns, so this is a lease.
+Inserts and deletes do not ask, since the nodes must take them anyway.
+
+## What was considered
+
+| Question | Option | Outcome |
+|---|---|---|
+| How many integers on a node? | One, as first planned | Dropped on paper. The empty catalog that is started before a restore must be served, and to a node it looks just like the lost one: both have generation 0. It would have to adopt a generation from nodes that have yet to join, and the lost one could do the same |
+| | One for each catalog name | Chosen. Names that were never restored have none, so an ordinary node stores nothing |
+| Two clusters on one location | One sequence, with an owner | The owner cannot be proved after a loss: credentials and addresses may all be new |
+| | A folder for each catalog name | Chosen. It also keeps an empty catalog away from the lost one's backups, with no rule at all |
+| Which number is next? | The highest seen, plus one | With no location, two restores that share no disk both take 1. Or the earlier has the higher number, and its late disks stop the live catalog |
+| | Above the highest seen and above the time in microseconds, plus up to a second at random | Chosen. Safety does not rest on the clock: the numbers are ordered whatever it says, so one catalog is served. The clock only makes that the later one |
+| Which is written first? | The nodes, then etcd | A crash in between locks the restore out by its own token |
+| | etcd, then the location | The loser of the exclusive create already has a token, and may fence the winner |
+| | The location, etcd, the nodes | Chosen. A rerun finds its own founding in the location's last record, and goes on with it |
+| When is the location asked? | For each change | A bucket would be on the path of every job |
+| | Every second | 260,000 listings a day for three coordinators |
+| | Every 10 s, and for a change if the last word is over 2 s old | Chosen. While the location hangs, such a change waits 2 s, and then goes by the nodes |
+| No location, and under two machines in reach | Go on, as 0.4.0 did | That is the bug |
+| | Refuse changes with 503 | Chosen. Such a cluster can store no row either. `nodes remove` is let through, as it is the way out when machines are gone for good |
+
+One machine that disagrees with two others still does not stop a catalog ([bugs/moved-disk-stops-live-catalog.md](bugs/moved-disk-stops-live-catalog.md)). The old expected failure asked for just that, with one informed machine of three.
+Its replacement has the same scene with the restore recorded in the location, which is what tells the two histories apart.
+
+## Wrong guesses
+
+- **That `abandon` can simply take a generation in the location.** A disk that moves between two clusters brings stray files of a live catalog. If they share a location, abandoning those would have stopped
+  the other cluster and emptied its folder. So a catalog signs its folder with a digest of the cluster's secret, and `abandon` touches only a folder that this cluster has signed.
+  A restore takes the generation regardless, since two catalogs in one folder would be worse.
+- **That a number is enough on the node.** A catalog's other coordinators read the new generation up to a second late, and those of 0.4.0 never send one. So the record names its holder, whose calls are always served.
+- **That an empty listing means no generations.** It is also what an unmounted folder gives. The folder has a random mark, which the catalog records.
+- **That this would be less code.** The successions took 375 lines. The generations take about 540, with the location's part and the reader of 0.4.0's records.
+
+## What is left of the successions
+
+A succession is read as generation `1 + len(earlier)`, far below any time. That opens 0.4.0's nodes and catalogs, and lets its coordinators run beside upgraded nodes, which answer their exchange in the old form.
+Where two heirs of a name did not know of each other, neither is converted, and the first that is upgraded tells its own.
+
+The repair for a catalog that 0.3.0 restored after 0.4.0 had restored it is gone ([bugs/old-restore-bars-upgraded-catalog.md](bugs/old-restore-bars-upgraded-catalog.md)). Running 0.4.0 on it once, or deleting each node's `successions.json`, does the same.
+
+## Limits
+
+- With no location, a lost catalog that reaches two machines which both missed the restore goes on until it meets two that know. That takes `--skip-lost`.
+- A lost catalog's coordinator of 0.4.0 or earlier does not look at the location.
+- fsspec has an atomic exclusive create for S3 and GCS, and ours for a folder is a hard link. Elsewhere, as over SFTP, it is a check and then a write. Two restores can then both get past it, and the nodes serve the higher token.
