@@ -17,12 +17,14 @@
   machines each second, and before their first write after a start or a pause. One that finds itself replaced stops its work and answers 503.
 - **Not chosen.** A list of barred foundings misses a catalog of 0.3.0, which has none until it returns. An order by the clock would let a late disk bar the only live catalog,
   after a restore with `--skip-lost` that saw none of the disks of the one before. Two such restores do not know of each other, and neither is barred.
-- **Tests.** `tests/operations/test_etcd_foundings.py`, `tests/node/test_succession.py`.
+- **Tests.** `tests/operations/test_etcd_foundings.py`, `tests/node/test_generations.py`.
 - **Cost.** Up to four small calls and two reads of etcd a second for each coordinator. A restore that is cut short at its last step has already given up the old catalog.
 - **Limits.** A coordinator that reaches fewer than two machines that know, or is of 0.3.0, still takes changes that need no node, such as a new token. They stay in the old catalog.
   Nodes of 0.3.0 refuse nothing.
 
-## What stays open
+## What stayed open
+
+[Generations](../generations.md) have since replaced the successions, and settled both. The tests are in `tests/data/test_generations.py`.
 
 - **A coordinator that reaches under two informed machines.** With none, it is in just the state of a live catalog whose nodes are down, and that must go on: revoking a token or removing a node
   cannot wait for nodes. With one, it is in the state of `moved-disk-stops-live-catalog`, where stopping was the bug. Release 0.3.0 asks no one, and cannot be changed.

@@ -10,3 +10,4 @@
 - **Tests.** `tests/data/test_restore_doubts.py`: `test_a_catalog_that_release_3_restored_after_this_release_did_is_served` and the next; `tests/node/test_succession.py`.
 - **Limits.** An upgraded node that got no file from the second catalog refuses the calls of 0.3.0 until one coordinator is upgraded. If the first restore was cut short at its very last step,
   or the second met none of its files, the catalog is still refused. Deleting `successions.json` in each stopped node's folder lifts that.
+- **Since then** [generations](../generations.md) have replaced the successions. This fix and its tests went with them, as 0.3.0 no longer runs beside a later release.

@@ -7,5 +7,6 @@
 - **Also** `new-secret-revives-restored-catalog`, by a model testing the operator's tools: a restore after new credentials did not learn of the heir before it, and both ran for good.
   Rolls and backups now name their catalog's founding, so a restore bars it even if the nodes have forgotten.
   Likewise `new-secret-lets-abandoner-delete`: a catalog now spares a name that it abandoned if a node knows of a restore that it never met.
-- **Tests.** `tests/data/test_restore_doubts.py`: `test_a_returning_coordinator_asks_the_nodes_before_its_first_answer`; `tests/node/test_succession.py`.
+- **Tests.** `tests/data/test_generations.py`; `tests/node/test_generations.py`.
 - **Cost.** While fewer than two machines answer, a coordinator's first reads wait up to 10 s, as its writes did.
+- **Since then** [generations](../generations.md) have replaced the successions, and keep this fix. A catalog that cannot confirm its generation takes no change.

@@ -7,5 +7,4 @@
   It also marks the names of collections that it leaves out, or that only other backups have.
 - **Test.** `tests/data/test_restore_remains.py`: `test_a_late_request_for_a_dropped_collection_is_still_refused_after_restores`.
 - **Cost.** Up to 65,536 names in a backup's file.
-- **Open.** A name that was first used after the last backup is lost with the catalog (the next test, expected to fail). Such a request is the same, byte for byte, as one for the new collection.
-  Only refusing every plain change to every collection made after a restore would stop it, and that is ordinary use.
+- **A name that no backup has** is lost with the catalog. [late-request-after-restore.md](late-request-after-restore.md) covers it.

@@ -5,12 +5,12 @@ import asyncio
 import pytest
 
 from medoid.api.collections import BeginImport
-from medoid.catalog.data import DROPPED, PARTS, UNTIMED_RECEIPTS
+from medoid.catalog.data import DROPPED
 from medoid.cli.launcher.planning import Wishes, plan
 from medoid.errors import NotFound
 from tests.data.helpers import Tracked, copies
 from tests.data.test_drains import left_on, tick
-from tests.support.backups import back_up, lose_catalog
+from tests.support.backups import back_up, end_the_window, lose_catalog
 from tests.support.bare_http import CHANGES, plain
 from tests.support.purging import (
     Crowd,
@@ -106,37 +106,10 @@ def test_a_late_request_for_a_dropped_collection_is_still_refused_after_restores
         back_up(cluster, file := tmp_path / "next.json")
     for name in ("afterwards", "lost", "new"):
         cluster.client().create_collection(name, 2)
+    end_the_window(cluster)
     for name in ("again", "afterwards", "lost", "first", "new"):
         statuses = {
             plain(cluster, how, f"collections/{name}{to}", body).status for how, to, body in CHANGES[:2]
         }
         assert (name, statuses) == (name, {200 if name in ("first", "new") else 412})
     assert plain(cluster, "POST", "collections", create).status == 409
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no backup has the name")
-def test_a_late_request_for_a_collection_that_no_backup_had_is_refused(cluster, tmp_path):
-    back_up(cluster, file := tmp_path / "backup.json")
-    cluster.client().create_collection("lost", 2)
-    lose_catalog(cluster)
-    cluster.run("catalog", "restore", file)
-    cluster.client().create_collection("lost", 2)
-    assert plain(cluster, "DELETE", "collections/lost").status == 412
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.3.0 saved no receipts")
-def test_a_retry_is_not_made_again_after_the_restore_of_a_backup_by_release_3(cluster, tmp_path):
-    async def forget():
-        async with cluster.etcd() as store:
-            await store.txn((), [UNTIMED_RECEIPTS.delete_under(""), PARTS.delete_under("")])
-
-    points, file = cluster.client().create_collection("rows", 2), tmp_path / "backup.json"
-    insert = "POST", "collections/rows/rows?request_id=once", {"rows": [{"id": 1, "vector": [1, 0]}]}
-    plain(cluster, *insert)
-    points.delete([1])
-    asyncio.run(forget())
-    back_up(cluster, file)
-    lose_catalog(cluster)
-    cluster.run("catalog", "restore", file)
-    plain(cluster, *insert)
-    assert cluster.client().collection("rows").snapshot().rows == 0

@@ -5,10 +5,12 @@ import shutil
 
 import pytest
 
+from medoid.api.operations import MakeBackup
 from medoid.catalog import coordinators
 from medoid.catalog.coordinators import CoordinatorInfo
 from medoid.catalog.holds import Holds
 from medoid.coordinator.automatic_backups import AutomaticBackups
+from medoid.coordinator.backups import Backups
 from medoid.coordinator.data.recovery import own_folder
 from medoid.coordinator.data.recovery_watch import RecoveryWatch
 from medoid.errors import Unavailable
@@ -124,8 +126,9 @@ def test_a_live_steward_makes_them(start_cluster):
     eventually(lambda: stored(cluster))
 
 
+@pytest.mark.parametrize("has_new", [True, False])
 async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_all_and_a_release(
-    cluster, tmp_path
+    cluster, tmp_path, has_new
 ):
     async def look(recovery):
         async with coordinator(cluster, recovery=recovery) as data:
@@ -149,4 +152,7 @@ async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_
         await coordinators.forget(data.context.etcd, "coordinator-0")
         assert await look(new) == ("", "refused")
         await Holds(data.context.etcd).release(None)
-    assert await look(new) == ("", True)
+    assert await look(new if has_new else None) == ("", has_new)
+    async with coordinator(cluster, recovery=new if has_new else None) as data:
+        await Backups(data).make(MakeBackup())
+    assert any(tmp_path.glob("new/*/rolls/*")) == has_new

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from medoid.catalog.after_restore import AFTER_RESTORE
 from medoid.catalog.backups import RESTORE, Progress, decode, write_collection
 from medoid.catalog.data import BLOBS
 
@@ -45,3 +46,16 @@ def restore_as_release_3_did(cluster, file, meanwhile):
     asyncio.run(restore_all_but_the_name())
     cluster.run("catalog", "restore", file)
     return stand_in
+
+
+def end_the_window(cluster):
+    """The request window that follows a restore."""
+
+    async def revoke():
+        async with cluster.etcd() as store:
+            entry = await store.get(AFTER_RESTORE.prefix)
+            lease = await store.call("kv/lease/timetolive", {"ID": str(entry.lease)})
+            assert int(lease["grantedTTL"]) == 3600
+            await store.call("kv/lease/revoke", {"ID": str(entry.lease)})
+
+    asyncio.run(revoke())

@@ -101,9 +101,10 @@ class Backup(msgspec.Struct, kw_only=True):
     """Likewise."""
     recovery: str | None = None
     """The recovery location that has the later purges, or "". None before the upgrade to release 0.5.0."""
-    used_names: dict[str, str] = {}
+    used_names: dict[str, str] | None = None
+    """None up to release 0.3.0, which saved no receipts either."""
     dropped: dict[str, Dropped | str] = {}
-    """With these two, a late request for a dropped collection is still refused."""
+    """With these and the used names, a late request for a dropped collection is still refused."""
     tables: _Tables = {}
 
     @property
@@ -358,7 +359,7 @@ async def _add(store: Etcd, table: Table, part: dict[str, Any], guard: Compare, 
 
 async def write_shared(store: Etcd, backup: Backup, guard: Compare, leap: int) -> None:
     """The records of no one collection. Call it after those: a mark counts only against newer collections."""
-    await add_marks(store, backup.used_names.items(), guard)
+    await add_marks(store, (backup.used_names or {}).items(), guard)
     for table in _saved_tables(by_uid=False):
         await _add(store, table, _records_of(backup, table), guard, leap)
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from medoid.api.collections import Write
 from medoid.api.operations import HeldBackup, Restored, RestoreOptions, some_of
 from medoid.catalog import backups, foreign, records
+from medoid.catalog.after_restore import open_window
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Done, Progress, Saved
 from medoid.catalog.clock import Time, setting
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, name_bucket
@@ -147,7 +148,9 @@ class _Restore:
         for each in whole:
             await self._write(await self._hide_purged(each.saved), guard, leap)
         await backups.write_shared(self._etcd, backup, guard, leap)
-        await backups.write_receipts(self._etcd, backup, guard, self._data.context.config.request_ttl)
+        window = self._data.context.config.request_ttl
+        await backups.write_receipts(self._etcd, backup, guard, window)
+        await open_window(self._etcd, backup.used_names is None, guard, window)
         await self._hold(whole, guard, is_last and not left.lost_holds, now)
         await self._resume_purges(whole, guard, now)
         await self._etcd.in_batches(starmap(ERASED_BY.put, roll.erased_by.items()), [guard])
@@ -292,6 +295,8 @@ class _Restore:
             await ledger.add(replace(held, whole=len(whole) == len(backup.collections)))
         for name in sorted(found, key=lambda name: (found[name].hold.label.begun or (0, 0), name)):
             entry = listed.get(name) or replace(held, id=name)
+            if name == backup.id and not has_all_holds:  # its hold then keeps an operator's backups too
+                entry = replace(entry, automatic=False)
             await ledger.add(replace(entry, left=max(entry.left, held.left), saved=True, restored=True))
         holds = {name: each.hold for name, each in found.items()}
         for name, hold in (holds | {backup.id: self._own_hold(whole, has_all_holds, now)}).items():

@@ -10,6 +10,7 @@ from medoid.api.operations import Health
 from medoid.catalog import coordinators
 from medoid.catalog.clock import Clock
 from medoid.catalog.holds import Holds
+from medoid.catalog.rolls import PUBLISHED
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.recovery import CHOSEN, Misplaced, own_folder
@@ -70,7 +71,7 @@ class RecoveryWatch:
         lacking = {each.key for each in await _FAULTS.scan(store) if each.record.lacks == mark}
         is_agreed = lacking >= {each.name for each in await coordinators.list_all(store)}
         if chosen and chosen.record.mark == mark and is_agreed and not await Holds(store).held():
-            await store.txn([CHOSEN.unchanged(chosen)], [CHOSEN.delete(catalog)])
+            await store.txn([CHOSEN.unchanged(chosen)], [CHOSEN.delete(catalog), PUBLISHED.delete("")])
 
     async def health(self) -> Health:
         config = self._context.config

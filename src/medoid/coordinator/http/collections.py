@@ -29,7 +29,7 @@ from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.data.purges import purge_id
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.http.allowance import DOWNLOADS, UNFOLDING
-from medoid.coordinator.http.meaning import collection_to_change
+from medoid.coordinator.http.meaning import collection_to_change, is_untimed
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import Guard, rows_to_skip, stream_parquet, stream_tables
@@ -181,7 +181,7 @@ class _Handlers:
 
         # A small insert saves a trip to etcd. The collection that it remembers may have been replaced.
         recent = self._data.collections.recent.get(call.path["collection"])
-        if recent and call.uid == recent.record.uid and len(body) <= _SMALL_INSERT:
+        if recent and call.uid == recent.record.uid and len(body) <= _SMALL_INSERT and not is_untimed(call):
             with contextlib.suppress(BadRequest):
                 return await insert(recent)
         return await insert(await self._stored(call))

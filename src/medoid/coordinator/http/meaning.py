@@ -1,6 +1,8 @@
 """Which collection a change means, if its request gives only a name, and may have come late."""
 
 from medoid.api import headers
+from medoid.api.collections import Write
+from medoid.catalog.after_restore import AFTER_RESTORE
 from medoid.catalog.data import DROPPED, USED_NAMES, Collection, name_bucket
 from medoid.catalog.etcd import Fenced
 from medoid.catalog.tables import Stored
@@ -13,18 +15,32 @@ from medoid.errors import Stale
 async def collection_to_change(data: Data, call: Call, name: str, uid: str | None) -> Stored[Collection]:
     """Never one that has taken the name since the request was sent."""
     stored = await data.collections.get(name, uid)
-    if uid is not None:
-        return stored
     if call.fence:
-        if stored.created > call.fence.as_of:
+        if uid is None and stored.created > call.fence.as_of:
             raise Fenced(f"collection {name!r} is newer than the request")
         return stored
-    asked = [USED_NAMES.read(name_bucket(name)), DROPPED.read_under(f"{name}/", limit=1)]
-    used, dropped = (await data.context.etcd.txn((), asked)).reads
-    if dropped or was_used(stored, USED_NAMES.one(used)):
+    if uid is not None and not is_untimed(call):
+        return stored
+    asked = [USED_NAMES.read(name_bucket(name)), DROPPED.read_under(f"{name}/", 1), AFTER_RESTORE.read("")]
+    used, dropped, restore = (await data.context.etcd.txn((), asked)).reads
+    window = AFTER_RESTORE.one(restore)
+    is_after_restore = window is not None and stored.created > window.created  # no backup knew all names
+    if uid is None and (dropped or is_after_restore or was_used(stored, USED_NAMES.one(used))):
         raise Stale(
             f"an earlier collection may have been named {name!r}, and this request may have been meant for "
             f"it: to change the present one, send the header {headers.COLLECTION} with the uid that "
             f"GET /v1/collections/{name} shows"
         )
+    if window and window.record.lacks_receipts and not is_after_restore and is_untimed(call):
+        raise Stale(
+            "the catalog has just been restored from a backup that does not say whether it has this write: "
+            f"if it is still wanted, send it with the ticket that GET /v1/collections/{name} shows"
+        )
     return stored
+
+
+def is_untimed(call: Call) -> bool:
+    """Whether only a receipt can tell this write from its retry."""
+    if not isinstance(write := call.query, Write):
+        return False
+    return bool(write.request_id) and write.ticket is None and not write.import_id
