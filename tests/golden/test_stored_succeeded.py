@@ -8,11 +8,11 @@ import pytest
 from medoid.catalog import backups
 from medoid.catalog.data import COLLECTIONS, SNAPSHOTS
 from medoid.coordinator.data.generations import TAKEN_BY_RELEASE_4
-from tests.data.test_meant import plain
 from tests.golden import folder, succeeded
-from tests.golden.test_stored_data import reopen, rows
+from tests.support.bare_http import plain
 from tests.support.fenced_node import node, served, status_for_release_3
 from tests.support.purging import scan
+from tests.support.stored import reopen, rows
 
 ANSWERS = json.loads((succeeded.FOLDER / "answers.json").read_text())
 CATALOG = backups.decode((succeeded.FOLDER / "backup.json").read_bytes()).time.catalog

@@ -1,16 +1,12 @@
 """One name, one disk: nodes that are relabelled, renamed, twinned, or whose folders are copied."""
 
 import asyncio
-import contextlib
-import json
 import shutil
 import socket
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
-import medoid
 from medoid.catalog import etcd
 from medoid.catalog.clock import TIME
 from medoid.coordinator.members import CHANGED, NODES, REFUSED
@@ -20,58 +16,9 @@ from medoid.node import config
 from medoid.protocol.generations import GENERATIONS, Generation
 from medoid.protocol.nodes import Join, NodeInfo
 from tests.operations.load import answer, fill
-from tests.operations.test_etcd_members import until
-from tests.support.cluster import eventually, run_medoid
+from tests.support.cluster import eventually, until
 from tests.support.foreground import Machines
-
-
-class Site:
-    """Three machines with rows, and ports for two more."""
-
-    def __init__(self, machines):
-        self.machines, self.env = machines, machines.env("http", coordinators=[0])
-        self.client = medoid.Client(self.env["MEDOID_URL"], self.env["MEDOID_TOKEN"])
-
-    def run(self, *words, **options):
-        return run_medoid(*words, env=self.env, **options)
-
-    def nodes(self):
-        """The machine of each node that is up, and None for the others."""
-        listed = json.loads(self.run("nodes", "list", "--json").stdout)
-        return {each["name"]: each["machine"] if each["up"] else None for each in listed}
-
-    def wait_for(self, nodes):
-        eventually(lambda: self.nodes() == nodes, what=nodes)
-
-    def restart(self, i, *options):
-        self.machines.kill("node", i)
-        return self.machines.start("node", i, *options)
-
-    def copy_folder(self):
-        """Start node 3, and give host 4 a copy of its folder."""
-        self.machines.start("node", 3)
-        self.wait_for(THREE | {"m3-0": "m3"})
-        original, copy = (self.machines.data_dir("node", i) / "m3-0" for i in (3, 4))
-        shutil.copytree(
-            original, copy, ignore=lambda folder, names: names if folder.endswith("files") else ()
-        )
-
-    @contextlib.contextmanager
-    def paused(self, i):
-        children = psutil.Process(self.machines.processes["node", i].pid).children()
-        for child in children:
-            child.suspend()
-        try:
-            yield
-        finally:
-            for child in children:
-                child.resume()
-
-    def problem(self, words):
-        return eventually(lambda: [p for p in self.client.status().problems if words in p], what=words)[0]
-
-
-THREE = {"m0-0": "m0", "m1-0": "m1", "m2-0": "m2"}
+from tests.support.site import THREE, Site
 
 
 @pytest.fixture(scope="module")

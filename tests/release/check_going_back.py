@@ -15,13 +15,13 @@ from tests.data.helpers import Tracked, copies
 from tests.golden import folder, sparse
 from tests.golden.test_stored_sparse import assert_whole
 from tests.operations.load import answer, fill
-from tests.operations.test_node_names import Site
 from tests.release.earlier import LAST, THIRD
 from tests.release.keepsakes import Keepsakes
 from tests.support import foreground
 from tests.support.backups import lose_catalog
 from tests.support.cluster import Cluster, eventually, run_medoid
 from tests.support.foreground import Machines
+from tests.support.site import Site
 
 BACKUP = sparse.FOLDER / "backup.json"
 _READ_FILE = """import pathlib, sys
