@@ -3,8 +3,8 @@
 import socket
 
 from medoid.catalog import history
-from medoid.catalog.etcd import Etcd
 from medoid.catalog.lease import Lease
+from medoid.catalog.member.originals import open_catalog
 from medoid.coordinator.automatic_backups import AutomaticBackups
 from medoid.coordinator.context import Context, CoordinatorConfig
 from medoid.coordinator.data.plane import Data
@@ -19,7 +19,7 @@ from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import collect_seldom, keep_freed_pages
 from medoid.coordinator.steward.steward import Steward
 from medoid.net.loops import every, running
-from medoid.net.peers import Peers, open_session
+from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled, serve
 from medoid.protocol.coordinators import NAME
 from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN
@@ -31,8 +31,10 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
     async def name(_: None, __: memoryview) -> str:
         return config.name
 
-    async with Peers(config.security, KEEP_CONNECTIONS) as peers, open_session(config.security) as session:
-        etcd = Etcd(config.etcd, session)
+    async with (
+        Peers(config.security, KEEP_CONNECTIONS) as peers,
+        open_catalog(config.etcd, config.security) as etcd,
+    ):
         members = Members(etcd, peers)
         context = Context(config=config, etcd=etcd, lease=Lease(etcd), peers=peers, members=members)
         data = Data(context)
