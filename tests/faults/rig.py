@@ -139,7 +139,7 @@ class Rig:
         labels = ["--machine", seat.machine + seat.rack, "--name", seat.name]
         own = {
             "etcd": ["--members", members, "--data-dir", seat.data, "--takeover-after", TAKEOVER_AFTER],
-            "coordinator": ["--etcd", members, *labels],
+            "coordinator": ["--etcd", members, "--recovery", self.folder / "recovery", *labels],
             "node": ["--coordinators", coordinators, "--data-dir", seat.data, *labels],
         }[seat.role]
         if seat.role == "node":
