@@ -19,6 +19,7 @@ from medoid.protocol.files import COPY
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.backups import back_up
 from tests.support.purging import lose_catalog_without
+from tests.support.stepping import left_on, tick
 
 
 @pytest.fixture
@@ -31,16 +32,6 @@ def stored(cluster, partitions=4, rows=400):
     points.insert(range(rows))
     points.snapshot("v1")
     return points
-
-
-async def left_on(acting, node):
-    (gauge,) = [each for each in (await acting.health()).gauges if each.labels.get("node") == node]
-    return gauge.value
-
-
-async def tick(data, seconds):
-    await data.clock.advance(seconds, 3600)
-    await data.clock.refresh()
 
 
 def test_a_node_is_not_drained_while_a_file_for_it_can_be_committed(cluster, steward):

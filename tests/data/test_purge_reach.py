@@ -12,10 +12,11 @@ import urllib3
 from medoid.api.jobs import ARROW
 from medoid.coordinator.data import purge_watch
 from medoid.errors import BadRequest
-from tests.data.test_downloads import ROWS
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
 from tests.support.purging import Crowd, People, forget_the_names, lose_catalog_without
+
+ROWS = 48_000  # with their long IDs, one partition is more than the sockets' buffers take
 
 
 @pytest.fixture(scope="module")

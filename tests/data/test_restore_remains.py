@@ -9,7 +9,6 @@ from medoid.catalog.data import DROPPED
 from medoid.cli.launcher.planning import Wishes, plan
 from medoid.errors import NotFound
 from tests.data.helpers import Tracked, copies
-from tests.data.test_drains import left_on, tick
 from tests.support.backups import back_up, end_the_window, lose_catalog
 from tests.support.bare_http import CHANGES, plain
 from tests.support.purging import (
@@ -17,6 +16,7 @@ from tests.support.purging import (
     await_copies,
     lose_catalog_without,
 )
+from tests.support.stepping import left_on, tick
 
 
 @pytest.fixture

@@ -144,3 +144,13 @@ def _stopped_time():
             if name.startswith(steward.__package__) and vars(module).get("time") is time:
                 stack.enter_context(mock.patch.object(module, "time", stand_in))
         yield let_pass
+
+
+async def tick(data, seconds):
+    await data.clock.advance(seconds, 3600)
+    await data.clock.refresh()
+
+
+async def left_on(acting, node):
+    (gauge,) = [each for each in (await acting.health()).gauges if each.labels.get("node") == node]
+    return gauge.value
