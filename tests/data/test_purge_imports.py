@@ -3,14 +3,17 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pyarrow as pa
 import pytest
 
+from medoid.api.collections import Write
 from medoid.catalog.tables import InBackup, Table
-from medoid.coordinator.data import purges
+from medoid.coordinator.data import intake, purges
 from medoid.errors import Conflict
+from medoid.rows.schema import ID, VECTOR, from_matrix
+from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import Tracked, coordinator
 from tests.support.cluster import eventually
 
@@ -78,20 +81,35 @@ async def test_a_part_is_not_committed_while_a_purge_is_checked(cluster):
     assert not landed
 
 
-@pytest.mark.xfail(reason="a part waits only 10 s for the purges that came after it")
-async def test_a_waiting_part_does_not_make_a_later_purge_start_again(cluster):
-    points = Tracked(cluster)
-    name = points.call("POST", "/imports", {"fingerprint": "one part"})["import_id"]
-    async with coordinator(cluster) as data, contextlib.AsyncExitStack() as later:
-        collection, starting = (await data.collections.get(points.name)).record, data.purges.starting
-        async with starting(collection, "earlier", pa.array([7])):
-            part = asyncio.create_task(asyncio.to_thread(points.insert, [1], import_id=name, part=0))
-            await asyncio.wait([part], timeout=2)
-            when, _ = await later.enter_async_context(starting(collection, "later", pa.array([8])))
-        await asyncio.wait([part], timeout=20)
-        may_commit = (await data.context.etcd.txn(when[:-1], ())).succeeded  # the last is the floor
-    await part
-    assert may_commit
+@pytest.mark.parametrize("purged", [7, 8])
+async def test_a_purge_that_a_waiting_part_overtakes_checks_again_and_keeps_its_place(cluster, purged):
+    points, claims = Tracked(cluster), []
+    name = points.call("POST", "/imports", {"fingerprint": "two parts"})["import_id"]
+    points.insert([7])
+    async with coordinator(cluster) as data:
+        stored, ids = await data.collections.get(points.name), pa.array([purged])
+        await data.clock.refresh()
+        data.replicas.write_batch = written = AsyncMock(wraps=data.replicas.write_batch)
+
+        async def delete(along):
+            claims.append({each.key for each in await purges._STARTING.scan(data.context.etcd)})
+            if len(claims) == 1:
+                with patch.object(intake, "let_purges_start", AsyncMock()):  # its wait has run out
+                    await data.intake.write(stored, Write(import_id=name, part=1), part, 0, "part")
+            await data.intake.write(
+                stored, Write(ticket=await data.clock.now()), IdsToDelete(ids), 0, "", along=along
+            )
+
+        def part(_):
+            return pa.table({ID: [8], VECTOR: from_matrix(points.vectors(1))})
+
+        if purged == 8:
+            with pytest.raises(Conflict, match=f"import {name} wrote"):
+                await data.purges.start(stored.record, "later", ids, delete)
+        else:
+            await data.purges.start(stored.record, "later", ids, delete)
+            assert (await data.purges.get(stored.record.uid, "later")).ids == 1
+            assert (len(claims), bool(claims[0] & claims[1]), written.await_count) == (2, True, 3)
 
 
 def test_a_part_that_lands_just_after_a_purge_still_outranks_a_lower_one(cluster):

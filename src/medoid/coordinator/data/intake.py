@@ -30,7 +30,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
-from medoid.coordinator.data.purges import let_purges_start
+from medoid.coordinator.data.purges import CheckOutdated, let_purges_start
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.upgrade import is_known_finished
@@ -151,6 +151,8 @@ class Intake:
             await self._check_guard(stored.record, write)
             if during:
                 await still_writing(self._etcd, stored.record, during)
+            if along[0] and not (await self._etcd.txn(along[0], ())).succeeded:
+                raise CheckOutdated("the write was not made: what it was checked against has changed")
             if write.ticket is None and write.import_id is None and not moved:
                 break
         raise Unavailable(f"the write was not made: {self._mismatch(expected, stored, stamp)}")

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import secrets
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from time import monotonic
 
 import pyarrow as pa
@@ -39,9 +39,16 @@ MAX_UNFINISHED = 100
 _STARTING = Table("starting-purges/", str, InBackup.DROPPED)
 _CLAIMED_FOR, _RENEW_EVERY = 20, 2.0  # seconds
 _PARTS_WAIT = 10.0  # seconds for purges that came after the part, or they could starve it
+_MOST_CHECKS = 20
 _MOST_FORMERS = 30  # that fit one transaction. The purge waits for the backups of any others
 _STATES = "erasing", "collecting", "waiting", "done"
 _WAITS = "waits_for_nodes", "waits_for_backups", "waits_for_collections"
+
+Along = tuple[list[Compare], list[Op]]
+
+
+class CheckOutdated(Unavailable):
+    """A write was not made, since what else its transaction was to compare has changed."""
 
 
 def purge_id(write: Write, body: str) -> str:
@@ -116,10 +123,19 @@ class Purges:
             )
         return [BLOBS.none_under(HOLDS)]
 
+    async def start(
+        self, collection: Collection, purge: str, ids: pa.Array, delete: Callable[[Along], Awaitable[object]]
+    ) -> None:
+        """It keeps its place while it checks again, so only the parts that came before it can make it."""
+        async with self._place(collection, f"{collection.uid}/{purge}"):
+            for left in reversed(range(_MOST_CHECKS)):
+                with contextlib.suppress(*(CheckOutdated,) if left else ()):
+                    async with self.starting(collection, purge, ids) as along:
+                        await delete(along)
+                        return
+
     @contextlib.asynccontextmanager
-    async def starting(
-        self, collection: Collection, purge: str, ids: pa.Array
-    ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
+    async def starting(self, collection: Collection, purge: str, ids: pa.Array) -> AsyncIterator[Along]:
         """What the transaction that commits the delete must also do."""
         still_allowed = await self.check_allowed()
         key = f"{collection.uid}/{purge}"

@@ -206,8 +206,7 @@ class _Handlers:
             try:  # a late copy of the request must not put the IDs on the disks again
                 info = await purges.get(collection.uid, purge)
             except NotFound:
-                async with purges.starting(collection, purge, ids) as along:
-                    await write(digest + "-purge", not call.uid, along)
+                await purges.start(collection, purge, ids, partial(write, digest + "-purge", not call.uid))
                 info = await purges.get(collection.uid, purge)
             await self._data.rolls.publish(purge)
             return api.Deleted(rows=len(ids), ticket=await self._data.clock.now(), purges=[info])
