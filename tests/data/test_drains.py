@@ -161,7 +161,10 @@ def test_no_copy_is_deleted_from_a_disk_that_has_two_names(cluster, steward):
     async def scene():
         async with steward.steward() as (data, acting):
             store, peers, node = data.context.etcd, data.context.peers, data.context.members.nodes["node-0"]
-            old = [replace(node, name=name, machine=name, url=node.origin) for name in ("node-0", "alias")]
+            old = [
+                replace(node, name=name, machine=name, url=node.origin, algorithm=3, release=3)
+                for name in ("node-0", "alias")
+            ]
             await store.txn((), [*(NODES.put(each.name, each) for each in old), put(CHANGED, b"")])
             exchange = peers._exchange
             with mock.patch.object(
@@ -174,7 +177,7 @@ def test_no_copy_is_deleted_from_a_disk_that_has_two_names(cluster, steward):
                 with mock.patch.object(garbage, "grace", lambda _: 0):
                     await acting._garbage.collect(await acting._survey.take(), ())
                 assert before and set(copies(cluster, "segment", ["node-0"])) >= before
-            assert "passes for alias, node-0" in (await data.health()).problems[0]
+            assert "last ran on alias, node-0" in (await data.health()).problems[0]
 
     asyncio.run(scene())
     points.check()
