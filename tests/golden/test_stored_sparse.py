@@ -6,9 +6,8 @@ from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 from tests.golden import folder, sparse
-from tests.support.stored import holds, reopen, rows
-
-ANSWERS = json.loads((sparse.FOLDER / "answers.json").read_text())
+from tests.support.stored import reopen
+from tests.support.stored_sparse import ANSWERS, assert_whole
 
 
 def post_plainly(cluster, path, message):
@@ -19,20 +18,6 @@ def post_plainly(cluster, path, message):
             return reply.status
     except HTTPError as error:
         return error.code
-
-
-def assert_whole(cluster, *deleted_since):
-    collection = cluster.client().collection("sparse")
-    for name, digest in ANSWERS["digests"].items():
-        assert collection.snapshot_info(name).digest == digest
-    gone = (sparse.PURGED, *sparse.DELETED)
-    assert rows(cluster, "sparse", "whole") == sparse.expected_rows(sparse.PURGED)
-    assert rows(cluster, "sparse", "thinned") == sparse.expected_rows(*gone)
-    assert rows(cluster, "sparse") == sparse.expected_rows(*gone, *deleted_since)
-    recorded = ANSWERS["result"]
-    assert holds(json.loads(cluster.client().job(recorded["job"]).wait().to_json()), recorded)
-    again = collection.score(recorded["ids"], snapshot="thinned", where="rare is not null", recompute=True)
-    assert (again.value, again.points) == (recorded["value"], recorded["points"])
 
 
 def test_the_record_has_what_it_is_for():

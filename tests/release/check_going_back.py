@@ -13,7 +13,6 @@ from medoid.catalog.data import BATCHES
 from medoid.coordinator.steward.steward import STEWARD
 from tests.data.helpers import Tracked, copies
 from tests.golden import folder, sparse
-from tests.golden.test_stored_sparse import assert_whole
 from tests.operations.load import answer, fill
 from tests.release.earlier import LAST, THIRD
 from tests.release.keepsakes import Keepsakes
@@ -22,6 +21,7 @@ from tests.support.backups import lose_catalog
 from tests.support.cluster import Cluster, eventually, run_medoid
 from tests.support.foreground import Machines
 from tests.support.site import Site
+from tests.support.stored_sparse import assert_whole
 
 BACKUP = sparse.FOLDER / "backup.json"
 _READ_FILE = """import pathlib, sys
