@@ -46,7 +46,8 @@ class AcceptedLoss(msgspec.Struct, frozen=True, kw_only=True):
     rows: int = 0
     """By how many its rows fell because sealed files were lost."""
     doubtful: int = 0
-    """Those of `rows` that survived, and were dropped since a lost file may have deleted or replaced them."""
+    """Older rows that were dropped, since a lost file may have deleted or replaced them. Any that it had not
+    deleted are among `rows`."""
     partitions: list[int] = []
     writes: list[LostWrite] = []
     snapshots: list[str] = []

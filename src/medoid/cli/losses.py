@@ -19,7 +19,7 @@ def loss_lines(went: AcceptedLoss) -> Iterator[str]:
         numbers = some_of(list(map(str, went.partitions)))
         yield f"lost {counted(went.rows, 'row')}, in {counted(len(went.partitions), 'partition')}: {numbers}"
     if went.doubtful:
-        yield f"{went.doubtful:,} of those were dropped, since a lost file may have deleted or replaced them"
+        yield f"dropped {counted(went.doubtful, 'older row')} that a lost file may have deleted or replaced"
     yield from map(_write_line, went.writes)
     if went.automatic_snapshots:
         yield f"retired {counted(went.automatic_snapshots, 'automatic snapshot')} that lacked rows"

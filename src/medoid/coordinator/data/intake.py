@@ -263,7 +263,7 @@ class Intake:
                 f"whether that is among them; this one did not take effect. {why or 'Use a new request ID.'}"
             )
         if why:
-            raise Conflict(f"the write was not made, as it could never be sealed: {why}")
+            raise Conflict(f"the write was not made, as it could never be sealed. {why}")
         if any(by_name) and not own:
             raise Conflict(
                 f"this request ID was used on an earlier collection named {collection.name!r}, so this may "

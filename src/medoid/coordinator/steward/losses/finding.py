@@ -144,20 +144,20 @@ def explain(loss: Loss) -> str:
     size = f" of {loss.written_rows:,} rows" * bool(loss.written_rows)
     parts = {
         f"up to {loss.rows:,} of its {loss.of_rows:,} rows": loss.rows,
-        f"{loss.writes:,} unsealed writes{size}": loss.writes,
+        f"{loss.writes:,} unsealed write{'s' * (loss.writes > 1)}{size}": loss.writes,
         f"the jobs {some_of(loss.jobs, 3)}": loss.jobs,
     }
     held = ", and ".join(text for text, applies in parts.items() if applies)
-    files = f"{loss.files:,} files of collection {loss.collection!r}" + f" ({held})" * bool(held)
+    count = f"{loss.files:,} files" if loss.files > 1 else "a file"
+    files = count + f" ({held})" * bool(held)
+    name = f"Collection {loss.collection!r}"
     remove = "`medoid nodes remove NAME`"
     if loss.state == "out-of-reach":
-        return (
-            f"{files} are out of reach until {some_of(loss.silent)} answer. If gone for good, run {remove}."
-        )
-    accept = f"give them up with `medoid collection accept-loss {loss.collection}`"
+        return f"{name} has {files} out of reach on {some_of(loss.silent)}. If gone for good, run {remove}."
+    accept = f"run `medoid collection accept-loss {loss.collection}`"
     if loss.silent:
         return (
-            f"{files} are lost, unless the silent {some_of(loss.silent)} have a copy. Start those or run "
-            f"{remove}, then bring a disk with the files back, or {accept}."
+            f"{name} has lost {files}, unless a copy is on the silent {some_of(loss.silent)}. Start those or "
+            f"run {remove}. Then bring a disk with a copy back, or {accept}."
         )
-    return f"{files} are lost: no node that is not removed has a copy. Bring such a disk back, or {accept}."
+    return f"{name} has lost {files}: only a removed node can have a copy. Bring it back, or {accept}."
