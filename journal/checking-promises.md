@@ -31,7 +31,7 @@ faults or none, so they miss the races that nobody thought of.
 | A purge retires snapshots and results, spares other snapshots, and clears the disks | Yes; the nodes' files are searched for the vectors | IDs, attributes and backups: `tests/data/test_purge.py` |
 | `--avoid`, `near_copies`, and refusals | Yes: recomputed from the rows. A refusal must be due, and one that is due must be made | The limit on rows to avoid: `tests/client/test_avoid.py` |
 | A restore goes by the roll: purged rows stay out, and later purges reach the kept backups | Yes: any of the three kept backups is restored, a purge follows, and the disks are searched | Files out of reach, and a purge stopped at each step: `tests/data/test_purge_restores.py` |
-| After a restore, a purge waits for the nodes that have not joined | Yes: half of the restores lack a machine | Refusals for two machines' disks: `tests/data/test_restore_nodes.py` |
+| After a restore, a purge waits for the nodes that have not joined | Yes: half of the restores lack a machine | Refusals for two machines' disks: `tests/data/test_restore_no_location.py` |
 | A kept job outlives expiry and a restore | Partly: it stays listed, holds its snapshot and reads the same, and a deleted one stays gone | Expiry and restores: `tests/cluster/test_kept_jobs.py` |
 | Assignments name each point's nearest pick | Yes, for kept jobs | The similarities are not compared |
 | A cancelled job has ended for good | Yes | |

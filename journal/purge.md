@@ -63,6 +63,8 @@ A segment does not say whose it is, and two collections may well share IDs. So f
 
 ## Nodes that a restore does not hear
 
+The roll has since moved to the [recovery location](recovery-location.md). What follows holds only for a cluster with none, and new nodes are no longer held back.
+
 A new catalog knew only the nodes that had joined it. So a purge said `done` while an absent node held the rows. And a restore followed the latest roll that it could find:
 with one node away during a purge and the other two away, empty or damaged at the restore, the rows came back without a word. Both have one cause: nothing said whose answers were missing.
 

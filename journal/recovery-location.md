@@ -26,6 +26,8 @@ Four orders make it hold:
 - **Write, then check the generation; take the generation, then read again.** Either the restore sees a purge that the lost catalog took, or that purge is not acknowledged.
 - **No garbage is collected while a mend is unpublished.** The restore takes exactly the roll's mend, so what that needs must stay. Taking the nodes' highest mend instead would mix two histories after a restore.
 
+A copy of the location from before a purge has the same mark and a sound roll. It shows only if it is older than the backup, or a node has a later mend, and both are checked.
+
 A restore now also searches the backup for each unfinished purge, and leaves out the snapshots and kept results that have its rows before it writes anything.
 Before, they were served until the steward's first round.
 
@@ -52,13 +54,25 @@ That is, bit for bit, a cluster that never purged and has one dead machine. Eith
 
 ## What was deleted
 
-LINES
+Following missed rolls (`latecomers.py`), making purges again (`missed_purges.py`), missed holds, the arithmetic of gaps, joining rolls, and holding back new nodes.
+That took 1,034 lines out of the source and put 830 in, so the net is about 200 and not the 1,300 that was hoped for, which also counted the successions.
+The estimate left out publishing to the location (about 100), choosing a roll and saying why it is doubted (164), and hiding a resumed purge's rows (45).
+Most of the restore is not deduction either: backups of four releases, holds of other backups, and namesakes.
 
 A cluster that 0.4.0 restored, and whose late disk returns only after the upgrade, no longer has a missed purge made again. The changelog says to bring those nodes back first.
 
 ## Scenes that are gone
 
-SCENES
+These scripts of 0.3.0's bugs can no longer set their scenes. Each test is in `tests/data/`.
+
+| Script | Why | Test |
+|---|---|---|
+| `old-disk-undoes-purge` | Its coordinator has no location, so its purge is refused | `test_restore_away.py`: `test_old_disks_bring_no_purged_row_back_and_the_restore_waits_for_the_mended_files`, and `test_a_purge_goes_on_though_no_disk_has_heard_of_it[put back]` |
+| `new-nodes-hide-purge` | The same | `test_restore_away.py`: `test_a_purge_goes_on_though_no_disk_has_heard_of_it[away]` |
+| `upgraded-empty-disks-undo-purge` | It upgrades from 0.2.0 machine by machine, which 0.5.0 does not allow | `test_restore_no_location.py`: `test_an_empty_disk_does_not_pass_for_one_whose_id_is_not_on_record` |
+
+With `--recovery` added, the first (also with two old disks) and the second hold: the restore is refused, as the mended files are only on the late machines.
+A cluster of the real 0.4.0 with a backup, a finished purge and an unfinished one restored without the rows of either, both when its catalog was lost before the upgrade, and after it with one disk empty.
 
 ## Wrong guesses
 

@@ -4,5 +4,5 @@
 - **Showed** as a restore that could be neither finished nor left, after `status` had offered `abandon`.
 - **Cause.** Neither looked at the restore's record.
 - **Fix.** `abandon` compares it, and `status` says to run the restore again. A catalog that 0.3.0 left in this state can finish its restore.
-- **Test.** `tests/data/test_restore_guards.py`, and the rerun in `tests/data/test_restore_doubts.py`.
+- **Test.** `tests/data/test_restore_guards.py`, and the rerun in `tests/data/test_restore_away.py`.
 - **Cost.** None.

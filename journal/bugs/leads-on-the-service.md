@@ -4,7 +4,7 @@ They came from the list of known bugs, with no script. [Those on files](leads-on
 
 | lead | outcome |
 |---|---|
-| A restore that is run again keeps what the first wrote | Fixed; `tests/data/test_restore_doubts.py` |
+| A restore that is run again keeps what the first wrote | Fixed; `tests/data/test_restore_away.py` |
 | A restore may miss the roll, or a drain after it end early | Fixed; `tests/data/test_restore_nodes.py` and `test_drains.py` |
 | Import numbers are used again | [Fixed](import-number-reused.md), with the limits on their count and on `--request-ttl` |
 | One lost file stops every backup, or every purge | Fixed: [backups](lost-file-stops-every-backup.md), [purges](unreadable-layout-stalls-purges.md) |

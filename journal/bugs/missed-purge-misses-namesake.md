@@ -5,5 +5,6 @@
 - **Cause.** The purge waited for a backup by 0.3.0 with a dropped collection of its name. A missed roll was followed by uid alone, and that collection has another.
 - **Fix.** Whoever follows a missed roll reads its purges' lists for their names, and puts each earlier collection that may have had one in doubt. `status` then asks for the purge again,
   and the next restore is refused without `--skip-lost`. A list that is out of reach puts the nameless collections of such backups in doubt.
-- **Test.** `tests/data/test_restore_remains.py`: `test_a_missed_purge_that_waited_for_a_namesake_is_told_of`.
+- **Since.** The [roll lies in the recovery location](../recovery-location.md), and the code of this fix is gone.
+- **Test.** `tests/data/test_restore_away.py`: `test_a_purge_that_waited_for_a_namesake_reaches_it_from_old_disks`.
 - **Cost.** That purge is not made again by itself.

@@ -4,7 +4,8 @@
 - **Showed** as purged rows in a new snapshot, with `status` healthy, after the one machine that knew of the purge had joined late.
 - **Cause.** An image of a disk has that disk's ID, and nodes that joined a degraded cluster are on no earlier roll. Nothing looked again.
 - **Fix.** Each restore records the *gap* from the roll that it followed to its own time, and later rolls carry the gaps. A roll from a gap stops garbage collection, and makes `status` unhealthy. The steward then takes the purged IDs from the mend, as those that the mended segments lack, and purges them again. If one has been written since, or a file is missing, `status` names the collection until its next purge, and so does the next restore. That one also joins the rolls from gaps to the latest. The roll now names the mends, so one that no disk shows is missed.
-- **Test.** `tests/data/test_restore_doubts.py`: those that use `miss_a_purge`, of which one is expected to fail for the reason below, and those on the mend and on news.
+- **Since.** The [roll lies in the recovery location](../recovery-location.md), and the code of this fix is gone.
+- **Test.** `tests/data/test_restore_away.py`: those on old disks, and on a purge that no disk has heard of.
 - **Cost.** The rows can be read from the restore until that machine joins. Nothing is deleted while a missed purge waits for other absent nodes. A backup of 0.3.0 or later with no roll in reach needs `--skip-lost`.
 
 ## What can be known

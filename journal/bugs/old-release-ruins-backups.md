@@ -4,5 +4,5 @@
 - **Showed** as a backup that could not be restored, after 0.2.0 had run for a minute on later data and said Healthy.
 - **Cause.** Format 3 was only inside files that 0.2.0 never opens.
 - **Fix.** The records that point to the roll and to mends are at format 3, so its steward stops at them, by name. The first steward of this release writes the roll again, which covers the mends that exist.
-- **Test.** `tests/data/test_restore_doubts.py`, on the records; only the script runs 0.2.0 itself.
+- **Test.** `tests/data/test_purge_lost_files.py`, on the records; only the script runs 0.2.0 itself.
 - **Cost.** No way back to 0.2.0 once there is a roll.

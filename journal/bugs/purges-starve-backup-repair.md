@@ -4,5 +4,5 @@
 - **Showed** as missing copies of files that only a backup needed, for as long as purges overlapped.
 - **Cause.** Repair left out every backup of a collection that had a purge collecting.
 - **Fix.** It leaves out only those that the purge has not cleared, or whose mend has changed since the survey.
-- **Test.** `tests/data/test_restore_doubts.py`, on a mended backup.
+- **Test.** `tests/data/test_purge_lost_files.py`, on a mended backup.
 - **Cost.** None.

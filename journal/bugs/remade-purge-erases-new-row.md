@@ -5,4 +5,5 @@
 - **Cause.** The purge had a new key and no word of what it stood for. The restore found a purge whose delete the backup lacked, and took every version.
 - **Fix.** Its record names the backups that only the missed roll held, and an epoch from before the real purge. It never searches those backups, and a restore of one carries it on only up to that epoch, with no delete. If the missed purge was unfinished and there are such backups, it is not made again, and `status` says to ask for it.
 - **Not taken.** Always leaving it to the operator when there are such backups: the purged rows would be back until then.
-- **Test.** `tests/data/test_restore_doubts.py`: `test_a_purge_that_is_made_again_spares_what_a_later_backup_has_from_after_it`.
+- **Since.** The [roll lies in the recovery location](../recovery-location.md), and the code of this fix is gone.
+- **Test.** `tests/data/test_restore_away.py`: `test_a_collection_that_was_left_out_is_restored_by_the_next_restore`.

@@ -3,5 +3,5 @@
 - **Found by** a model testing the operator's tools (`restore-drops-note-of-waiting-purge`).
 - **Showed** as no note while that node's disk still had the rows. No row came back.
 - **Cause.** Such a purge has deleted its list of IDs, and a restore knows purges only by their lists.
-- **Open.** No fix was tried. The roll could name such purges, without their IDs.
-- **Test.** `tests/data/test_restore_doubts.py`: `test_a_purge_that_waits_only_for_a_node_is_still_noted_after_a_restore`, expected to fail.
+- **Fix.** The roll has the records of such purges, without their IDs, and a restore enters them again.
+- **Test.** `tests/data/test_restore_away.py`: `test_a_purge_that_waits_only_for_a_node_still_does_after_restores`.

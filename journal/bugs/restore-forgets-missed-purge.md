@@ -4,4 +4,5 @@
 - **Showed** as a purged row that was back, with exit 0, on starting over with another backup.
 - **Cause.** A restore that joins a missed roll closes the gap for every collection, but noted the purges only of those in its own backup.
 - **Fix.** It notes those of every held backup, and every collection that has a mark of its own on that roll.
-- **Test.** `tests/data/test_restore_doubts.py`: `test_a_missed_purge_is_remembered_by_the_restore_of_a_backup_without_its_collection`.
+- **Since.** The [roll lies in the recovery location](../recovery-location.md), and the code of this fix is gone.
+- **Test.** `tests/data/test_restore_away.py`: `test_a_purge_goes_on_though_no_disk_has_heard_of_it`; `tests/data/test_restore_no_location.py`: the one on a backup of release 4.

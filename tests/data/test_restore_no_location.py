@@ -17,6 +17,7 @@ from medoid.protocol.nodes import NodeInfo
 from medoid.storage.container import pack
 from tests.data.helpers import coordinator, copies, flip
 from tests.support.backups import back_up, backups_held, restore_as_release_3_did
+from tests.support.cluster import eventually
 from tests.support.purging import (
     Crowd,
     await_copies,
@@ -24,6 +25,7 @@ from tests.support.purging import (
     come_back,
     file_under,
     lose_catalog_without,
+    nodes,
     problems,
     put_back,
     refusal,
@@ -107,6 +109,29 @@ def test_a_restore_does_not_follow_a_roll_that_may_not_be_the_last(cluster, stew
         assert crowd.ids() == set(crowd.names[1:])
     else:
         assert f"Ask again for any of: {crowd.name}" in restore(cluster, crowd, file, "--skip-lost")
+
+
+def test_a_restore_is_refused_while_only_silent_new_machines_know_of_a_purge(cluster, steward, tmp_path):
+    crowd, file, new = Crowd(cluster), tmp_path / "backup.json", ("node-3", "node-4", "node-5")
+    back_up(cluster, file)
+    await_copies(cluster, steward)
+    cluster.kill("node-0")  # its roll names none of the new nodes
+    plan(cluster.home, Wishes(nodes=6))
+    cluster.start(*new)
+    eventually(lambda: all(map(nodes(cluster).get, new)), what="the new nodes")
+    steward.do("purge")
+    cluster.kill("node-1", "node-2")
+    cluster.run("catalog", "release")
+    crowd.purge(crowd.names[:1])
+    cluster.start("node-1", "node-2")
+    eventually(lambda: sum(nodes(cluster).values()) == 5, what="the old nodes")
+    collect_garbage(steward)
+
+    lose_catalog_without(cluster, *new)
+    assert "node-3, node-4" in refusal(cluster, file)
+    come_back(cluster)
+    restore(cluster, crowd, file)
+    assert crowd.ids() == set(crowd.names[1:])
 
 
 def test_a_released_backup_loses_only_the_collection_that_was_purged(cluster, steward, tmp_path):

@@ -3,6 +3,7 @@
 import subprocess
 
 from medoid.cli.launcher.planning import Wishes, plan
+from medoid.client.discovery import connect
 from medoid.errors import Unavailable
 from tests.support.cluster import MEDOID, Cluster, eventually
 
@@ -36,6 +37,10 @@ class Relocatable(Cluster):
         everyone = {slot.name for slot in self.slots("node", "coordinator")}
         eventually(lambda: self._answering() >= everyone, what="the nodes")
         return self
+
+    def transport(self, token=None):
+        """The launcher does not know that the coordinator runs, and its own would give up early."""
+        return connect(self.urls, token or self.token)
 
     def down(self):
         self.kill("coordinator", "node", "etcd")
