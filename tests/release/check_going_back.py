@@ -104,9 +104,10 @@ def test_the_last_release_refuses_format_5_and_harms_nothing(start_cluster, tmp_
 
     old = Keepsakes(tmp_path, LAST, cluster.env).old
     old("up", code=None)
-    for command in ("export", rows.name, "rows"), ("select", rows.name, "-k", 2), ("status",):
+    for command in ("export", rows.name, "rows"), ("select", rows.name, "-k", 2):
         done = old(*command, code=None)
         assert done.returncode and "format 5; this release reads up to 4" in done.stdout + done.stderr
+    old("status", code=3)
     old("down")
     assert all(path.exists() for path in files)
     cluster.up()
@@ -148,7 +149,8 @@ def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_
             machines.start("coordinator", 0)
             site.restart(3)
         refusal = f"format 5; this release reads up to {release.algorithm}"
-        site.problem(refusal)
+        # Release 0.4.0 reads no further once it finds no node of its own, and it can let none in.
+        site.problem("no node runs the algorithm" if release is LAST else refusal)
         old = Keepsakes(tmp_path, release, site.env).old
         for command in ("nodes", "drain", "m3"), ("select", "rows", "-k", 3, "--seed", 9):
             # A client of 0.4.0 first waits for a later coordinator.

@@ -179,7 +179,7 @@ def test_a_machine_at_a_time(order, release, old, tmp_path):
                 check_a_new_coordinator_adopts(rig, old, new_url, old_url)
                 for run, url in (keepsakes.old, new_url), (keepsakes.new, new_url), (keepsakes.old, old_url):
                     keepsakes.back_up(partial(run, url=url), load.named_snapshots())
-                keepsakes.purge_a_note(keepsakes.old, url=f"{old_url},{new_url}")  # of those backups too
+                keepsakes.begin_an_old_purge(old_url)  # of those backups too
         end(load, keepsakes, lose_catalog, single_faults=True)
 
 

@@ -71,6 +71,15 @@ class Keepsakes:
         command = ["delete", "notes", "--ids", file, "--purge"]
         self._purges.append(ThreadPoolExecutor(1).submit(run, *command, timeout=900, **options))
 
+    def begin_an_old_purge(self, old_url):
+        """Through that coordinator alone, as a client asks any that it knows. Returns once it is taken."""
+        self.purge_a_note(self.old, url=old_url)
+        # The purge may retire the snapshot under that job.
+        eventually(lambda: self._notes_left(code=None) == self._notes, 180, "the purge's delete")
+
+    def _notes_left(self, code=0):
+        return set(map(int, self.new("select", "notes", "-k", 50, code=code).stdout.split()))
+
     def await_purges(self):
         for purge in self._purges:
             purge.result()
@@ -92,7 +101,7 @@ class Keepsakes:
     def check_while_mixed(self, new_url, old_url):
         """A new coordinator refuses a purge. One that an old one takes must outlast the upgrade."""
         assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
-        self.purge_a_note(self.old, url=f"{old_url},{new_url}")
+        self.begin_an_old_purge(old_url)
         self.new("jobs", "keep", self._result["job"], url=new_url)
         wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}
         pq.write_table(
@@ -153,5 +162,5 @@ class Keepsakes:
         found = json.loads(self.new(*score, token=self._token).stdout)
         assert all(found[name] == self._result[name] for name in ("gains", "value", "snapshot_digest"))
         assert self._rows() == 8000
-        assert set(map(int, self.new("select", "notes", "-k", 50).stdout.split())) == self._notes
+        assert self._notes_left() == self._notes
         assert "revoked" in self.new("collection", "list", token=self._revoked, code=2).stderr
