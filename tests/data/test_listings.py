@@ -22,7 +22,9 @@ async def listed(data, work):
 
 def get(data, path, **names):
     (route,) = (
-        each for each in collection_routes(data, None, None) if (each.method, each.path) == ("GET", path)
+        each
+        for each in collection_routes(data, None, None, None)
+        if (each.method, each.path) == ("GET", path)
     )
     return route.handler(SimpleNamespace(path=names, uid=None))
 

@@ -33,7 +33,7 @@ async def served(cluster):
         router = Router(
             app, Access(data.context).authorize, Once(data.context, data.clock), data.quota.note_freed
         )
-        router.add(*collection_routes(data, None, None))
+        router.add(*collection_routes(data, None, None, None))
         async with TestClient(TestServer(app)) as http:
             yield data.context.etcd, http
 
