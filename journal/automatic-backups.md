@@ -49,6 +49,11 @@ SeaweedFS 4.18 on loopback, with s3fs 2027.1.0, three nodes and `--backup-every 
 
 GCS and SFTP were not tried.
 
+## Tried under load
+
+One run by hand, with `--backup-every 3`, three writers, and six kills of coordinators, nodes and an etcd member. Two backups and two files were left, and no request failed.
+After the catalog was lost, `restore --latest` had all of the 2,389 acknowledged writes.
+
 ## Wrong guesses
 
 - **That s3fs raises `FileExistsError` for a taken name**, as fsspec's interface says. Here it raised `OSError(EINVAL)`, so the loser of a race saw a location "out of reach". Now any refusal counts as "taken" if the name exists.

@@ -54,6 +54,9 @@ Its replacement has the same scene with the restore recorded in the location, wh
 A succession is read as generation `1 + len(earlier)`, far below any time. That opens 0.4.0's nodes and catalogs, and lets its coordinators run beside upgraded nodes, which answer their exchange in the old form.
 Where two heirs of a name did not know of each other, neither is converted, and the first that is upgraded tells its own.
 
+This was tried once by hand with the real 0.4.0. It restored a catalog, which was then upgraded one process at a time, and took a write and a new token after each step.
+The lost members then came back, and were refused under a coordinator of either release.
+
 The repair for a catalog that 0.3.0 restored after 0.4.0 had restored it is gone ([bugs/old-restore-bars-upgraded-catalog.md](bugs/old-restore-bars-upgraded-catalog.md)). Running 0.4.0 on it once, or deleting each node's `successions.json`, does the same.
 
 ## Limits

@@ -45,7 +45,6 @@ class Files:
         self._shares = Shares(self._shelf)
         self.share = self._shares.share
         self._disk = self._shelf.disk
-        self.latest_stamp = self._disk.latest_stamp
         self._folder = config.data_dir
         self._next_rescan = 0.0
         self._inventories: dict[str, frozenset[str]] = {}
