@@ -97,9 +97,11 @@ class Upgrading(Rig):
 
     def _command(self, seat):
         command = super()._command(seat)
-        if seat not in self.upgraded:
-            return self.release.command + command[len(MEDOID) :]
-        return command + ["--recovery", str(self.folder / "recovery")] * (seat.role == "coordinator")
+        if seat in self.upgraded:
+            return command
+        if "--recovery" in command:  # which that release lacks
+            del command[(at := command.index("--recovery")) : at + 2]
+        return self.release.command + command[len(MEDOID) :]
 
 
 def check_an_old_coordinator_adopts(rig, new_url, old_url):
