@@ -2,14 +2,17 @@
 
 import asyncio
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
+from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.spreading import far_apart
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.protocol.copies import Copier
 from medoid.protocol.files import Target
+from medoid.protocol.nodes import NodeInfo
 
 TARGETS = [Target(name, name[0], name) for name in ("a1", "a2", "b1", "c1", "d1", "e1")]
 SIZES = 10, 2 << 20
@@ -64,6 +67,7 @@ async def test_a_spare_has_the_third_copy_before_the_write_returns(size, fault):
     assert nodes.doubted == {"b1"}
     assert await Nodes(**{fault: {"b1", "d1"}}).write(size) == on("a1", "c1", "e1")
     assert await Nodes(**{fault: {"b1", "c1"}}).write(size) == on("a1", "d1", "e1")
+    assert await Nodes(**{fault: {"a1", "b1"}}).write(size) == on("c1", "d1", "e1")
     assert await Nodes(TARGETS[:4], **{fault: {"a1"}}).write(size) == on("a2", "b1", "c1")
 
 
@@ -92,6 +96,29 @@ async def test_a_hung_disk_is_not_waited_for_again_until_it_has_stored_a_copy():
 async def test_two_nodes_of_one_machine_are_not_enough():
     with pytest.raises(Unavailable, match=r"2 machines: .*no room"):
         await Nodes(failing={"b1", "c1", "d1", "e1"}).write(10)
+
+
+def replicas_on(machines, down):
+    """Eight nodes on each machine."""
+    names = [f"{machine}{number}" for machine in machines for number in range(8)]
+    nodes = {name: NodeInfo(name=name, machine=name[0], box=name[0], cores=1, url=name) for name in names}
+    peers = SimpleNamespace(is_up=lambda url: url not in down)
+    return Replicas(SimpleNamespace(members=SimpleNamespace(nodes=nodes), peers=peers), None)
+
+
+@pytest.mark.parametrize("machines", ["abc", "abcde"])
+def test_a_machine_with_one_working_node_is_among_the_targets(machines):
+    replicas = replicas_on(machines, down={f"c{number}" for number in range(1, 8)})
+    for key in map(str, range(100)):
+        first = replicas.targets(key=key)[: len(machines)]
+        assert {target.machine for target in first} == set(machines)
+        assert "c0" in [target.name for target in first]
+
+
+def test_nodes_that_seem_down_are_named_from_every_machine():
+    replicas = replicas_on("abc", down={f"{machine}{number}" for machine in "bc" for number in range(8)})
+    for key in map(str, range(100)):
+        assert {target.machine for target in replicas.targets(key=key)} == set("abc")
 
 
 @pytest.mark.parametrize("count", [3, 6, 24, 25, 26, 800])

@@ -1,6 +1,7 @@
 """Writing and reading replicated files from a coordinator, and choosing their nodes."""
 
 import asyncio
+import itertools
 import random
 import time
 from collections import defaultdict
@@ -84,7 +85,7 @@ class Replicas:
                 (others if self._works(target) else failing).append(target)
             if len(others) == count:
                 break
-        return working + others + failing[:count]
+        return working + others + _by_turns(failing)[:count]
 
     async def write_batch(self, uid: str, file: Packed, stamp: int) -> File:
         put = Put(self._clock.new_name("batch"), file.digest, stamp, use_reserve=False)
@@ -177,12 +178,18 @@ class Replicas:
         return not node.draining
 
     def _walk(self, start: int) -> Iterator[Target]:
-        machines = self._by_machine()
-        for lap in range(max(map(len, machines), default=0)):
-            for step in range(len(machines)):
-                machine = machines[(start + step) % len(machines)]
-                if lap < len(machine):
-                    yield machine[((start >> 32) + lap) % len(machine)]
+        """The machines in turn. A turn lasts until it has given a node that works."""
+        turns: Iterable[Iterator[Target]] = (
+            _from(start >> 32, machine) for machine in _from(start, self._by_machine())
+        )
+        while turns:
+            this_lap, turns = turns, []
+            for nodes in this_lap:
+                for target in nodes:
+                    yield target
+                    if self._works(target):
+                        turns.append(nodes)
+                        break
 
     def _by_machine(self) -> list[list[Target]]:
         if self._known is not self._members.nodes:
@@ -197,3 +204,13 @@ class Replicas:
 
 def _target(node: NodeInfo) -> Target:
     return Target(node.name, node.machine, node.url)
+
+
+def _from(start: int, ring: Sequence[T]) -> Iterator[T]:
+    return (ring[(start + step) % len(ring)] for step in range(len(ring)))
+
+
+def _by_turns(targets: list[Target]) -> list[Target]:
+    """One of each machine before a second of any."""
+    laps = defaultdict[str, Iterator[int]](itertools.count)
+    return sorted(targets, key=lambda target: next(laps[target.machine]))
