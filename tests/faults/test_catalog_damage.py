@@ -308,5 +308,5 @@ async def test_a_voters_fresh_copy_confirms_no_damage(tmp_path):
             order = [urls[leader], urls[3 - away - leader], urls[away]]  # the last is the first witness
             async with open_catalog(order, load_security(machines.credentials, tls=True)) as catalog:
                 await catalog.txn((), ())
-                with pytest.raises(Unavailable):
+                with pytest.raises(Unavailable, match="says otherwise"):
                     await catalog.call("kv/txn", {"success": [read("precious")]}, patience=0)
