@@ -64,7 +64,8 @@ The cost of the extra record to an insert's latency was not measured.
 
 All earlier batches are sealed first, and a delete of the matching rows then takes the lost batch's key. So it keeps its place in the order of commits, and a later write of the same ID wins.
 
-Two things would have lost rows silently. An importer that waits in `finish` would have finished without its part, so the import is marked until it is begun again.
+Two things would have lost rows silently. An importer that waits in `finish` would have finished without its part, so the import lists its lost parts, and cannot finish until they are back.
+At first the mark ended when the import was begun again. The first importer could then finish before the second had sent the part.
 And a write that is sent again under its old request ID would have been acknowledged from its receipt, so a receipt older than a loss now gives a refusal.
 A restore brings receipts back without that mark, for one request window.
 
@@ -73,7 +74,8 @@ After a lost segment an import starts over under a new number. Sending its parts
 ## A lost layout
 
 The segments' names tell their collection, but the disks also have replaced files and those of failed seals. Each partition takes the newest file, then each time the
-one that reaches furthest back, and the result counts only if it has the head's rows and checksum. Each snapshot is checked against its own digest.
+one that reaches furthest back, and the result counts only if it has the head's rows and checksum.
+That first guess [failed beside a backup](bugs/lost-layout-beside-backup.md), so a partition now tries others until it has the manifest's count. Each snapshot is checked against its own digest.
 If a segment is lost too, nothing can be proven and all sealed rows go. A checksum for each partition, in the manifest, would bound that; it was left for the regrouping of partitions.
 The case is rare, since a layout has five copies and the steward writes it again from memory as soon as none is within reach.
 

@@ -161,6 +161,18 @@ def test_a_lost_segment_is_named_stops_writes_and_is_given_up(cluster, make):
     check(tracked)
 
 
+def test_writes_stay_refused_while_a_holder_that_had_no_copy_is_silent(cluster, make):
+    tracked = make()
+    lose(tracked, file := tracked.layout().partitions[0].segments[0].file)
+    cluster.kill(file.holders[0])
+    assert losses(tracked)
+    try:
+        with pytest.raises(Conflict, match="accept-loss"):
+            tracked.insert([-1])
+    finally:
+        cluster.up()
+
+
 def test_a_repeated_write_is_not_acknowledged_from_a_receipt_that_is_older_than_a_loss(make):
     tracked = make(rows=0)
     vectors = tracked.vectors(3)
@@ -362,6 +374,10 @@ def test_an_import_that_has_lost_rows_ends_only_when_it_has_been_run_again(clust
     assert accept(tracked).imports == [first]
     with pytest.raises(Conflict, match="run the import again"):
         points.finish_import(first)
+    if not sealed:  # nor while a second importer has yet to send the part
+        points.begin_import(begin)
+        with pytest.raises(Conflict, match="run the import again"):
+            points.finish_import(first)
     second = run()
     assert second.parts == ([] if sealed else [0, 2])
     assert points.finish_import(second.import_id).rows == 300
@@ -400,6 +416,35 @@ def test_a_lost_layout_is_found_again_among_the_segments(make, steward):
     check(tracked)
     steward.do("compact")
     assert not shares_files(tracked.layout())
+    check(tracked)
+
+
+@pytest.mark.parametrize("deleted", ["most rows", "a later segment", "a partition"])
+def test_a_lost_layout_is_found_beside_the_replaced_segments_of_a_backup(
+    cluster, make, steward, monkeypatch, tmp_path, deleted
+):
+    monkeypatch.setattr(compaction, "_QUIET_AFTER", -1)
+    tracked = make()
+    tracked.insert(later := range(LARGE, LARGE + 2500))
+    tracked.snapshot("second")
+    cluster.run("catalog", "backup", tmp_path / "backup")
+    for name in "first", "second":
+        tracked.call("DELETE", f"/snapshots/{name}")
+        forget(tracked, (), name)
+    ids = {
+        "most rows": [*range(4000), *later],
+        "a later segment": later,
+        "a partition": in_partition(tracked, 0, tracked.rows),
+    }
+    tracked.delete(ids[deleted])
+    tracked.snapshot("third")
+    steward.do("expire", "compact")
+    assert not any(each.dead for each in tracked.layout().partitions)
+    steward.run_until(lambda: steward.seconds > 45, what="the tombstones to leave the disks")
+    lose_layout(tracked)
+    went = accept(tracked)
+    cluster.run("catalog", "release")
+    assert (went.rows, went.snapshots) == (0, [])
     check(tracked)
 
 

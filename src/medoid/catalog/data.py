@@ -163,11 +163,13 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     overtaken: bool = False
     """Another import has taken some of its IDs, so it may write no more."""
     lost_rows: bool = False
-    """Some that it wrote are lost, so it is finished only by an importer that has begun it again."""
+    """Sealed rows are lost, and may be its own, so it must start over."""
+    lost_parts: tuple[int, ...] = ()
+    """Unsealed parts that were lost. It is not finished until they have been sent again."""
 
     @property
     def least_format(self) -> int:
-        return 5 if self.lost_rows else 1
+        return 5 if self.lost_rows or self.lost_parts else 1
 
 
 class _FileOfFormat3(File, frozen=True):

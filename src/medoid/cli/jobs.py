@@ -86,7 +86,7 @@ def show(job_id: str, as_json: bool) -> None:
         "job": info.job,
         "state": info.state,
         "kept": info.kept and "until it is deleted",
-        "repeatable": not info.repeatable and "no longer: a purge has retired its snapshot",
+        "repeatable": not info.repeatable and "no longer: its snapshot was retired, or files were lost",
         "reason": info.failure and info.failure.error,
         "waiting for": info.waiting_for,
         "team": info.team,

@@ -68,7 +68,7 @@ async def still_writing(store: Etcd, collection: Collection, import_id: str) -> 
     """Each of the import's writes is made only if this record is unchanged."""
     if (stored := await IMPORTS.get(store, _key(collection, import_id))) is None:
         raise no_such_import(collection, import_id)
-    if stored.record.overtaken and stored.record.lost_rows:
+    if stored.record.lost_rows:
         raise _rows_lost(import_id)
     if stored.record.overtaken:
         raise Conflict(
@@ -138,10 +138,6 @@ class Imports:
             outdated = taking.outdated if replaces else {}
             # If another file has taken its IDs since, its parts are overwritten, and it must start over.
             if known and not (taking.are_taken or known.record.overtaken):
-                if known.record.lost_rows:  # this importer will learn which parts are missing
-                    resumed = IMPORTS.put(known.key, msgspec.structs.replace(known.record, lost_rows=False))
-                    await self._etcd.txn([IMPORTS.unchanged(known)], [resumed])
-                    continue
                 parts = await PARTS.scan(self._etcd, known.key + "/")
                 info = _progress(collection, known.record, parts, with_names=True)
                 return msgspec.structs.replace(info, outdated=outdated)
@@ -210,9 +206,10 @@ class Imports:
         """Seal the import's rows, count those that replaced others, and let snapshots be taken again."""
         key = _key(collection, import_id)
         while stored := await IMPORTS.get(self._etcd, key):
-            if stored.record.lost_rows:
-                raise _rows_lost(import_id)
             parts = await PARTS.scan(self._etcd, key + "/")
+            unsent = {f"{key}/{part}" for part in stored.record.lost_parts} - {part.key for part in parts}
+            if stored.record.lost_rows or unsent:
+                raise _rows_lost(import_id)
             head = (await self._sealer.seal(collection)).record
             done = msgspec.structs.replace(
                 stored.record,

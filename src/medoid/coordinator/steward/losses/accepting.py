@@ -181,7 +181,7 @@ class _Steps:
         _, ops = await self._data.layouts.staged(self._collection.uid, old.record, head, layout, stamp)
         if head.epoch > old.record.epoch:
             for each in await IMPORTS.scan(self._etcd, self._under):
-                if not (each.record.lost_rows and each.record.overtaken):
+                if not each.record.lost_rows:
                     stopped = IMPORTS.put(each.key, replace(each.record, lost_rows=True, overtaken=True))
                     await self._commit([same, IMPORTS.unchanged(each)], [stopped], imports=[_name(each)])
             when.append(PURGES.none_under(self._under, self._etcd.revision))
@@ -234,7 +234,7 @@ class _Steps:
             if each.record.number == number:
                 ops += [
                     PARTS.delete(f"{each.key}/{part}"),
-                    IMPORTS.put(each.key, replace(each.record, lost_rows=True)),
+                    IMPORTS.put(each.key, replace(each.record, lost_parts=(*each.record.lost_parts, part))),
                 ]
                 write = LostWrite(kind="part", rows=rows, dropped=None)
                 when.append(IMPORTS.unchanged(each))

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import pyarrow as pa
 
-from medoid.catalog.layout import Layout, Partition
+from medoid.catalog.layout import Layout, Partition, Segment
 from medoid.coordinator.data.plane import Data
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
@@ -28,24 +28,25 @@ class Survivors:
 
     async def recount(self, epochs: list[int]) -> list[Totals]:
         """For each partition, at the sorted epochs."""
+        return await all_of(self.count(at, each.segments, epochs) for at, each in enumerate(self._partitions))
 
-        async def count(index: int) -> Totals:
-            if not (piece := self._piece(index)).segments:
-                return Totals(*([0] * len(epochs) for _ in range(3)))
-            async with self._turns:
-                asked, what = Recount(piece, epochs), f"partition {index}"
-                return (await ask_holders(self._peers, piece.segments, RECOUNT, asked, self._hedges, what))[0]
-
-        return await all_of(map(count, range(len(self._partitions))))
+    async def count(self, index: int, segments: Sequence[Segment], epochs: list[int]) -> Totals:
+        """For one partition, if it had these segments."""
+        if not segments:
+            return Totals(*([0] * len(epochs) for _ in range(3)))
+        piece, what = self._piece(index, segments), f"partition {index}"
+        asked = Recount(piece, epochs)
+        async with self._turns:
+            return (await ask_holders(self._peers, piece.segments, RECOUNT, asked, self._hedges, what))[0]
 
     async def live_ids(self, index: int, before: int, fingerprints: bytes | None = None) -> pa.Table:
         """Of a partition that has segments."""
-        piece, what = self._piece(index), f"partition {index}"
+        piece, what = self._piece(index, self._partitions[index].segments), f"partition {index}"
         asked = LiveIds(piece, before, fingerprints)
         async with self._turns:
             _, ids = await ask_holders(self._peers, piece.segments, LIVE_IDS, asked, self._hedges, what)
         return decode_table(ids)
 
-    def _piece(self, index: int) -> Piece:
-        files = tuple(self._replicas.ref(each.file) for each in self._partitions[index].segments)
+    def _piece(self, index: int, segments: Sequence[Segment]) -> Piece:
+        files = tuple(self._replicas.ref(each.file) for each in segments)
         return Piece(files, Span.of(index, len(self._partitions)))

@@ -31,15 +31,17 @@ class LossWatch:
         self._survey = survey
 
     async def look(self, listing: Listing) -> list[Missing]:
-        """Block the collections that have lost what a seal needs, and no others."""
+        """Block the collections that have lost what a seal needs, until they have all of that in reach."""
         found = await find_missing(self._etcd, self._survey, listing)
         lost = {f"{each.collection.uid}/": each for each in found if each.is_lost and each.stops_seals}
         known = {each.key: each for each in await BLOCKED.scan(self._etcd)}
         if not (lost or known) or await is_being_restored(self._etcd):
             return found
+        # A holder that had no copy may have fallen silent since, and that brings nothing back.
+        lacking = {f"{each.collection.uid}/" for each in found if each.stops_seals}
         ops = [
             etcd.only_if([BLOCKED.not_written_after(key, listing.revision)], [BLOCKED.delete(key)])
-            for key in known.keys() - lost.keys()
+            for key in known.keys() - lacking
         ]
         for key, missing in lost.items() if await is_finished(self._data.context) else ():
             blocked = Blocked(explain(await report(self._etcd, missing)))
