@@ -3,7 +3,7 @@
 One file for each decision: the problem, the options with their numbers, and what failed. A figure here is of the commit that it names.
 [docs/](../docs) describes the product as it is.
 
-[bugs/](bugs/) has one file for each bug of 0.3.0 and of its fixes: who found it, how it showed, its cause, the fix, its test and its cost.
+[bugs/](bugs/) has one file for each bug since 0.3.0: who found it, how it showed, its cause, the fix, its test and its cost.
 [cost-of-the-fixes.md](cost-of-the-fixes.md) times them together.
 Those that are still open say so, and are among the README's [known issues](../README.md#known-issues).
 
@@ -20,6 +20,7 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [large-k-greedy.md](large-k-greedy.md), [kernel-speed.md](kernel-speed.md), [settling.md](settling.md) | one machine's greedy, and the race with k-means |
 | [around-the-products.md](around-the-products.md) | the native loops against their rooflines: greedy waited for memory |
 | [quotas-and-targets.md](quotas-and-targets.md), [parameters.md](parameters.md) | groups and targets in three rounds; `auto` and the least gain |
+| [auto-for-each-group.md](auto-for-each-group.md) | `auto` for groups of different widths |
 | [least-gain.md](least-gain.md) | a least gain that is exact at any size, in three rounds |
 | [avoiding.md](avoiding.md) | who checks that no pick is near a row to avoid, and what replaces one that is |
 | [arithmetic.md](arithmetic.md), [exact-scoring.md](exact-scoring.md), [certificate.md](certificate.md) | the same bytes on any CPU; the last round; what a value is worth |
@@ -27,6 +28,7 @@ Those that are still open say so, and are among the README's [known issues](../R
 | Running jobs | |
 |---|---|
 | [running-jobs.md](running-jobs.md), [driving.md](driving.md) | the contract between plan and cluster; fewer calls |
+| [job-kinds.md](job-kinds.md) | one table of job kinds, and inputs with names |
 | [sharing-a-box.md](sharing-a-box.md) | memory as a limit, and turns that always come |
 | [slow-cores-and-bursts.md](slow-cores-and-bursts.md) | which help for slow tasks pays; small jobs beside large ones |
 | [outside-the-tasks.md](outside-the-tasks.md) | what a job loses to slow boxes, lost packets, full memory and idle cores |
@@ -35,14 +37,18 @@ Those that are still open say so, and are among the README's [known issues](../R
 | Storing rows | |
 |---|---|
 | [storage.md](storage.md), [splits.md](splits.md), [a-weeks-records.md](a-weeks-records.md) | batches, epochs and snapshots; growing; a week of jobs in the catalog |
+| [format-5.md](format-5.md), [releases-and-declarations.md](releases-and-declarations.md) | one new format, and the plan for tablets; the gate before it, and what each table and file declares |
+| [three-copies.md](three-copies.md), [accepting-loss.md](accepting-loss.md) | the third copy before the answer, and where copies lie; going on after all are gone |
 | [checking-rows.md](checking-rows.md), [import-speed.md](import-speed.md) | the speed of a write |
 | [late-requests.md](late-requests.md), [etcd-members.md](etcd-members.md) | fences; a member that has forgotten |
 | [purge.md](purge.md), [reading-purges.md](reading-purges.md) | erasing rows, also from backups |
+| [recovery-location.md](recovery-location.md), [generations.md](generations.md), [automatic-backups.md](automatic-backups.md) | a record of purges off the cluster; fencing a lost catalog; hourly backups |
 | [quotas.md](quotas.md), [guards.md](guards.md) | what a team may keep; limits under a burst |
 
 | Users and operators | |
 |---|---|
 | [reading-files.md](reading-files.md), [export.md](export.md), [filters.md](filters.md) | files as people save them; files that come back the same; what a condition means |
+| [which-files.md](which-files.md), [what-files-hold.md](what-files-hold.md) | rules in place of the readers' guesses |
 | [client.md](client.md), [pictures.md](pictures.md) | failing over; the report's examples |
 | [operations.md](operations.md), [upgrading.md](upgrading.md) | the launcher, access and backups; two releases in one cluster |
 
@@ -50,6 +56,7 @@ Those that are still open say so, and are among the README's [known issues](../R
 |---|---|
 | [faults-found.md](faults-found.md) | every fault, its cause, and why the tests had missed it |
 | [checking-promises.md](checking-promises.md), [golden-data.md](golden-data.md), [sanitizers.md](sanitizers.md) | the fault runs; recorded data and answers; the native loops |
+| [ten-minute-ci.md](ten-minute-ci.md) | where the tests' time went |
 | [promises-settled.md](promises-settled.md) | where the documents disagreed, and which hedges still excuse a loss or a leak |
 | [benchmarks.md](benchmarks.md), [judging-the-tree.md](judging-the-tree.md) | data on which a method can look bad |
 | [design-review.md](design-review.md), [library-review.md](library-review.md) | the system as a newcomer finds it; the code against its libraries |
