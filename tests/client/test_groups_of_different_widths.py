@@ -1,7 +1,10 @@
 """`auto` gives a group the gamma or threshold that suits it, and the result records them all."""
 
+import contextlib
 import datetime
+import html
 import json
+import re
 
 import msgspec
 import numpy as np
@@ -13,6 +16,8 @@ from msgspec.structs import replace
 import medoid
 from medoid.api.jobs import RESULT_KEY
 from medoid.api.results import picks_alone
+from medoid.coordinator.jobs.requests import set_aside
+from medoid.jobs.request import Request
 from tests.client.helpers import cli_json, refusal, write_parquet
 from tests.support import plain
 
@@ -153,3 +158,34 @@ def test_every_client_gets_the_numbers_and_can_repeat_the_job(cluster, client, n
         options = ["-k", 20, "--balance", "g", "--objective", "rbf", "--assignments", assigned]
         assert cli_json("select", *rows_and_numbers, *options)["gains"] == result.gains
         assert sum(pq.read_table(assigned)["similarity"].to_pylist()) == pytest.approx(result.value, rel=1e-9)
+
+
+def test_more_numbers_than_a_job_s_record_holds_repeat_the_job(client, name, tmp_path):
+    vectors, group, _ = groups_of(np.geomspace(1, 0.02, 60), [60] * 60)
+    rows = client.create_collection(name, dim=32, vector_type="float32", partitions=3)
+    rows.insert(range(len(vectors)), vectors, g=[f'it\'s "{each}"' if each else None for each in group])
+    result = rows.select(300, balance="g", **RBF)
+    assigned = [
+        each for table in client.job(result.job).assignments() for each in table["similarity"].to_pylist()
+    ]
+    assert sum(assigned) == pytest.approx(result.value, rel=1e-9)
+
+    result.write_report(page := tmp_path / "report.html")
+    (shown,) = re.findall(r'group_parameters</th><td class="text">(.*?)</td>', page.read_text())
+    numbers = {"gamma": result.request.gamma, "group_parameters": json.loads(html.unescape(shown))}
+    again = rows.select(300, balance="g", objective="rbf", **numbers)
+    assert set_aside(again.request)[1] and (again.ids, again.gains) == (result.ids, result.gains)
+    assert again.job in [each.job for each in client.jobs()]
+    assert client.job(again.job).info.request == result.request
+
+
+def test_a_record_can_be_read_whichever_field_is_set_aside():
+    requests = []
+    for field in Request.__struct_fields__:
+        for long in "x" * 1000, ["x"] * 1000, [[None, 0.5]] * 1000:
+            with contextlib.suppress(msgspec.ValidationError):
+                requests.append(msgspec.convert({field: long}, Request))
+    assert len(requests) >= 9
+    for outline, _ in map(set_aside, requests):
+        assert len(stored := msgspec.json.encode(outline)) < 300
+        assert msgspec.json.decode(stored, type=Request) == outline

@@ -165,6 +165,14 @@ def with_numbers(request: Request, number: float, own: GroupParameters) -> Reque
     return msgspec.structs.replace(request, **{name: number}, group_parameters=_in_order(own))
 
 
+def spelled(request: Request) -> dict[str, Any]:
+    """Its fields for display. The groups' numbers are as `--group-parameters` takes them."""
+    fields: dict[str, Any] = msgspec.to_builtins(request)
+    if request.group_parameters:
+        fields["group_parameters"] = msgspec.json.encode(request.group_parameters).decode()
+    return fields
+
+
 def _in_order(own: GroupParameters) -> GroupParameters | UnsetType:
     return tuple(sorted(own, key=lambda each: (each[0] is None, each[0] or ""))) or UNSET
 

@@ -4,11 +4,10 @@ from functools import cache
 from typing import Any, NamedTuple
 
 import jinja2
-import msgspec
 import numpy as np
 
 from medoid.api.jobs import Result
-from medoid.jobs.request import NEAR_COPY, allotted_by
+from medoid.jobs.request import NEAR_COPY, allotted_by, spelled
 from medoid.report import charts
 from medoid.report.pictures import group_tables, pictures
 
@@ -44,7 +43,7 @@ def render(
         grouped=allotted_by(result.request),
         groups=group_tables(result, group_column, image_column, text_column),
         longest_stage=max((stage.seconds for stage in result.trace), default=0) or 1,
-        request=msgspec.to_builtins(result.request)
+        request=spelled(result.request)
         | {name: text.replace("sha256", "digest") for name, text in result.lists.items()},
         **figures,
     )

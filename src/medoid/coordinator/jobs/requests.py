@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -26,13 +27,20 @@ def set_aside(request: Request) -> tuple[Request, bytes | None]:
     """What goes into the record, and the file if one is needed."""
     if len(whole := msgspec.json.encode(request)) <= _LONGEST_IN_RECORD:
         return request, None
-    outline: dict = {}
-    for name, value in msgspec.structs.asdict(request).items():
-        if value is not msgspec.UNSET and len(msgspec.json.encode(value)) > _LONGEST_FIELD:
-            # This is no filter and no column, so nothing can mistake it for one.
-            is_text = isinstance(value, str)
-            outline[name] = f"$({len(value):,} characters)" if is_text else (f"$({len(value)} names)",)
+    outline = {
+        name: _stand_in(value)
+        for name, value in msgspec.structs.asdict(request).items()
+        if isinstance(value, str | tuple) and len(msgspec.json.encode(value)) > _LONGEST_FIELD
+    }
     return replace(request, **outline), whole
+
+
+def _stand_in(value: str | tuple) -> Any:
+    """Of the same type, or the record could not be read. It is no filter and no column."""
+    if isinstance(value, str):
+        return f"$({len(value):,} characters)"
+    names = f"$({len(value)} names)"
+    return (names,) if isinstance(value[0], str) else ((names, 0.0),)
 
 
 class Requests:
