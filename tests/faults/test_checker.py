@@ -210,6 +210,34 @@ def test_a_least_gain_or_an_auto_that_is_not_honoured_is_caught(good):
 
 
 @pytest.mark.parametrize(
+    "auto", [{"objective": "rbf", "gamma": "auto"}, {"objective": "coverage", "threshold": "auto"}]
+)
+@pytest.mark.parametrize("column", ["source", "day"])
+def test_a_group_s_own_number_that_is_not_honoured_is_caught(auto, column):
+    """The workload's groups are alike, so one request in some hundreds has such a number."""
+    shape = model.shapes("any")[3]
+    rows, request = shape.make(range(shape.rows), 1), auto | {"k": 20, "balance": column}
+    rows.day[:] = rows.source
+    rows.vectors[rows.source == 4] = rows.vectors[rows.source == 4] / 20 + 1
+    result = msgspec.json.decode(in_process(shape, rows, 3)(request).to_json())
+    used = result["request"]
+
+    def complaints(own):
+        op = result | {
+            "kind": "select",
+            "request": request,
+            "stages": [],
+            "used": used | {"group_parameters": own},
+        }
+        return " ".join(text for _, text in check_result(shape, rows, op))
+
+    assert (None if column == "source" else "4") in dict(used["group_parameters"])
+    assert not complaints(used["group_parameters"])
+    assert "recomputing gives" in complaints([])
+    assert "recomputing gives" in complaints([["0", 0.5], ["web", 0.5], *used["group_parameters"]])
+
+
+@pytest.mark.parametrize(
     ("option", "value", "complaint"),
     [
         ("balance", "source", "not their quotas"),
