@@ -54,6 +54,29 @@ def test_one_group_that_k_cut_is_told_under_any_objective(objective, options):
     assert (is_cut(short), is_cut(whole)) == (True, False)
 
 
+@pytest.mark.parametrize("k", [12, 100])
+def test_a_group_that_took_every_candidate_but_those_to_avoid_is_not_cut(k):
+    vectors = np.r_[DISTINCT[:4], np.repeat(DISTINCT[4:6], 10, axis=0)]
+    points = medoid.Points(vectors, attributes={"side": np.arange(24) < 4}, partitions=2)
+    result = points.select(k, balance="side", avoid="id < 2", avoid_threshold=0.95, **NO_COPIES)
+    assert len(result.ids) == 4 and not is_cut(result)
+
+
+def test_what_is_left_in_several_groups_is_not_added_up():
+    """Each has a pile of five, and one row besides."""
+    vectors = np.repeat(DISTINCT[:20], [5, 1] * 10, axis=0)
+    points = medoid.Points(vectors, attributes={"side": np.arange(60) // 6}, partitions=40)
+    short, whole = (points.select(k, balance="side", **NO_COPIES | {"min_gain": 3}) for k in (9, 10))
+    assert (is_cut(short), is_cut(whole)) == (True, False)
+
+
+def test_a_spare_candidate_in_one_group_earns_nothing_in_another():
+    """Group 1 has only candidates, and group 2 only rows that count."""
+    points = medoid.Points(DISTINCT[:9], attributes={"side": np.arange(9) // 3}, partitions=2)
+    result = points.select(3, balance="side", candidates="side < 2", represent="side != 1", **NO_COPIES)
+    assert sorted(result.ids) == [0, 1, 2] and not is_cut(result)
+
+
 def test_a_list_with_no_least_gain_is_never_cut_short():
     assert not is_cut(medoid.select(ROWS, 300, objective="coverage", threshold=0.95))
 

@@ -85,6 +85,7 @@ def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
         thinned=thins,
         points=found.points,
         left_out=found.left_out,
+        groups=found.groups,
     )
     return round, Pull("root", (0, len(found.seconds)), name="finalists")
 

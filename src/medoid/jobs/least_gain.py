@@ -15,7 +15,7 @@ import pyarrow as pa
 
 from medoid.jobs import cut_short, group_objectives, lookup, parameter, strata
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import has_target, objective_of
+from medoid.jobs.request import allotted_by, has_target, objective_of
 from medoid.jobs.sweep import piece_rows, share_bytes
 from medoid.jobs.tasks import Inputs, Job
 from medoid.kernels.exact import Cover, cover_bytes, cover_seconds
@@ -65,7 +65,8 @@ def thinned(job: Job, inputs: Inputs, finalists: Parts, points: Iterable[pa.Tabl
     best = relisting.winner(gains, request.min_gain)
     parts = {UNTHINNED: next(iter(finalists.values()))} if parameter.is_default(request) else {}
     picks, stays = finalists[best], gains[best] >= request.min_gain * (1 - _ROUNDING)
-    return parts | {best: picks.filter(stays), cut_short.SPENT: cut_short.spent(job, picks, stays)}
+    groups = inputs.table("groups") if allotted_by(request) else None
+    return parts | {best: picks.filter(stays), cut_short.SPENT: cut_short.spent(job, picks, stays, groups)}
 
 
 def reported(job: Job, gains: np.ndarray) -> np.ndarray:

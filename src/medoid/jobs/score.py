@@ -64,6 +64,7 @@ class Round(msgspec.Struct, frozen=True):
     """Rows that count, if the job has a target."""
     left_out: int = 0
     """Groups with neither a pick nor a given point."""
+    groups: int = 0
 
     def counted(self, job: Job) -> int:
         return self.points if has_target(job.request) else self.candidates
@@ -115,11 +116,12 @@ def _next_stage(
             seconds=seconds,
         )
 
+    left = 128 * min(sum(job.rows), FAN_IN * round.groups) * bool(job.request.min_gain)  # for `cut_short`
     last_task = Task(
         index=0,
         pulls=pulls,
         params=params,
-        memory=_memory(job, sample, centres, others) + FAN_IN * 16 * centres * round.finalists,
+        memory=_memory(job, sample, centres, others) + FAN_IN * 16 * centres * round.finalists + left,
         seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
     )
     return sweep.next_stage(job, reports, round.number, scan_task, last_task)
@@ -201,7 +203,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         reply[f"sums.{name}"] = _sums(whole, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
         if job.request.min_gain:
-            reply[f"sums.$left.{name}"] = cut_short.of_share(job, inputs, picks, whole, spent)
+            reply[f"left.{name}"] = cut_short.of_share(job, inputs, picks, whole, spent)
         if job.request.min_gain and not round.thinned:
             reply[f"missed.{name}"] = least_gain.missed(job, points, weights, whole)
         if job.request.represent:
@@ -255,6 +257,8 @@ def _combine(replies: Sequence[Parts]) -> Parts:
             parts[name] = examples.thinned(table)
         elif name.startswith("groups."):
             parts[name] = groups.merged(table)
+        elif name.startswith("left."):
+            parts[name] = cut_short.merged(table)
     return parts
 
 
@@ -320,7 +324,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         matched={name: rows for name, rows in matched.items() if name in job.attachments},
         groups_left_out=round.left_out,
         crowded=parameter.is_crowded(request, pick_vectors, examples.worst_closeness(shown)),
-        cut_short=bool(request.min_gain) and cut_short.is_cut(job, replies[f"sums.$left.{winner}"]),
+        cut_short=bool(request.min_gain) and cut_short.is_cut(job, replies[f"left.{winner}"]),
         near_copies=None if copies is None else int(np.count_nonzero(copies["shares"])),
         value=value,
         given_value=given_value,
