@@ -128,7 +128,29 @@ def test_no_list_is_written_that_would_not_be_read():
 def test_a_purge_refuses_what_a_failed_download_leaves_and_may_be_repeated(collection):
     command = "delete", collection.name, "--purge", "--ids"
     assert "Git LFS" in refusal(*command, save("a.txt", FAILED[:1]))
-    assert "--allow-empty" in refusal(*command, save("a.txt", []))
-    cli(*command, "a.txt", "--allow-empty")
-    for matched in 5, 0:
-        assert f"{matched} of 5 IDs matched" in cli(*command, save("a.txt", IDS[:5])).out
+    assert "--allow-unmatched" in refusal(*command, save("a.txt", []))
+    cli(*command, "a.txt", "--allow-unmatched")
+    save("d/ours.txt", IDS[:5]), save("d/theirs.txt", OTHERS[:1])
+    assert "5 of 6 IDs matched" in cli(*command, "d", "--allow-unmatched").out
+    assert "0 of 6 IDs matched" in cli(*command, "d").out
+
+
+@pytest.mark.parametrize("lines", [["Entry not found"], OTHERS, [f'"{IDS[0]}"'], [",".join(IDS)]])
+def test_a_first_purge_that_names_no_row_is_no_repeat(collection, lines):
+    command = "delete", collection.name, "--purge", "--ids"
+    save("d/good.txt", IDS[:5]), save("d/other.txt", lines)
+    for path in "d/other.txt", "d/other.txt", "d":
+        assert "names no row" in refusal(*command, path)
+    assert f"0 of {len(lines)} ID" in cli(*command, "d/other.txt", "--dry-run").out
+    assert collection.snapshot().rows == 30
+
+
+def test_several_lists_go_to_a_coordinator_that_cannot_tell_them_apart(collection, monkeypatch, caplog):
+    def call(method, path, reply=None, message=None, send=collection._transport.call, **options):
+        if getattr(message, "list_sizes", None):
+            raise BadRequest("Object contains unknown field `list_sizes`")
+        return send(method, path, reply, message, **options)
+
+    monkeypatch.setattr(collection._transport, "call", call)
+    assert set(collection.select(30, exclude=[IDS[:5], IDS[5:9]]).ids) == set(IDS[9:])
+    assert "only the union" in caplog.text

@@ -40,6 +40,25 @@ def test_one_file_whose_rows_share_their_ids_is_refused(ending):
         read()
 
 
+def test_a_short_last_shard_that_counts_from_the_start_is_refused():
+    vectors = np.random.default_rng(0).normal(size=(110, 6)).tolist()
+    parquet("d/part-0.parquet", id=range(100), emb=vectors[:100])
+    parquet("d/part-1.parquet", id=range(10), emb=vectors[100:])
+    with pytest.raises(BadRequest, match="would lose 10%"):
+        read()
+    parquet("d/part-1.parquet", id=range(10), emb=vectors[:10])
+    assert len(read()[ID]) == 110
+
+
+@pytest.mark.parametrize("form", ["d/part-0000{}-1a2b3c4{}-c000.parquet", "d/n={}/part-0{:.0}.parquet"])
+def test_the_shards_of_spark_and_hive_are_one_path_when_a_shell_names_them(form):
+    paths = [form.format(0, "a"), form.format(1, "b")]
+    for number, path in enumerate(paths):
+        parquet(path, id=NUMBERS[:6], emb=ROWS[number::2])
+    with pytest.raises(BadRequest, match="would lose 100%"):
+        read(paths)
+
+
 def test_corrections_and_copies_are_read():
     parquet("d/0.parquet", id=NUMBERS, emb=ROWS)
     parquet("d/1.parquet", id=NUMBERS[:2], emb=ROWS[2:4])

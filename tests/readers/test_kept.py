@@ -321,3 +321,15 @@ def test_appended_parquet_files_are_refused_however_well_they_compress(layout, k
             assert read("a.parquet")["$id"] == list(range(10, 16))
     with pytest.raises(BadRequest, match="several Parquet files"):
         read("a.parquet")
+
+
+@pytest.mark.parametrize("order", [["blob", "id", "emb"], ["id", "emb", "blob"]])
+def test_parquet_files_in_the_cells_of_one_are_not_taken_for_appended_ones(order):
+    pq.write_table(pa.table({"id": [1]}), inner := pa.BufferOutputStream())
+    rows = pa.table({"id": IDS, "emb": ROWS, "blob": [inner.getvalue().to_pybytes()] * 12}).select(order)
+    pq.write_table(rows, "a.parquet", compression="none", row_group_size=2, write_page_index=True)
+    assert read("a.parquet")["$id"] == IDS
+    with open("a.parquet", "ab") as file:
+        pq.write_table(rows, file, compression="none", row_group_size=2, write_page_index=True)
+    with pytest.raises(BadRequest, match="several Parquet files"):
+        read("a.parquet")

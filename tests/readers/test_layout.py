@@ -1,3 +1,4 @@
+import fsspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -115,3 +116,9 @@ def test_batches_repeat_until_a_file_changes(laion, monkeypatch):
     assert [len(batch.rows) for batch in first.batches(2)] == [8, 8, 8, 6]
     np.save(laion / "img_emb/img_emb_2.npy", np.ones((30, 2), np.float32))
     assert opened().fingerprint != first.fingerprint
+
+
+def test_an_import_that_release_0_4_0_began_is_resumed():
+    fsspec.filesystem("memory").pipe("/old/a.csv", b"id,e0,e1\n1,0.5,1.5\n")
+    for options in ReadOptions(), ReadOptions(as_given=True, is_share=True):
+        assert open_source("memory://old/a.csv", options).fingerprint == "a4296d67918fe8ef"

@@ -23,6 +23,8 @@ NO_ROWS_OWN = {
     "deeper down": {"notes": dict.fromkeys(NAMES, "private")},
     "a long text": json.dumps(dict.fromkeys(NAMES, "private note")),
     "an ID": NAMES[-1],
+    "a text that names a row": f"the owner of {NAMES[3]} objects",
+    "some IDs in a text": ",".join(NAMES[:3]),
     "classes": ["cat", "dog", "fox"],
     "objects": [{"name": "cat"}],
     "centres": ROWS[:3],
@@ -38,6 +40,26 @@ def test_what_is_no_rows_own_is_left_out_and_named(value, is_metadata, caplog):
     jsonl("d/meta.json", batch if is_metadata else batch | {"embeddings": ROWS})
     assert read() == {ID: NAMES, VECTOR: ROWS, "split": ["test"] * 12, "meta.n": NUMBERS}
     assert "not scalar attributes: 'other" in caplog.text
+
+
+@pytest.mark.parametrize("key", ["{}.note", "note_{}", "{}"])
+def test_a_value_under_a_rows_id_is_not_shared(key):
+    jsonl("a.json", {"ids": NAMES, "embeddings": ROWS, key.format(NAMES[3]): "private"})
+    assert read("a.json") == {ID: NAMES, VECTOR: ROWS}
+
+
+def test_a_setting_may_have_a_number_that_is_an_id():
+    jsonl("a.json", {"ids": NUMBERS, "embeddings": ROWS, "model": "embedding-3-small", "dim": 6})
+    assert read("a.json") == {ID: NUMBERS, VECTOR: ROWS, "model": ["embedding-3-small"] * 12, "dim": [6] * 12}
+
+
+def test_objects_with_the_ids_in_another_order_are_refused():
+    records = [{"id": name, "note": f"of {name}"} for name in NAMES]
+    jsonl("a.json", {"ids": NAMES, "embeddings": ROWS, "meta": records})
+    assert read("a.json")["meta.id"] == NAMES
+    jsonl("a.json", {"ids": NAMES, "embeddings": ROWS, "meta": records[::-1]})
+    with pytest.raises(BadRequest, match="in 'meta' in another"):
+        read("a.json")
 
 
 def test_a_batch_without_ids_shares_no_object():
@@ -78,6 +100,17 @@ def save_quoted(cells, quoting, **options):
 def test_a_quoted_code_is_text_where_numbers_have_no_quotes(form, delimiter):
     save_quoted(codes := list(map(form.format, IDS)), csv.QUOTE_NONNUMERIC, delimiter=delimiter)
     assert read("a.csv") == {ID: IDS, VECTOR: ROWS, "code": codes, "score": [n / 4 for n in IDS]}
+
+
+def test_a_quoted_code_is_text_where_other_text_has_no_quotes():
+    text("a.csv", ["id,code,v", *(f'{name},"1.10","{row}"' for name, row in zip(NAMES, ROWS, strict=True))])
+    assert read("a.csv")["code"] == ["1.10"] * 12
+
+
+def test_a_quoted_code_is_text_however_late_it_comes():
+    early = (f'{n},,"{"x" * 100_000}","{ROWS[0]}"' for n in range(50))
+    text("a.csv", ["id,code,text,v", *early, f'50,"1.10","x","{ROWS[0]}"'])
+    assert read("a.csv")["code"][-1] == "1.10"
 
 
 def test_quotes_around_everything_say_nothing(caplog):

@@ -180,3 +180,10 @@ def test_tables_of_equal_length_are_one_set_if_their_points_differ(column, optio
     for stem, part in ("books", slice(6)), ("web", slice(6, 12)):
         parquet(f"d/{stem}.parquet", emb=ROWS[part], item=column[part])
     assert read(**options)[VECTOR] == ROWS
+
+
+def test_a_file_without_an_ending_may_start_with_an_underscore():
+    shards("d/a1", "d/_b1")
+    assert sorted(read()[ID]) == IDS
+    text("e/a1", ["a b"]), text("e/_b1", ["c d"]), raw("e/_started_17", b""), text("e/_committed_17", ["{}"])
+    assert read_ids("e", "string").to_pylist() == ["c d", "a b"]

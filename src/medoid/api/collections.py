@@ -139,6 +139,8 @@ class Deleted(Written, frozen=True, kw_only=True):
     """Snapshots that could not be searched just now, and may hold some too."""
     purges: list[PurgeInfo] = []
     """One for each request that asked for a purge."""
+    never_purged: bool = False
+    """After a dry run: the collection has had no purge, so one that matches nothing is no repeat."""
 
 
 class CreateSnapshot(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

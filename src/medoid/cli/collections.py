@@ -167,7 +167,7 @@ def _short(value: object) -> str | None:
     help="Erase them from the nodes' files and the backups too. Snapshots that hold them are retired.",
 )
 @click.option("--dry-run", is_flag=True, help="With --purge: change nothing, and say what it would touch.")
-@click.option("--allow-empty", is_flag=True, help="Go ahead if the file holds no ID.")
+@click.option("--allow-unmatched", is_flag=True, help="Go ahead if a list holds no ID, or names no row.")
 @options.as_json
 def delete(name: str, ids: str, as_json: bool, **how: bool) -> None:
     """Delete points by ID. Earlier snapshots keep them; those that do are named."""

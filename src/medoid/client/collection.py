@@ -1,6 +1,8 @@
 """A collection on a cluster."""
 
+import contextlib
 import json
+import logging
 import math
 import os
 import re
@@ -57,6 +59,8 @@ from medoid.rows.ids import are_padded, show_id
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import hash_ids, last_write_order
 from medoid.rows.schema import ID, Schema
+
+_log = logging.getLogger(__name__)
 
 _USUAL_SECONDS = 2.0  # a small request that takes longer is also sent to another coordinator
 _INTERRUPTED_SECONDS = 10.0  # for which Ctrl-C waits to cancel a job that is being submitted
@@ -175,18 +179,23 @@ class Collection:
         find_snapshots: bool = True,
         purge: bool = False,
         dry_run: bool = False,
-        allow_empty: bool = False,
+        allow_unmatched: bool = False,
         progress: Callable[[PurgeInfo], None] | None = None,
     ) -> Deleted:
         """Delete points. Earlier snapshots keep them, and the reply names those that do.
 
         With `purge`, erase them from every snapshot, result and file, and wait for the nodes that answer.
         With `dry_run` too, change nothing: the reply's `purges` say what would be touched.
-        A file that holds no ID, as a failed command leaves it, is refused unless `allow_empty` is true.
+        Unless `allow_unmatched` is true, a file is refused if it holds no ID, as a failed command leaves it,
+        or if it names no row to purge while the collection has had no purge that this could repeat.
         """
-        distinct = as_ids(ids, self.schema, self._read_ids).unique()
         if isinstance(ids, str | os.PathLike):
-            self._refuse_miss(shown(ids), distinct, allow_empty)
+            lists = self._read_ids(os.fspath(ids))
+            self._refuse_stray_spaces(shown(ids), distinct := lists.unique())
+            if not allow_unmatched:
+                self._refuse_miss(shown(ids), lists, purge and not dry_run)
+        else:
+            distinct = as_ids(ids, self.schema, self._read_ids).unique()
         total = Deleted(rows=0, ticket=self._ticket[0])
         for start in range(0, len(distinct), MAX_DELETE):
             message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge, dry_run)
@@ -209,14 +218,26 @@ class Collection:
             total, purges=[self._await_purge(each, progress) for each in total.purges]
         )
 
-    def _refuse_miss(self, file: str, ids: pa.Array, allow_empty: bool) -> None:
-        def matched(some: pa.Array) -> int:
-            return sum(each.matched or 0 for each in self.delete(some, purge=True, dry_run=True).purges)
+    def _matched(self, ids: pa.Array) -> int:
+        return sum(each.matched or 0 for each in self.delete(ids, purge=True, dry_run=True).purges)
 
-        if not (len(ids) or allow_empty):
-            raise BadRequest(f"{file} holds no ID to delete. If that is meant, add --allow-empty")
+    def _refuse_miss(self, file: str, lists: pa.ChunkedArray, is_purge: bool) -> None:
+        go_on = "If that is meant, add --allow-unmatched"
+        if not len(lists):
+            raise BadRequest(f"{file} holds no ID to delete. {go_on}")
+        # A purge keeps no trace of its IDs, so after the first any list may be a repeat.
+        ask = Delete([], purge=True, dry_run=True)
+        if is_purge and self._call("POST", "deletes", reply=Deleted, message=ask).never_purged:
+            with contextlib.suppress(Unavailable):  # a purge is accepted, and waits, where a dry run cannot
+                for ids in (ids for ids in lists.chunks if len(ids) and not self._matched(ids)):
+                    raise BadRequest(
+                        f"{file}: the list that begins with {show_id(ids[0].as_py())} names no row of "
+                        f"{self.name!r}, so nothing was purged. Check how the IDs are spelled. {go_on}"
+                    )
+
+    def _refuse_stray_spaces(self, file: str, ids: pa.Array) -> None:
         padded = ids.filter(are_padded(ids))
-        if len(padded) and matched(pc.utf8_trim_whitespace(padded)) > matched(padded):
+        if len(padded) and self._matched(pc.utf8_trim_whitespace(padded)) > self._matched(padded):
             raise BadRequest(
                 f"{file} has IDs with a space at an end, such as {show_id(padded[0].as_py())}, while the "
                 "rows have none there; remove the spaces"
@@ -352,6 +373,13 @@ class Collection:
             return Job(self._transport, info)
 
         try:
+            try:
+                return send(limit)
+            except BadRequest as error:
+                if "unknown field `list_sizes`" not in str(error):
+                    raise
+            _log.warning("the coordinator is of release 0.4.0, which checks only the union of several lists")
+            message = msgspec.structs.replace(message, list_sizes=msgspec.UNSET)
             return send(limit)
         except KeyboardInterrupt as interrupt:
             # Nobody else knows the job. It may be accepted yet, so it is sent again, and then cancelled.

@@ -36,12 +36,25 @@ class Ragged(NamedTuple):
     text: str
 
 
-def parsed(file: File, first: FirstLine, skip: int) -> Iterator[tuple[pa.RecordBatch, list[Ragged]]]:
-    """The rows after `skip` lines, as text in numbered columns. There is always at least one block."""
+def parsed(
+    file: File, first: FirstLine, skip: int
+) -> Iterator[tuple[pa.RecordBatch, list[Ragged], memoryview]]:
+    """The rows after `skip` lines, as text in numbered columns and as bytes. There is always one block."""
     columns = pa.schema([(str(n), pa.string()) for n in range(len(first.cells))])
     for rows in _whole_rows(file, first, skip) if first.cells else ():
-        yield _cells(rows, first, columns)
-    yield pa.RecordBatch.from_pylist([], columns), []
+        yield *_cells(rows, first, columns), rows
+    yield pa.RecordBatch.from_pylist([], columns), [], memoryview(b"")
+
+
+def quoting(rows: memoryview, first: FirstLine) -> set[tuple[int, bool]]:
+    """The columns with a value in these rows, each with whether that is quoted. None if nothing is."""
+    found, place, gap, data = set(), 0, first.delimiter.encode(), bytes(rows)
+    cells = rb'(%b|[^"%b\r\n]*+)([%b]|[\r\n]+)|(?s:.+)' % (_QUOTED, gap, gap)
+    for cell, end in re.findall(cells, data) if first.has_quotes and b'"' in data else ():
+        if cell.strip(b'"'):
+            found.add((place, cell.startswith(b'"')))
+        place = place + 1 if end == gap else 0
+    return found
 
 
 def _whole_rows(file: File, first: FirstLine, skip: int) -> Iterator[memoryview]:

@@ -29,8 +29,6 @@ class FirstLine(NamedTuple):
     gaps: int = 0  # of the skipped lines, the last that are rows of empty cells
     has_empty_rows: bool = False  # an empty line is a row, as in a lone column
     has_quotes: bool = True  # else a quote is a character like any other
-    quoted: frozenset[int] = frozenset()  # the columns with a quoted cell in the first rows
-    has_bare_numbers: bool = False  # so that quotes mark text
 
     @property
     def padded(self) -> bool:
@@ -61,23 +59,11 @@ def read_first_line(file: File, has_quotes: bool) -> FirstLine:
             gaps = len(
                 list(takewhile(empty.__contains__, (each.rstrip("\r\n") for each in lines[:skipped][::-1])))
             )
-            quoting = _quoting("".join(lines[end:]) if has_quotes else "", delimiter)
-            return FirstLine(delimiter, first, skipped, end, gaps, is_lone, has_quotes, *quoting)
+            return FirstLine(delimiter, first, skipped, end, gaps, is_lone, has_quotes)
     if len(top) == _TOP_CHARACTERS:
         raise BadRequest(f"its first {len(lines):,} lines hold no value; add a header")
     gaps = sum(bool(re.fullmatch(f"[{_DELIMITERS}]+", line.rstrip("\r\n"))) for line in lines)
     return FirstLine(",", [], len(lines), len(lines), gaps)
-
-
-def _quoting(rows: str, gap: str) -> tuple[frozenset[int], bool]:
-    quoted, place, has_bare_numbers = set(), 0, False
-    cells = rf'("[^"]*+(?:""[^"]*+)*+"|[^"{gap}\r\n]*+)([{gap}]|[\r\n]+)|(?s:.+)'
-    for cell, end in re.findall(cells, rows) if '"' in rows else ():
-        if cell.startswith('"') and cell != '""':
-            quoted.add(place)
-        has_bare_numbers = has_bare_numbers or vector_text.is_number(cell)
-        place = place + 1 if end == gap else 0
-    return frozenset(quoted), has_bare_numbers
 
 
 def has_decimal_comma(first: FirstLine, sample: list[pa.Array]) -> bool:

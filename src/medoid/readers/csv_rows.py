@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from medoid.errors import BadRequest
 from medoid.readers import cells, csv_header
 from medoid.readers.cells import SPELLINGS
-from medoid.readers.csv_blocks import BadQuotes, Ragged, parsed
+from medoid.readers.csv_blocks import BadQuotes, Ragged, parsed, quoting
 from medoid.readers.files import File
 from medoid.readers.reader import Columns, Reader, widest
 from medoid.readers.spreadsheet import unescape_text
@@ -74,7 +74,7 @@ class CsvReader(Reader):
 
     def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
         done = 0
-        for block in self._blocks():
+        for block, _ in self._blocks():
             block = _without(block, _are_empty(block)) if self._kept is None else block[: self._kept - done]
             if not len(block):
                 continue
@@ -94,7 +94,7 @@ class CsvReader(Reader):
     def _sample(self) -> tuple[list[pa.Array], list[Ragged]]:
         """The first rows that have values, by column, and the ragged ones beside them."""
         seen: list[Ragged] = []
-        for block, ragged in parsed(self.file, self._first, self._skip):
+        for block, ragged, _ in parsed(self.file, self._first, self._skip):
             seen = seen or ragged
             if len(block := _without(block, _are_all(block, [""] * block.num_columns))):
                 break
@@ -108,9 +108,9 @@ class CsvReader(Reader):
         self.vector = self._vectors.name
 
     def _infer_schema(self) -> None:
-        last = {}
+        last, quotes = {}, set[tuple[int, bool]]()
         self._all_rows, self._up_to_the_last = 0 if self._first.cells else self._first.gaps, 0
-        for whole in self._blocks():
+        for whole, text in self._blocks():
             are_empty = _are_empty(whole)
             block, self._all_rows = _without(whole, are_empty), self._all_rows + len(whole)
             if not len(block):
@@ -122,31 +122,34 @@ class CsvReader(Reader):
             self.rows += len(block)
             if self._vectors and self.dim is None:
                 self.dim = usual_length(self._vectors.lists(block))
+            known = len(self.kinds)
             for name in self.names:
                 self._refuse_swallowed_rows(block[name])
                 self._infer_kind(name, block[name])
+            if len(self.kinds) > known:  # the first values of some column
+                quotes |= quoting(text, self._first)
             last = {name: block[name][-1].as_py() or "" for name in self.names}
         for name, cell in last.items() if self.dim and self.rows > 1 else ():
             if _TOTAL.fullmatch(cell):
                 self.not_ids[name] = f"the last row, {cell!r}, is likely no point; delete it, or move it up"
-        self._heed_quotes()
+        self._heed_quotes(quotes)
         self.all_null = set(self.names) - self.kinds.keys()
         self.untyped = dict.fromkeys(self.all_null, "string")  # NA is text, if other files have text there
         self.not_integers = {name for name, spellings in self._spellings.items() if not spellings}
-        doubted = () if self._is_result and self._first.quoted else self.not_integers
+        doubted = () if self._is_result and quotes else self.not_integers
         self.not_ids = {name: why for name, why in self.not_ids.items() if name in doubted}
         self.has_gaps = self._up_to_the_last > self.rows
 
-    def _heed_quotes(self) -> None:
-        """A file that quotes its text and no number says what is text. In medoid's own, even "7" is."""
-        quoted = {name for at, name in enumerate(self._columns) if at in self._first.quoted}
+    def _heed_quotes(self, quotes: set[tuple[int, bool]]) -> None:
+        """A file that does not quote everything says what is text. In medoid's own, even "7" is."""
+        quoted = {name for at, name in enumerate(self._columns) if (at, True) in quotes}
         for name in quoted.intersection(self.names):
             is_code = self.kinds.get(name) in ("int64", "float64") and "plain" not in self._spellings[name]
-            if self._first.has_bare_numbers and (is_code or self._is_result):
+            if not all(is_quoted for _, is_quoted in quotes) and (is_code or self._is_result):
                 self.kinds[name], self._spellings[name] = "string", set()
                 self.notes.pop(name, None)
             elif is_code:
-                self.notes[name] = f"column {name!r} is read as numbers, since no number is without quotes"
+                self.notes[name] = f"column {name!r} is read as numbers, since every cell has quotes"
 
     def _refuse_swallowed_rows(self, column: pa.Array) -> None:
         """A writer that quotes nothing lets a caption's quote run on to the next one, over whole rows."""
@@ -174,10 +177,10 @@ class CsvReader(Reader):
         if "plain" not in self._spellings[name] and name not in self.not_ids:
             self.note_rounded(name, cells.rounded(column))
 
-    def _blocks(self) -> Iterator[pa.RecordBatch]:
+    def _blocks(self) -> Iterator[tuple[pa.RecordBatch, memoryview]]:
         """Rows of text, and FAULT. A row with the wrong number of cells keeps its place, with none."""
         header = [cell.strip() for cell in self._first.cells]
-        for block, ragged in parsed(self.file, self._first, self._skip):
+        for block, ragged, text in parsed(self.file, self._first, self._skip):
             count = len(block) + len(ragged)
             faults: dict[int, str] = {}
             for row in ragged:
@@ -194,7 +197,7 @@ class CsvReader(Reader):
             if self._vectors and self._skip == self._first.lines:  # files that were joined repeat the header
                 block = _without(block, _are_all(block, header))
             if len(block):
-                yield block
+                yield block, text
 
 
 def _are_all(block: pa.RecordBatch, texts: list[str]) -> np.ndarray:

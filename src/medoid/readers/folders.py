@@ -52,8 +52,8 @@ _SHARD_CODE = re.compile(r"(?i)=[^/]*|(?<![a-z0-9])([0-9a-f-]{8,}(?![a-z0-9])|[0
 def has_format(file: File) -> bool:
     if re.fullmatch(r"cache-[0-9a-f]{16}.*", file.stem):  # what Hugging Face's `map` leaves behind
         return False
-    is_bare = file.size and not file.stem.startswith("_") and _BARE_ENDING.fullmatch(file.suffix)
-    return file.suffix in FORMATS or bool(is_bare and format_of(file))
+    is_bare = file.stem not in ("_metadata", "_common_metadata") and _BARE_ENDING.fullmatch(file.suffix)
+    return file.suffix in FORMATS or bool(is_bare and file.size and format_of(file))
 
 
 def pattern_of(file: File) -> tuple[str, ...]:

@@ -112,7 +112,7 @@ def _lists_in(folder: Found) -> list[File]:
 def _may_hold_ids(file: File) -> bool:
     if file.is_dead_link:
         return file.suffix in (*FORMATS, ".txt")
-    is_numbered = re.fullmatch(r"[^_].*[0-9]", file.stem) and not file.suffix
+    is_numbered = re.fullmatch(r"(?!_(started|committed)_).+[0-9]", file.stem) and not file.suffix
     return bool(has_format(file) or file.suffix == ".txt" or foreign_format(file) or is_numbered)
 
 

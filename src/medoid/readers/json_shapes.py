@@ -1,5 +1,6 @@
 """The rows that one JSON value holds."""
 
+import re
 from collections.abc import Iterable, Set
 from typing import Any
 
@@ -90,10 +91,11 @@ def _from_columns(batch: Row, ids: list[Any], has_vectors: bool, spare: Row) -> 
     lists, settings, keys = Row(), Row(), set(map(str, ids))
     columns = _flattened(batch, are_columns=True, ids=keys) if ids else {}
     for name, each in columns.items():
-        is_text_of_rows = isinstance(each, str) and (len(each) > _SETTING_LENGTH or each in keys)
         if isinstance(each, list) and len(each) == len(ids) and each != spare.get(name):
             lists[name] = each
-        elif name in batch and not (isinstance(each, list | dict) or is_text_of_rows or name in keys):
+        elif name in batch and not (
+            isinstance(each, list | dict) or any(_is_of_a_row(text, keys) for text in (name, each))
+        ):
             settings |= {} if name.lower() in ID_NAMES else {name: each}
         elif each:
             spare[name if isinstance(each, list) or name in batch else name.partition(".")[0] + ".*"] = each
@@ -101,8 +103,20 @@ def _from_columns(batch: Row, ids: list[Any], has_vectors: bool, spare: Row) -> 
         has_others = ids[0] is not None and any(map(_is_nest, lists.values()))
         if has_vectors and (VECTOR_WORD.search(name) or not has_others):
             raise BadRequest(f"a batch has {len(ids):,} rows, but {name!r} has {len(columns[name]):,}")
+    for name, each in lists.items():
+        own = [str(one.get("id")) if type(one) is dict else None for one in each]
+        if set(own) == keys and own != list(map(str, ids)):
+            raise BadRequest(f"a batch has its IDs in one order, and in {name!r} in another; sort them alike")
     rows = zip(*lists.values(), strict=True)
     return (_flattened(dict(zip(lists, row, strict=True))) | settings for row in rows)
+
+
+def _is_of_a_row(text: Any, ids: Set[str]) -> bool:
+    """Whether it is an ID, has one other than a number among its words, or is too long for a setting."""
+    if type(text) is not str or len(text) > _SETTING_LENGTH or text in ids:
+        return type(text) is str
+    words = (re.escape(one) for one in ids if one in text and not one.isdigit())
+    return any(re.search(rf"(?<![^\W_]){one}(?![^\W_])", text) for one in words)
 
 
 def _row(value: Any, place: str, has_vectors: bool) -> Row:

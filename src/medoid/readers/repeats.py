@@ -19,6 +19,7 @@ from medoid.rows.placement import hash_ids
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
 _SAMPLE = 1 << 22  # of more rows than this, a share of the IDs is compared, chosen by their hashes
+_START = 8  # IDs
 _SHARD = re.compile(r"(?i)(part|shard|chunk|batch|rank)[-_.]?[0-9]|[0-9]-of-[0-9]")
 Tables = Callable[[Shard], Iterable[pa.Table]]
 
@@ -29,9 +30,8 @@ def by_path(shards: Sequence[Shard], paths: Sequence[Sequence[File]]) -> Iterabl
     groups = defaultdict[object, list[Shard]](list)
     for shard, file in ((each, each.vectors.file) for each in shards if each.rows):
         is_named_shard = len(paths[places[file]]) == 1 and _SHARD.search(file.stem)
-        groups[(file.folder, re.sub("[0-9]", "", file.stem)) if is_named_shard else places[file]].append(
-            shard
-        )
+        series = re.sub("=[^/]*", "", file.folder), re.sub("[0-9a-f-]{8,}|[0-9]", "", file.stem)
+        groups[series if is_named_shard else places[file]].append(shard)
     return groups.values()
 
 
@@ -45,7 +45,11 @@ def refuse_repeats(shards: Sequence[Shard], ids: Tables, rows: Tables, pool: Exe
         marks = vectors if tables is rows else np.arange(len(hashes))
         is_lost = marks != marks[::-1][last[places]][::-1]
         lost = np.bincount(np.repeat(np.arange(len(shards)), sizes)[is_lost], minlength=len(shards))
-        if not len(losers := np.flatnonzero((4 * lost >= sizes) & (lost >= min(step, 16)))):
+        # A short last shard takes only the start of the others.
+        starts = [each[0, :_START].tobytes() if each.shape[1] >= _START else b"" for each in samples]
+        lasts = {start: at for at, start in enumerate(starts) if start}
+        restarts = [lasts.get(start, at) > at for at, start in enumerate(starts)]
+        if not len(losers := np.flatnonzero(((4 * lost >= sizes) | restarts) & (lost >= min(step, 16)))):
             return
     raise BadRequest(
         f"{shards[losers[0]].name} would lose {lost[losers[0]] / sizes[losers[0]]:.0%} of its rows to later "

@@ -134,10 +134,11 @@ class Source:
             facts = list(
                 pool.map(lambda file: (shown(file.path), file.size, file.changed, file.sample), files)
             )
-        options = msgspec.structs.replace(
-            self.options, metadata=None, skip_bad_rows=False, as_given=False, is_share=False
-        )
-        return _digest([facts, self._contents, options, self.schema, BATCH_BYTES, _READING])
+        # As release 0.4.0 spelled them, or its unfinished imports would not resume.
+        options = ascii(msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False))
+        options = options.rpartition(", as_given=")[0] + ")"
+        text = f"[{facts!a}, {self._contents!a}, {options}, {self.schema!a}, {BATCH_BYTES}, {_READING}]"
+        return xxhash.xxh3_64_hexdigest(text.encode())
 
     def made_ids(self, replace: bool) -> MadeIds | None:
         """What the IDs are made from, so that the cluster can refuse to make the same from other files."""

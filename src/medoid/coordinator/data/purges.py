@@ -17,7 +17,16 @@ from medoid.catalog.data import BLOBS, HEADS, PARTS, Collection, File
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
-from medoid.catalog.purges import FINISHED_PURGES, PURGES, RECORD_KEY, Purge, ids_name
+from medoid.catalog.purges import (
+    ERASED_BY,
+    FINISHED_PURGES,
+    PURGES,
+    RECORD_KEY,
+    Purge,
+    erased_by,
+    ids_name,
+    mark_of,
+)
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.coordinator import upgrade
@@ -191,6 +200,13 @@ class Purges:
             renewing.cancel()
             with contextlib.suppress(Unavailable):
                 await self._etcd.call("lease/revoke", {"ID": str(lease)}, patience=0)
+
+    async def has_had_any(self, uid: str) -> bool:
+        """Also if a restore cannot tell. A purge leaves its mark before its record goes, hence the order."""
+        if await PURGES.scan(self._etcd, uid + "/") or await ASK_AGAIN.get(self._etcd, uid):
+            return True
+        marks = {each.key: each.record for each in await ERASED_BY.scan(self._etcd, mark_of(uid))}
+        return erased_by(marks, uid) >= 0
 
     async def get(self, uid: str, purge: str) -> PurgeInfo:
         key = f"{uid}/{purge}"

@@ -200,7 +200,8 @@ class _Handlers:
             if not call.body.purge:
                 raise BadRequest("only a purge has a dry run")
             found = [await self._dry_run(collection, ids)] if len(ids) else []
-            return api.Deleted(rows=0, ticket=await self._data.clock.now(), purges=found)
+            never = not await purges.has_had_any(collection.uid)
+            return api.Deleted(rows=0, ticket=await self._data.clock.now(), purges=found, never_purged=never)
         if call.body.purge and len(ids):
             purge = purge_id(call.query, digest)
             try:  # a late copy of the request must not put the IDs on the disks again
