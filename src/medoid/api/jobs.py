@@ -22,7 +22,7 @@ from medoid.jobs.tasks import Stage
 
 ARROW = "application/vnd.apache.arrow.stream"
 RESULT_KEY = b"medoid.result"
-UNREPEATABLE = "this job is no longer repeatable: a purge has retired its snapshot, or files were lost"
+UNREPEATABLE = "this job is no longer repeatable: a purge has retired its snapshot"
 
 Ids = list[int | str]
 JobId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{8,64}\Z")]
