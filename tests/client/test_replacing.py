@@ -245,8 +245,7 @@ def test_a_few_rows_that_came_with_their_ids_are_not_replaced_unasked(
     assert holds({"a0": X, "a1": -X[:9]})
 
 
-@pytest.mark.parametrize("nodes_can", [True, False])
-async def test_only_live_ids_of_a_file_count_as_made_from_it(cluster, client, name, nodes_can):
+async def test_only_live_ids_of_a_file_count_as_made_from_it(cluster, client, name):
     collection = client.create_collection(name, 8, id_type="string", partitions=4)
     ids = ["pé./a/7", "pé./gone/1", "pé./b/07", "pé./b/x", "pé./c/b/1", "pé./bb/1", "péx/b/1", "pé./b/1\n"]
     collection.insert(ids, X[: len(ids)])
@@ -255,9 +254,9 @@ async def test_only_live_ids_of_a_file_count_as_made_from_it(cluster, client, na
     async with coordinator(cluster) as data:
         record = (await data.collections.get(name)).record
         look = partial(data.search.made_from, record, (await data.sealer.seal(record)).record)
-        assert await look("pé.", ["a", "b", "c", "gone"], nodes_can) == {"a"}
-        assert await look("pé.", [""], nodes_can) == {""}
-        assert await look("p", [""], nodes_can) == set()
+        assert await look("pé.", ["a", "b", "c", "gone"]) == {"a"}
+        assert await look("pé.", [""]) == {""}
+        assert await look("p", [""]) == set()
 
 
 def test_an_import_is_not_said_to_be_abandoned_under_an_id_that_is_only_like_its_own(client, name):

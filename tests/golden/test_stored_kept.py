@@ -31,6 +31,6 @@ def test_the_backup_restores_the_job(start_cluster):
     cluster = start_cluster(nodes=folder.NODES)
     folder.load_files(cluster, kept.FOLDER)
     command = "catalog", "restore", kept.FOLDER / "backup.json"
-    assert "a purge by release 0.2.0 was unfinished" in cluster.up().run(*command, code=2).stderr
+    assert "one by release 0.2.0 was unfinished" in cluster.up().run(*command, code=2).stderr
     assert "Ask again for any of: cited" in cluster.run(*command, "--skip-lost").stdout
     assert_cited(cluster)

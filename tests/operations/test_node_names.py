@@ -192,7 +192,13 @@ def test_a_mount_that_an_earlier_coordinator_dropped_is_recorded_without_a_resta
     async def drop_and_await():
         async with site.machines.etcd() as store:
             node = (await NODES.get(store, "m0-0")).record
-            await store.txn((), [NODES.put(node.name, replace(node, mount="")), etcd.put(CHANGED, b"")])
+            await store.txn(
+                (),
+                [
+                    NODES.put(node.name, replace(node, mount="", release=node.release - 1)),
+                    etcd.put(CHANGED, b""),
+                ],
+            )
 
             async def is_back():
                 return (await NODES.get(store, "m0-0")).record == node

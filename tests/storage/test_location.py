@@ -32,11 +32,11 @@ class Share(LocalFileSystem):
 
 
 class Bucket(Share):
-    protocol, async_impl = "bucket", True
+    protocol, async_impl = "vault", True
 
     @classmethod
     def _strip_protocol(cls, path):
-        return path.removeprefix("bucket://")
+        return path.removeprefix("vault://")
 
     def pipe_file(self, path, value, mode):
         if mode == "create" and self.exists(path):
@@ -45,12 +45,12 @@ class Bucket(Share):
         super().pipe_file(path, value)
 
 
-fsspec.register_implementation("bucket", Bucket, clobber=True)
+fsspec.register_implementation("vault", Bucket, clobber=True)
 fsspec.register_implementation("broken", Broken, clobber=True)
 fsspec.register_implementation("share", Share, clobber=True)
 
 
-@pytest.mark.parametrize("scheme", ["", "file://", "share://", "bucket://"])
+@pytest.mark.parametrize("scheme", ["", "file://", "share://", "vault://"])
 async def test_files_are_written_listed_and_deleted(tmp_path, scheme):
     location = Location.at(f"{scheme}{tmp_path}/new").under("a")
     assert (await location.read("b/c"), await location.names("b")) == (None, [])
