@@ -36,6 +36,8 @@ class Files(http.server.BaseHTTPRequestHandler):
         self.close_connection = True
         if fault == "hang up":
             return None
+        if fault == "soon":
+            return self.wfile.write(b"HTTP/1.1 503 Busy\r\nRetry-After: 0.5\r\nContent-Length: 0\r\n\r\n")
         if isinstance(fault, int) or not Path(name).is_file():
             return self.send_error(fault or 404)
         body, status, headers = Path(name).read_bytes(), 200, {"Connection": "close"}
@@ -43,6 +45,7 @@ class Files(http.server.BaseHTTPRequestHandler):
         if "gzip" in self.headers["Accept-Encoding"] or (wanted and "always" in way) or way == "stored":
             body, headers["Content-Encoding"] = gzip.compress(body), "gzip"
         headers |= {"Content-Encoding": "gzip"} if way == "labelled" else {}
+        headers |= {"Content-Encoding": "aws-chunked"} if way == "mislabelled" else {}
         headers |= {"ETag": f'W/"{turn}"'} if "mirrors" in way else {}
         headers |= {"Last-Modified": f"Fri, 01 Jan 2021 00:00:0{turn % 2} GMT"} if way == "clocks" else {}
         if wanted and not re.search("whole|chunks|endless", way):
@@ -98,7 +101,7 @@ def test_a_list_is_read_whole_from_a_server_that_offers_to_compress(url, path):
 WAYS = ["always", "capped", "shrunk", "whole", "always-whole", "chunks", "stored", "mirrors", "clocks"]
 
 
-@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("way", [*WAYS, "mislabelled"])
 def test_every_byte_arrives_however_a_server_sends_it(url, way):
     assert read_ids(f"{url}/{way}/a.txt", "string").to_pylist() == NAMES
     npy("a.npy", vectors := np.random.default_rng(0).integers(1, 9, size=(5000, 8)).astype("f4") / 16)
@@ -116,6 +119,11 @@ def test_a_compressed_file_may_be_labelled_as_encoded(url):
     table("a.csv", [("id", "v"), *PAIRS])
     raw("a.csv.gz", gzip.compress(Path("a.csv").read_bytes()))
     assert read(f"{url}/labelled/a.csv.gz")[ID] == IDS
+
+
+def test_a_server_may_unpack_a_compressed_file(url):
+    shutil.copy("a.txt", "a.txt.gz")
+    assert read_ids(f"{url}/chunks/a.txt.gz", "string").to_pylist() == NAMES
 
 
 def test_an_encoded_stream_that_was_stored_in_part_is_refused(url):
@@ -148,7 +156,7 @@ def test_another_tag_is_a_change_only_if_a_byte_that_was_read_differs(server, ur
 
 
 @pytest.mark.parametrize("way", ["usual", "whole", "chunks"])
-@pytest.mark.parametrize("fault", [408, 429, 500, 502, 503, 504, "hang up", "cut"])
+@pytest.mark.parametrize("fault", [408, 429, 500, 502, 503, 504, "hang up", "cut", "soon"])
 def test_a_failure_that_passes_is_retried_and_one_that_stays_is_no_bad_input(server, url, way, fault):
     server.faults = itertools.cycle([fault, fault, None])
     assert read_ids(f"{url}/{way}/a.txt", "string").to_pylist() == NAMES

@@ -67,11 +67,20 @@ def web():
         '<a aria-label="Next page" href="/list/{}"><svg></svg></a>',
         '<link rel="next" href="/list/{}">',
         '</list/{}>; rel="next"',
+        '<a href="/list/{}"><img src="arrow.png" alt="Next"></a>',
+        '<a href="/list/{}">Go to the next page</a>',
+        '<a href="/list/{0}">Page {0}</a>',
+        '<a href="index.php?p={}">weiter</a>',
     ],
 )
 def test_every_page_is_read(web, onward):
     web.onward = onward
     assert read(web.pattern)[ID] == read_ids(web.pattern, "int64").to_pylist() == IDS
+
+
+def test_a_dead_link_that_only_mentions_more_is_passed_over(web):
+    web.onward = '<a href="?page={}">next</a><a href="/upload">Learn more about us</a>'
+    assert read(web.pattern)[ID] == IDS
 
 
 def test_pages_that_go_on_past_the_files_come_to_an_end(web):

@@ -28,9 +28,9 @@ from medoid.readers import listing, tar_files
 PathLike = str | os.PathLike[str]
 
 # Other protocols, such as tar and ftp, may read all their files through one position or connection.
-_CONCURRENT = {"http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
+_CONCURRENT = {"local", "http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
 _TURNS = weakref.WeakKeyDictionary[Any, threading.RLock]()
-_ARCHIVES = weakref.WeakKeyDictionary[Any, "File"]()  # as each was when it was opened, by its OpenFile
+_ARCHIVES = weakref.WeakKeyDictionary[Any, "File"]()  # by their OpenFiles
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
 # Each protocol has its own name for a file's time or checksum.
 _VERSION_KEYS = (
@@ -61,7 +61,7 @@ class File:
     size: int
     changed: str  # differs once the file is rewritten
     resolved: str = field(repr=False)  # the path, with any links to folders followed
-    tag: str | None = field(default=None, repr=False, compare=False)  # a store's own name for its content
+    tag: str = field(default="", repr=False, compare=False)  # a store's own name for its content
 
     @property
     def is_local(self) -> bool:
@@ -138,26 +138,27 @@ class File:
         """The bytes as stored, seekable. Arrow reads a local file without the GIL."""
         if self.is_local:
             return pa.OSFile(self.path)
-        if not _is_concurrent(self.filesystem):
-            return pa.PythonFile(_InTurn(self.filesystem, self.path), "r")
-        return pa.PythonFile(self.filesystem.open(self.path, "rb"), "r")
+        return pa.PythonFile(_InTurn(self.filesystem, self.path), "r")
 
     def check_unchanged(self) -> None:
         """Few formats would show that they were rewritten between two reads."""
         with _turn_at(self.filesystem):
             self.filesystem.invalidate_cache(self.path)
-            now = listing.uncached(self.filesystem).info(self.path)
-        size, changed = _version(now)
+            now = _file(self.filesystem, self.path, self.name)
         # A store may give a file's time in one way when it lists it, and in another when it is asked.
-        if size != self.size or (_tag(now) != self.tag if self.tag else changed != self.changed):
+        if now.size != self.size or (now.tag != self.tag if self.tag else now.changed != self.changed):
             raise BadRequest("it has changed while it was read")
         # An archive's members are listed once, so they never seem to change.
-        if opened := _opened_archive(self.filesystem):
-            _ARCHIVES[opened].check_unchanged()
+        if archive := _archive(self.filesystem, self.name):
+            archive.check_unchanged()
 
     def stream(self) -> Any:
         """The bytes after decompression. Through a buffer they are Arrow's own, which any thread may free."""
-        return pa.input_stream(self.open(), compression=self.compression, buffer_size=1 << 12)
+        # Google's store unpacks a file that is marked as gzip-encoded, whatever its name.
+        is_unpacked = self.compression == "gzip" and not self.is_local and self.head[:1] not in b"\x1f"
+        return pa.input_stream(
+            self.open(), compression=None if is_unpacked else self.compression, buffer_size=1 << 12
+        )
 
     def text(self) -> io.TextIOWrapper:
         return io.TextIOWrapper(self.stream(), encoding="utf-8-sig", newline="")
@@ -167,24 +168,18 @@ class File:
         return posixpath.splitext(posixpath.splitext(name)[0] if self.compression else name)
 
 
-def _opened_archive(filesystem: Any) -> Any:
-    return getattr(listing.uncached(filesystem), "of", None)
-
-
-def _note_archives(filesystem: Any, name: str) -> None:
-    while opened := _opened_archive(filesystem):
-        filesystem = opened.fs
-        if opened not in _ARCHIVES:
-            _ARCHIVES[opened] = _file(filesystem, opened.path, name)
-
-
-def _is_concurrent(filesystem: Any) -> bool:
-    protocols = [filesystem.protocol] if isinstance(filesystem.protocol, str) else filesystem.protocol
-    return listing.is_local(filesystem) or not _CONCURRENT.isdisjoint(protocols)
+def _archive(filesystem: Any, name: str) -> File | None:
+    """The file that holds this filesystem, as it was when it was first asked for."""
+    opened = getattr(listing.uncached(filesystem), "of", None)
+    if opened and opened not in _ARCHIVES:
+        _ARCHIVES[opened] = _file(opened.fs, opened.path, name)
+        _archive(opened.fs, name)
+    return _ARCHIVES[opened] if opened else None
 
 
 def _turn_at(filesystem: Any) -> AbstractContextManager[object]:
-    return nullcontext() if _is_concurrent(filesystem) else _TURNS.setdefault(filesystem, threading.RLock())
+    protocols = {filesystem.protocol} if isinstance(filesystem.protocol, str) else set(filesystem.protocol)
+    return nullcontext() if protocols & _CONCURRENT else _TURNS.setdefault(filesystem, threading.RLock())
 
 
 class _InTurn:
@@ -267,7 +262,7 @@ def find_files(path: PathLike) -> list[Found]:
         except ImportError as error:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
-        _note_archives(filesystem, name)
+        _archive(filesystem, name)
         literal = _untyped_parts(given) if listing.is_local(filesystem) else 0
         is_pattern = listing.first_wild(filesystem, root.split("/"), literal) is not None
         is_pattern &= not (listing.is_web(filesystem) and "?" in root)
@@ -359,26 +354,14 @@ def _found(filesystem: Any, root: str, name: str) -> Found:
 
 
 def _file(filesystem: Any, path: str, name: str) -> File:
-    if not listing.is_local(filesystem):
-        return File(
-            filesystem,
-            path,
-            name,
-            *_version(info := listing.uncached(filesystem).info(path)),
-            path,
-            _tag(info),
-        )
-    info = listing.look_up(filesystem, path) or {"size": os.lstat(path).st_size}  # of a dead link
-    folder, own = posixpath.split(path)
-    return File(filesystem, path, name, *_version(info), posixpath.join(os.path.realpath(folder), own))
-
-
-def _version(info: listing.Info) -> tuple[int, str]:
-    return info["size"] or 0, str([info.get(key) for key in _VERSION_KEYS])
-
-
-def _tag(info: listing.Info) -> str | None:
-    return str(info.get("ETag") or info.get("etag") or "").strip('"') or None
+    if listing.is_local(filesystem):
+        info = listing.look_up(filesystem, path) or {"size": os.lstat(path).st_size}  # of a dead link
+        resolved = posixpath.join(os.path.realpath(posixpath.dirname(path)), posixpath.basename(path))
+    else:
+        info, resolved = listing.uncached(filesystem).info(path), path
+    changed = str([info.get(key) for key in _VERSION_KEYS])
+    tag = str(info.get("ETag") or info.get("etag") or "").strip('"')
+    return File(filesystem, path, name, info["size"] or 0, changed, resolved, tag)
 
 
 def _natural(path: str) -> tuple[list[Any], str]:

@@ -47,10 +47,8 @@ class Layout:
         self._pool, self._named = pool, options.vector_column
         self._as_metadata = cache(partial(open_reader, has_vectors=False))
         self._one_by_one, self._doubted = set[File](), list[File]()
-        by_path, given = (
-            list(map(self._find, paths)),
-            [each for path in metadata for each in self._find(path)],
-        )
+        by_path = list(map(self._find, paths))
+        given = [each for path in metadata for each in self._find(path)]
         self.paths = [[file for each in own for file in each.files] for own in by_path]
         found, doubted = [each for own in by_path for each in own], [] if options.as_given else self._doubted
         folders.refuse_logged_table(doubted, _GO_ON, self._one_by_one)

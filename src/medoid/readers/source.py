@@ -213,20 +213,19 @@ class Source:
         batch = pa.table({ID: ids, VECTOR: table[VECTOR], **columns})
         with reading(name):
             rows, bad = split_rows(labelled(batch, self.files[file_index].vectors.origins), self.schema)
-        skipped = []
-        for row in bad:
-            skipped.append(BadRow(start + row.row, row.id, faults[row.row].as_py() or row.reason, name))
-            if not self.options.skip_bad_rows:
-                error = refusal(skipped[0], table.num_rows - rows.num_rows)
-                advice = ". To leave such rows out, use --on-bad-row skip" if rows or len(table) < 10 else ""
-                raise BadRequest(f"{error}{advice}")
+        skipped = (
+            BadRow(start + row.row, row.id, faults[row.row].as_py() or row.reason, name) for row in bad
+        )
+        if len(rows) < len(table) and not self.options.skip_bad_rows:
+            advice = ". To leave such rows out, use --on-bad-row skip" if rows or len(table) < 10 else ""
+            raise BadRequest(f"{refusal(next(skipped), len(table) - len(rows))}{advice}")
         if not (file_index or start):
             with reading(name):
                 bare_rows = self.expected_rows if self.id_column is None and not columns else None
                 is_named = self.options.vector_column or self.files[0].vectors.vector
                 for doubt in doubts(to_matrix(rows[VECTOR]), bare_rows, bool(is_named)):
                     log.warning(f"{name}: {doubt}")
-        return Batch(with_attributes(rows, self.schema), skipped)
+        return Batch(with_attributes(rows, self.schema), list(skipped))
 
     def _made_ids(self, file_index: int, start: int, count: int) -> pa.Array:
         rows = np.arange(start, start + count)

@@ -16,7 +16,7 @@ from urllib.parse import unquote
 import fsspec
 import urllib3
 from urllib3 import BaseHTTPResponse as Reply
-from urllib3.exceptions import ProtocolError, SSLError, TimeoutError
+from urllib3.exceptions import InvalidHeader, ProtocolError, SSLError, TimeoutError
 from xxhash import xxh3_64_digest as digest
 
 from medoid.errors import BadRequest, Unavailable
@@ -61,7 +61,10 @@ def fetch(url: str, take: Callable[[Reply], T], method: str = "GET", **headers: 
         if not retry.total:
             raise Unavailable(cause)
         retry = retry.increment()
-        retry.sleep(busy)
+        try:
+            retry.sleep(busy)
+        except InvalidHeader:  # a Retry-After that is no time
+            retry.sleep()
 
 
 class _Remote:
@@ -110,8 +113,9 @@ class _Remote:
 
     def _is_encoded(self, reply: Reply) -> bool:
         """Servers also say so of a file such as `a.csv.gz`, whose bytes are meant as they come."""
-        is_said = reply.headers.get("Content-Encoding", "") not in ("", "identity")
-        return is_said and not _COMPRESSED.match(self._url)
+        return "gzip" in reply.headers.get("Content-Encoding", "").lower() and not _COMPRESSED.match(
+            self._url
+        )
 
     def _part(self, start: int, end: int, reply: Reply) -> bytes | None:
         now, sent = self._described(reply), reply.headers.get("Content-Range")

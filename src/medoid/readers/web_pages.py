@@ -12,8 +12,9 @@ ENDING = re.compile(r"\.[0-9]?[A-Za-z][A-Za-z0-9]*$")
 # Only a link that is not made of pieces.
 _IN_SCRIPT = re.compile(r"""<a\s[^>]*?href=(\\?["'])([-\w@:%.~/=][-+\w@:%.~/=?&;]*)\1""")
 _NAME_WITH_COLON = re.compile(r"(?i)(?!(mailto|javascript|tel|data):)[a-z][-+.a-z0-9]*:(?!/)")
-_NUMBERED_PAGE = re.compile(r"\?.*[0-9].*|(index|page|list)[-_/]?[0-9]+(\.html?|/)")
+_NUMBERED_PAGE = re.compile(r"(index\.\w+)?\?.*[0-9].*|(index|page|list)[-_/]?[0-9]+(\.html?|/)")
 _ONWARD = re.compile(r"(?i)[^\w/]*((load |show )?(next|more|older)( \w+)?|[>›»→])[^\w/]*")  # noqa: RUF001
+_MAY_LEAD_ON = re.compile(r"(?i)\b(next|more|older|last|continue|page)\b")  # tried, but it may be dead
 
 
 class Page(HTMLParser):
@@ -36,6 +37,8 @@ class Page(HTMLParser):
         if tag == "a" or is_button or (tag == "link" and is_next):
             self.links.append((link := given.get("href", ""), "next" if is_next else given.get("value", "")))
             self._open = None if tag in ("link", "input") else link
+        elif tag == "img":
+            self.handle_data(given.get("alt", ""))
 
     def handle_endtag(self, tag: str) -> None:
         if tag in ("a", "button"):
@@ -76,7 +79,8 @@ def entries_at(folder: str, page_at: Callable[[str], Page]) -> list[dict[str, An
             has_control |= bool(_ONWARD.fullmatch(text) and re.fullmatch("#?|javascript:.*", link))
             is_onward = (_ONWARD.fullmatch(text) or text.isdigit()) and unquote(path).rstrip("/") != text
             is_onward = is_onward or bool(_NUMBERED_PAGE.fullmatch(inside))
-            if inside.startswith("?") or (is_onward and bare.split("/")[0] == heres[0].split("/")[0]):
+            is_tried = is_onward or (_MAY_LEAD_ON.search(text) and unquote(path).rstrip("/") != text)
+            if inside.startswith("?") or (is_tried and bare.split("/")[0] == heres[0].split("/")[0]):
                 further.append(top + inside if inside else url)
                 needed.update(further[-1:] if is_onward else ())
             if not path:
