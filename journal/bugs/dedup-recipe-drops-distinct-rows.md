@@ -6,4 +6,6 @@
 - **Rejected.** "The list has k picks" is wrong both ways. A group is cut while the whole list is short (370 picks for k = 420), and a k that is just enough misses nothing.
   "Nine tenths of k" would warn of 20 clusters under k = 22. Results of earlier releases have only their length, so the first rule serves for them.
 - **Limit.** Under `cosine` and `rbf` nearly always something is left to earn, so a k that is just enough warns too. The warning says "may".
-- **Test.** `tests/client/test_cut_short.py`.
+- **A second fault.** The first recipe split the CSV file with `awk -F,`. A model testing it with URLs for IDs found that a comma in the pick's ID made it compare text, so it dropped
+  distinct rows again: 5 of the 10 that it listed. It now filters a Parquet file.
+- **Test.** `tests/client/test_cut_short.py`, and the recipe itself in `test_tutorial.py`.

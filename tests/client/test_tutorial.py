@@ -10,8 +10,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import medoid
 from bench import check
-from tests.client.helpers import PROGRAM
+from tests.client.helpers import PROGRAM, write_parquet
 from tests.support.cluster import Cluster
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -68,13 +69,29 @@ def test_the_tutorial(tmp_path):
     assert (leaks := near(leaky, evaluation.index)) and f"{leaks} of the 100 picks are near" in ran.stderr
     training = rows.index[:6000].difference(evaluation.index)
     assert near(training, distinct) == len(training) > len(distinct) + 300
-    dropped = (tmp_path / "drop.txt").read_text().split()
+    dropped = pd.read_parquet(tmp_path / "drop.parquet").id
     assert set(dropped) == set(training) - set(distinct)
     handed = np.load(tmp_path / "training.npz")
     assert np.array_equal(handed["x"], vectors[rows.row[picks.id]]) and list(handed["y"]) == list(picks.label)
     page = (tmp_path / "january.html").read_text()
     assert result["snapshot_digest"] in page
     assert f'<img src="{rows.picture[result["ids"][0]]}"' in page
+
+
+@pytest.mark.parametrize("form", ["https://x/w_{},h_9/a.jpg", '="{}"', "0{}"])
+def test_the_recipe_for_near_copies_drops_no_other_row_whatever_k_and_the_ids(tmp_path, form):
+    distinct = np.random.default_rng(0).standard_normal((40, 64), "f4")
+    ids = np.array([(form if row % 3 else "img{}").format(row) for row in range(50)])
+    write_parquet(tmp_path / "rows.parquet", np.r_[distinct, distinct[:10]], id=ids)
+    (recipe,) = re.findall(
+        r"Drop near copies\s+```sh\n(.*?)```", (DOCS / "tutorial.md").read_text(), re.DOTALL
+    )
+    recipe = re.sub(r"images@january.*TRAINING\"", "--from rows.parquet -k 20", recipe)
+    env = os.environ | {"PATH": f"{PROGRAM.parent}{os.pathsep}{os.environ['PATH']}"}
+    subprocess.run(["bash", "-euc", recipe], cwd=tmp_path, env=env, check=True)
+
+    left = medoid.Points.read(tmp_path / "rows.parquet").select(50, exclude=tmp_path / "drop.parquet").ids
+    assert sorted(np.flatnonzero(np.isin(ids, left)) % 40) == list(range(40))
 
 
 def test_the_python_page(client, tmp_path, monkeypatch):
