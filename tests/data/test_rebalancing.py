@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 
 from tests.data.helpers import Tracked, coordinator
-from tests.support.stepping import Stepper
+from tests.support.cluster import eventually
 
 
 def is_at_home_on(points, nodes):
@@ -19,7 +19,6 @@ def is_at_home_on(points, nodes):
 
 def test_nodes_drain_and_fill_while_rows_are_written(start_cluster):
     cluster = start_cluster(nodes=6, machines=3)
-    steward = Stepper(cluster).take_over()
     points, nodes = Tracked(cluster, partitions=12), [f"node-{number}" for number in range(6)]
     points.insert(range(30_000))
     points.snapshot("v1")
@@ -38,27 +37,24 @@ def test_nodes_drain_and_fill_while_rows_are_written(start_cluster):
         return sum(gauge["value"] for gauge in gauges if gauge["name"] == "copies_on_draining_node")
 
     asyncio.run(drain(nodes[4:], True))
-    steward.run_until(lambda: settled(nodes[:4]))
-    steward.run_until(lambda: not left_to_drain())
+    eventually(lambda: settled(nodes[:4]))
+    eventually(lambda: not left_to_drain())
     cluster.wipe(*nodes[4:])
     points.check()
     cluster.up()
     asyncio.run(drain(nodes[4:], False))
-    steward.run_until(lambda: settled(nodes))
-    steward.run_until(cluster.is_healthy, within=120)
+    eventually(lambda: settled(nodes))
+    cluster.wait_healthy()
     points.check()
 
 
 def test_the_copies_of_a_node_that_stays_dead_are_made_elsewhere(start_cluster):
     cluster = start_cluster(nodes=4)
-    steward = Stepper(cluster).take_over()
     points = Tracked(cluster, partitions=6)
     points.insert(range(30_000))
     points.snapshot("v1")
     cluster.kill("node-3")
-    steward.run_until(lambda: is_at_home_on(points, ["node-0", "node-1", "node-2"]), within=150)
-    steward.run_until(
-        lambda: {"name": "missing_copies", "value": 0, "labels": {}} in cluster.status()["gauges"]
-    )
+    eventually(lambda: is_at_home_on(points, ["node-0", "node-1", "node-2"]), timeout=150)
+    eventually(lambda: {"name": "missing_copies", "value": 0, "labels": {}} in cluster.status()["gauges"])
     cluster.kill("node-1", "node-2")
     points.check("v1")
