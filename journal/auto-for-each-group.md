@@ -43,6 +43,16 @@ A group with its own number leaves the one native call for small groups, and is 
 a job on 100,000 rows went from 0.6 s to 11 s, half of it to measure them; later runs on a loaded machine took up to 20 s. That is why at most 2,048 groups are measured.
 A number for each row in the native loops would remove the other half.
 
+A later look, in CPU seconds on one thread, at 2,000 groups of 50 rows in 8 partitions, of which 1,405 got a number. Under one number the job takes 1.0 s.
+
+| | measuring | picking | scoring | in all |
+|---|---|---|---|---|
+| as first built | 5.2 | 2.7 | 3.7 | 12.0 |
+| a group's rows are taken from arrays, and not from Arrow tables | 5.1 | 3.0 | 0.9 | 9.3 |
+
+The rest has no simple cure. Measuring is 2.5 ms of small NumPy calls for each group, none over a quarter of it, so all groups would have to go through `parameter._spacing` at once.
+Measuring and picking are bounded by the 2,048 groups. Only scoring is repeated on each partition.
+
 ## Stored results
 
 Release 0.4.0 refuses a request with a field that it does not know, and its coordinators read results during an upgrade. So the numbers are stored under a key of their own, and

@@ -7,9 +7,10 @@ import pyarrow.compute as pc
 
 from medoid.jobs import strata
 from medoid.jobs.request import PARAMETERS, Request, objective_of
+from medoid.kernels import exact
 from medoid.kernels.exact import Cover
 from medoid.kernels.objectives import Coverage, Objective
-from medoid.rows.schema import VECTOR
+from medoid.rows.schema import VECTOR, to_matrix
 
 
 def names(groups: pa.ChunkedArray) -> pa.ChunkedArray:
@@ -40,13 +41,17 @@ def cover(
     objectives = listed(request)
     if len(objectives) == 1:
         return strata.cover(objectives[0], points, picks, weights, threads)
-    points, picks = (strata.columns(each, VECTOR).combine_chunks() for each in (points, picks))
+    vectors, centres = to_matrix(points[VECTOR]), to_matrix(picks[VECTOR])
+    values = pa.chunked_array([picks[strata.GROUP].unique()])
+    of_points, of_picks = strata.numbers(points, values), strata.numbers(picks, values)
     whole = Cover(np.zeros(len(picks)), np.full(len(points), -1, np.int32), *np.zeros((2, len(points))))
     members = (strata.members(places(request, each), len(objectives)) for each in (points, picks))
     for objective, rows, own in zip(objectives, *members, strict=True):
         if len(rows):
             part = None if weights is None else weights[rows]
-            found = strata.cover(objective, points.take(rows), picks.take(own), part, threads)
+            # Every objective but the last is that of one group.
+            groups = (of_points[rows], of_picks[own]) if objective is objectives[-1] else None
+            found = exact.cover(objective, vectors[rows], centres[own], part, threads, groups)
             whole.gains[own], whole.nearest[rows] = found.gains, np.append(own, -1)[found.nearest]
             whole.similarity[rows], whole.closeness[rows] = found.similarity, found.closeness
     return whole
