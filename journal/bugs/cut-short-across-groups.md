@@ -2,7 +2,8 @@
 
 - **Showed** as "k = 4,040 ended the list ... Raise k" on 404 rows, with 11 picks. No k made the warning go.
 - **Found** by a model testing random requests against every row's true gain: 2 of the first 147.
-- **Causes.** What was left to earn, and the spare candidates, were each summed over all groups, though a pick earns only in its own. And rows to avoid counted as spare in a group that had taken all its other candidates.
+- **Causes.** What was left to earn, and the spare candidates, were each summed over all groups, though a pick earns only in its own. And rows to avoid counted as spare in a group that had no other candidates left.
 - **Fix.** The sums are kept for each group, and the root marks a group that took every candidate as spent (`jobs/cut_short.py`).
+  That first fix missed a group with only rows to avoid, which has no pick to mark; the random requests showed it. The census now says whether any group with candidates got no pick.
 - **Limit.** With `--avoid` and no groups, a k of exactly the number of rows that pass may still warn, as the job never checks them all.
 - **Test.** `tests/client/test_cut_short.py`.

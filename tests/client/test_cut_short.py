@@ -62,6 +62,15 @@ def test_a_group_that_took_every_candidate_but_those_to_avoid_is_not_cut(k):
     assert len(result.ids) == 4 and not is_cut(result)
 
 
+@pytest.mark.parametrize("options", [{}, {"balance": "side"}, {"candidates": "true"}])
+def test_rows_to_avoid_are_no_spare_candidates(options):
+    points = medoid.Points(DISTINCT[:9], attributes={"side": np.arange(9) < 4}, partitions=2)
+    short, whole = (
+        points.select(k, avoid="side", avoid_threshold=0.95, **options, **NO_COPIES) for k in (4, 50)
+    )
+    assert (len(whole.ids), is_cut(short), is_cut(whole)) == (5, True, False)
+
+
 def test_what_is_left_in_several_groups_is_not_added_up():
     """Each has a pile of five, and one row besides."""
     vectors = np.repeat(DISTINCT[:20], [5, 1] * 10, axis=0)

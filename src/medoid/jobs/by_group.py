@@ -86,6 +86,7 @@ def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
         points=found.points,
         left_out=found.left_out,
         groups=found.groups,
+        passed_over=found.passed_over,
     )
     return round, Pull("root", (0, len(found.seconds)), name="finalists")
 

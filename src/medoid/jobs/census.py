@@ -64,6 +64,8 @@ class Census(msgspec.Struct, frozen=True):
     """Groups that get picks."""
     left_out: int
     """Groups with neither a pick nor a given point."""
+    passed_over: int
+    """Groups with candidates, and no pick."""
     large: list[tuple[int, int, int]]
     """For each group that does not go whole: its task, its rows, and the most in one share."""
     seconds: list[float]
@@ -216,6 +218,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         groups=len(counts),
         served=len(served),
         left_out=left_out,
+        passed_over=int(np.count_nonzero(counts["candidates"].to_numpy()[picks == 0])),
         large=list(
             zip(
                 task_of[~is_whole].tolist(),

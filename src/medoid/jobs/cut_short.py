@@ -31,13 +31,20 @@ def spent(job: Job, picks: pa.Table, stays: np.ndarray, groups: pa.Table | None 
     return strata.columns(picks, ID).filter(is_last & (~stays | took_all[number]))
 
 
-def of_share(job: Job, inputs: Inputs, chosen: pa.Table, covered: Cover, ended: pa.Table | None) -> pa.Table:
+def of_share(
+    job: Job, inputs: Inputs, chosen: pa.Table, covered: Cover, ended: pa.Table | None, passed_over: int
+) -> pa.Table:
     """Sums for `is_cut`. `covered` is of the rows that count, by the `chosen`. `ended` is the part SPENT."""
     share, request = inputs.share, job.request
     assert share is not None and request.min_gain
-    counted, is_open = eligible.counted(job, inputs), np.full(len(share), not ended)
-    if ended and allotted_by(request):
-        is_open = ~pc.is_in(share[GROUP], ended[GROUP].combine_chunks()).to_numpy()
+    counted = eligible.counted(job, inputs)
+    is_open = np.full(len(share), len(chosen) == request.k if ended is None else not ended)
+    if ended is not None and allotted_by(request):
+        has_picks, has_ended = (
+            pc.is_in(share[GROUP], each[GROUP].combine_chunks()).to_numpy() for each in (chosen, ended)
+        )
+        # If no group was passed over, those with no picks have only rows to avoid, which look spare here.
+        is_open = ~has_ended & (has_picks | bool(passed_over))
     weights, left = eligible.weights(job, share, counted), np.zeros(len(share))
     scores = group_objectives.scores(request, strata.columns(share, ID).filter(counted), covered)
     left[counted] = (1 - scores) * (1 if weights is None else weights)

@@ -65,6 +65,8 @@ class Round(msgspec.Struct, frozen=True):
     left_out: int = 0
     """Groups with neither a pick nor a given point."""
     groups: int = 0
+    passed_over: int = 0
+    """Groups with candidates, and no pick."""
 
     def counted(self, job: Job) -> int:
         return self.points if has_target(job.request) else self.candidates
@@ -203,7 +205,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         reply[f"sums.{name}"] = _sums(whole, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
         if job.request.min_gain:
-            reply[f"left.{name}"] = cut_short.of_share(job, inputs, picks, whole, spent)
+            reply[f"left.{name}"] = cut_short.of_share(job, inputs, picks, whole, spent, round.passed_over)
         if job.request.min_gain and not round.thinned:
             reply[f"missed.{name}"] = least_gain.missed(job, points, weights, whole)
         if job.request.represent:
