@@ -18,6 +18,7 @@ from tests.support.purging import (
     Crowd,
     await_copies,
     collect_garbage,
+    cut_short,
     lose_catalog_without,
     refusal,
     restore,
@@ -173,3 +174,56 @@ def test_a_purge_that_the_lost_catalog_takes_during_a_restore_is_not_missed(clus
         asyncio.run(run())
     restore(cluster, crowd, file)
     assert crowd.ids() == set(crowd.names[1:])
+
+
+def test_damaged_copies_in_the_location_are_read_from_the_nodes(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    crowd.purge(crowd.names[:1])
+    cluster.kill("coordinator")
+    purged, other = (name.encode() for name in crowd.names[:2])
+    hold, ids = sorted(cluster.home.recovery.glob("*/files/*"), key=lambda path: purged in path.read_bytes())
+    ids.write_bytes(ids.read_bytes().replace(purged, other))
+    hold.write_bytes(hold.read_bytes()[:50])
+    (hold.parents[1] / "rolls/Thumbs.db").write_text("no roll")
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names[1:])
+
+
+def test_a_restore_is_refused_if_the_roll_in_the_location_is_damaged(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    crowd.purge(crowd.names[:1])
+    lose_catalog_without(cluster)
+    (roll,) = cluster.home.recovery.glob("*/rolls/*")
+    roll.write_bytes(roll.read_bytes().replace(b'"purges/', b'"purgez/'))
+    assert f"rolls/{roll.name} is damaged" in refusal(cluster, file)
+    assert f"Ask again for any of: {crowd.name}" in restore(cluster, crowd, file, "--skip-lost")
+
+
+def test_a_roll_of_another_history_does_not_hide_later_purges(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    (roll,) = cluster.home.recovery.glob("*/rolls/*")
+    shutil.copy(roll, roll.with_name("1" + roll.name[1:]))  # as after a restore that went without it
+    crowd.purge(crowd.names[:1])
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names[1:])
+
+
+@pytest.mark.parametrize("has_the_delete", [True, False])
+def test_what_a_restore_wrote_before_its_catalog_was_lost_too_is_erased(
+    cluster, steward, tmp_path, has_the_delete
+):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    if not has_the_delete:
+        back_up(cluster, file)
+    state = crowd.purge(crowd.names[:1])
+    if has_the_delete:
+        back_up(cluster, file)
+    lose_catalog_without(cluster)
+    cut_short(cluster, file)
+    crowd.restore(file)
+    steward.until("waiting")
+    assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())
+    back_up(cluster, file)  # which is refused beside another catalog's rows

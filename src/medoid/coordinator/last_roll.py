@@ -28,6 +28,7 @@ from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import HASH, ID
+from medoid.storage.container import Damaged
 from medoid.storage.location import Location
 
 _READ_AT_ONCE = 8
@@ -43,6 +44,7 @@ class LastRoll:
         self._seen: list[Roll] = []
         """The lost catalog's, oldest first."""
         self._has_stray_list = False
+        self._damage = ""
         self.roll = Roll(catalog=backup.time.catalog, at=backup.begun, nodes=backup.nodes)
         self.is_found = False
         """There is one that is no older than the backup. Otherwise `roll` names no backup and no purge."""
@@ -58,9 +60,13 @@ class LastRoll:
         backup, catalog = self._backup, self._backup.time.catalog
         rolls = [records.decode(content, Roll) for content in await self.read_all(ROLL_KIND)]
         seen = sorted((each for each in rolls if each.catalog == catalog), key=lambda each: each.at)
-        folder = await folder_of(self._data.context, catalog)
+        folder, kept = await folder_of(self._data.context, catalog), None
+        try:
+            kept = await latest_roll(folder.files) if folder else None
+        except Damaged as error:
+            self._damage = str(error)
         # An older one may name a purge that the backup has outlived, and whose IDs have been written again.
-        if folder and (kept := await latest_roll(folder.files)) and kept[1].at >= backup.begun:
+        if folder and kept and kept[1].at >= backup.begun:
             (self._name, self.roll), self.location = kept, folder.files
             self.is_found = True
         elif seen and seen[-1].at >= backup.begun:
@@ -95,6 +101,8 @@ class LastRoll:
 
     def _of_history(self) -> Iterator[str]:
         backup, roll = self._backup, self.roll
+        if self._damage:
+            yield f"{self._damage}: put a sound copy of that file in its place"
         if not self.location and (url := backup.recovery or roll.moved_to):
             own = self._data.context.config.recovery
             found = f"{own} has none as late as this backup" if own else "this coordinator has no --recovery"

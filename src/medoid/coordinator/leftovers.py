@@ -13,11 +13,12 @@ from medoid.catalog.layout import Layout
 from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name, name_mark
 from medoid.coordinator.data.purges import former_purges
-from medoid.coordinator.data.roll import COPIES
+from medoid.coordinator.data.roll import COPIES, read_checked
 from medoid.coordinator.data.whereabouts import Whereabouts
 from medoid.coordinator.last_roll import LastRoll
 from medoid.errors import Unavailable
 from medoid.rows.ipc import decode_table
+from medoid.storage.container import Damaged
 
 
 class FoundHold(NamedTuple):
@@ -132,9 +133,11 @@ class Leftovers:
         return found
 
     async def _read(self, name: str) -> bytes | None:
-        """A file that the roll names. None if neither the recovery location nor a node has it."""
-        if (location := self._last.location) and (content := await location.read(f"{COPIES}/{name}")):
-            return content
+        """A file that the roll names. None if neither the recovery location nor a node has it sound."""
+        location = self._last.location
+        with contextlib.suppress(Damaged):
+            if location and (content := await read_checked(location, f"{COPIES}/{name}")):
+                return content
         with contextlib.suppress(Unavailable):
             return await self._last.read(name)
         return None

@@ -22,7 +22,7 @@ from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, lates
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Moment, Purge, ids_name
-from medoid.catalog.rolls import ASK_AGAIN, GAPS, Gap
+from medoid.catalog.rolls import ASK_AGAIN, GAPS, ROLL_KIND, Gap, Roll
 from medoid.catalog.tokens import Tokens
 from medoid.catalog.used_names import add_marks
 from medoid.coordinator import upgrade
@@ -140,6 +140,7 @@ class _Restore:
         if progress.record.finished_by is not None:
             return
         guard = RESTORE.unchanged(progress)
+        await self._announce()
         await self._data.context.members.expect(missing, guard)
         # An earlier restore may have put the clock further than this backup knows.
         now = max(int(last.latest_clock), self._places.latest_stamp) + LEAP
@@ -179,6 +180,13 @@ class _Restore:
         ]
         await confirm(self._data.context, backup.time.catalog)
         await self._etcd.txn([guard], finish)
+
+    async def _announce(self) -> None:
+        """Its files bear the empty catalog's name. If that is lost too, the next restore must adopt them."""
+        data = self._data
+        roll = Roll(catalog=self._backup.time.catalog, at=(0, 0), stand_ins=[data.clock.time.catalog])
+        async with data.clock.stamp() as stamp:
+            await data.replicas.write(ROLL_KIND, records.encode(roll), stamp)
 
     def _plan(self, whole: list[_Whole]) -> str:
         """The same for two attempts that would write the same."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from medoid.coordinator.data.recovery import own_folder
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.errors import Unavailable
+from medoid.storage.container import Container, Damaged, pack
 from medoid.storage.location import Location
 
 T = TypeVar("T")
@@ -33,6 +35,7 @@ ROLLS = "rolls"
 """A folder of the recovery location. Each roll has its own name, so a late write replaces no later one."""
 COPIES = "files"
 """Another, with a copy of each hold, mend and list of IDs that the latest roll names."""
+_ROLL_NAME = re.compile(r"\d{16}-\d{16}")
 _ON_NODES = "roll/"  # one blob, followed by the roll's digest
 
 
@@ -47,11 +50,30 @@ class _Draft(NamedTuple):
 
 
 async def latest_roll(location: Location) -> tuple[str, Roll] | None:
-    """With its name."""
-    while names := await location.names(ROLLS):
-        if (content := await location.read(f"{ROLLS}/{names[-1]}")) is not None:
+    """With its name. Raises Damaged rather than give an earlier one."""
+    while names := await _rolls_in(location):
+        if (content := await read_checked(location, f"{ROLLS}/{names[-1]}")) is not None:
             return names[-1], records.decode(content, Roll)
     return None
+
+
+async def read_checked(location: Location, name: str) -> bytes | None:
+    """A roll or a copy. They have digests as the nodes' files do: a changed list would purge other rows."""
+    if (content := await location.read(name)) is None:
+        return None
+    try:
+        data = memoryview(content)
+        return bytes(Container(lambda at, size: data[at : at + size], len(data), None).section(0))
+    except Damaged:
+        raise Damaged(f"{name} is damaged in the recovery location {location}") from None
+
+
+async def _write_checked(location: Location, name: str, content: bytes | memoryview) -> None:
+    await location.write(name, bytes((await asyncio.to_thread(pack, [content])).data))
+
+
+async def _rolls_in(location: Location) -> list[str]:
+    return list(filter(_ROLL_NAME.fullmatch, await location.names(ROLLS)))
 
 
 class Rolls:
@@ -97,7 +119,7 @@ class Rolls:
 
     async def _to_location(self, location: Location, purge: str) -> bool:
         # Listed before the catalog is read: whatever is there and is not on the roll is then out of date.
-        rolls, copies = await location.names(ROLLS), set(await location.names(COPIES))
+        rolls, copies = await _rolls_in(location), set(await location.names(COPIES))
         if (draft := await self._draft()) is None:
             return True
         roll, published = draft.roll, draft.published
@@ -109,7 +131,7 @@ class Rolls:
         if not is_out:
             await confirm(self._context, roll.catalog)
             roll = await self._with_nodes(roll)
-            await location.write(f"{ROLLS}/{name}", records.encode(roll))
+            await _write_checked(location, f"{ROLLS}/{name}", records.encode(roll))
         # A restore takes its generation and then reads. So it sees this roll, or this call sees the restore.
         await confirm(self._context, roll.catalog)
         if not is_out:
@@ -121,7 +143,8 @@ class Rolls:
                 return False
         for unneeded in copies - {file.name for file in draft.files.values()}:
             await location.delete(f"{COPIES}/{unneeded}")
-        for earlier in (each for each in rolls if each < name):
+        # A restore that went without the location may have set the clock behind the rolls there.
+        for earlier in (each for each in rolls if each != name):
             await location.delete(f"{ROLLS}/{earlier}")
         return True
 
@@ -131,7 +154,7 @@ class Rolls:
         with contextlib.suppress(*() if is_needed else (Unavailable,)):
             content = await self._replicas.read(file)
         if content is not None:
-            await location.write(f"{COPIES}/{file.name}", bytes(content))
+            await _write_checked(location, f"{COPIES}/{file.name}", content)
 
     async def _put_on_nodes(
         self, draft: _Draft, roll: Roll, when: list[etcd.Compare], ops: list[etcd.Op]
@@ -182,7 +205,7 @@ class Rolls:
 
 def _name_of(roll: Roll) -> str:
     """A restore puts the clock forward, so names sort by age across restores too."""
-    return f"{int(roll.at[0]):016}-{roll.at[1]:016}.json"
+    return f"{int(roll.at[0]):016}-{roll.at[1]:016}"
 
 
 def _is_out(draft: _Draft, published: Stored[Published]) -> bool:
