@@ -25,6 +25,7 @@ from medoid.coordinator.data.recovery import own_folder
 from medoid.coordinator.http.standing import Standing
 from medoid.errors import Conflict, Unavailable
 from medoid.net.security import Security
+from medoid.protocol.generations import SUCCESSIONS, Succession
 from medoid.storage.location import Location
 from tests.data.helpers import coordinator, copies
 
@@ -86,7 +87,7 @@ async def test_the_location_stops_a_catalog_whose_nodes_have_missed_the_restore(
     async with coordinator(cluster) as lost, reaching(cluster, informed) as new:
         await own_folder(lost.context, name)
         await acting("new", take_over(new.context, [name]))
-        for change in CHANGES:
+        for change in *CHANGES, ("POST", "/v1/collections/rows/rows"):
             assert await answers(lost, name, change, ("GET", "/v1/tokens")) == ["given up"] * 2
         with pytest.raises(Unavailable, match="given up"):
             await confirm(lost.context, name)
@@ -118,6 +119,24 @@ async def test_either_the_location_or_the_nodes_are_enough_for_a_live_catalog(cl
     for reached, said in ([0, 1], "served"), ([0], "in doubt"):
         async with reaching(cluster, reached, recovery=Location.at(str(tmp_path / "no folder"))) as data:
             assert await answers(data, name, CHANGES[0]) == [said]
+
+
+async def test_nodes_of_release_4_are_witnesses_too(cluster, name, monkeypatch):
+    """Two nodes are upgraded, and one of those is down."""
+    tell = generations.tell
+
+    async def tell_the_upgraded(context, own, nodes):
+        return await tell(context, own, [node for node in nodes if node.release > 4])
+
+    monkeypatch.setattr(generations, "tell", tell_the_upgraded)
+    async with reaching(cluster, [1, 2, 3], recovery=None) as data:
+        nodes = data.context.members.nodes
+        for node in list(nodes.values())[2:]:
+            nodes[node.name] = msgspec.structs.replace(node, release=4)
+        assert await answers(data, name, CHANGES[0]) == ["served"]
+        for node in list(nodes.values())[2:]:
+            await data.context.peers.call(node.url, SUCCESSIONS, [Succession(name, "another")])
+        assert await answers(data, name, CHANGES[0]) == ["given up"]
 
 
 async def test_of_restores_at_once_only_one_gets_the_generation(cluster, name, monkeypatch):

@@ -90,6 +90,7 @@ def test_an_empty_catalog_leaves_the_lost_ones_backups_and_any_of_them_restores(
         cluster.run("catalog", "restore", "--id", "unknown", code=2)
         cluster.run("catalog", "restore", *choice)
         assert cluster.client().collection("rows").snapshot().rows == rows
+        assert "has been restored" in cluster.run("catalog", "restore", "--latest", code=2).stderr
     assert let_pass(cluster, 0, HOUR, HOUR, HOUR) == ""
     assert listed(cluster) == stored(cluster) and stored(cluster)[:-2] == made
 

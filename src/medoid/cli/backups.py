@@ -139,9 +139,12 @@ def abandon(name: str) -> None:
 def _automatic_backup(backup_id: str | None) -> bytes:
     cluster = connect()
     if backup_id is None:
-        lost = cluster.call("GET", _BACKUPS, HeldBackups, query={"lost": True}).lost
+        held = cluster.call("GET", _BACKUPS, HeldBackups, query={"lost": True})
+        lost = held.lost
         if len(catalogs := sorted({each.catalog for each in lost})) > 1:
             raise Conflict(f"{some_of(catalogs)} are all lost: choose from `medoid catalog list` with --id")
+        if not lost and any(each.restored for each in held.backups):
+            raise Conflict("a backup has been restored into this catalog already, and nothing was changed")
         if not lost:
             raise NotFound(
                 "the recovery location has no automatic backup of a lost catalog with rows on the running "

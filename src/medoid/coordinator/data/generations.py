@@ -27,6 +27,7 @@ from medoid.protocol.copies import QUORUM
 from medoid.protocol.generations import (
     GENERATIONS,
     GIVEN_UP,
+    SUCCESSIONS,
     Generation,
     Generations,
     Succession,
@@ -172,7 +173,13 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str) -> boo
     agreeing, refusing, enough = list[str](), list[str](), asyncio.Event()
 
     async def ask(node: NodeInfo) -> None:
-        for known in (await tell(context, held.generations, [node])).values():
+        known = (await tell(context, held.generations, [node])).get(node)
+        if known is None and node.release < RELEASE:  # or one failure would stop a cluster in mid-upgrade
+            with contextlib.suppress(Error):
+                known = from_successions(
+                    await context.peers.call(node.url, SUCCESSIONS, [], timeout=PATIENCE)
+                )
+        if known is not None:
             (refusing if held.is_outdated(catalog, known) else agreeing).append(node.name)
             if QUORUM in (len(agreeing), len(refusing)):
                 enough.set()

@@ -31,6 +31,7 @@ _ASK_NODES_EVERY = 1.0  # seconds
 _ASK_LOCATION_EVERY = 10.0  # a bucket charges for each call
 _RETELL = 60.0
 _STALE = 10.0
+_LOCATION_STALE = _ASK_LOCATION_EVERY + 3 * PATIENCE  # so that no write waits for one that hangs
 _NEVER_WAIT = PING.path, NAME.path, "/ping", "/openapi.json", "/v1/status", "/metrics"
 """These must answer while etcd or the nodes do not."""
 _NEED_NO_CONFIRMING = re.compile(r"/v1/(collections/[^/]+/(rows|deletes)|nodes/remove)")
@@ -88,10 +89,11 @@ class Standing:
 
     @web.middleware
     async def admit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """Some requests meet no node. So after a start or a pause all wait until the nodes are asked."""
+        """After a start or a pause all wait for both witnesses: they may meet no node that knows."""
         is_confirmed = True
         if request.path not in _NEVER_WAIT and not self._outdated.is_set():
             await self._nodes.word(_STALE)
+            await self._location_word(_LOCATION_STALE)
             if _needs_confirming(request):
                 is_confirmed = await self._is_confirmed()
         if self._outdated.is_set():
@@ -102,11 +104,15 @@ class Standing:
 
     async def _is_confirmed(self) -> bool:
         """The location first, as it also knows of a restore for which machines were away."""
+        if await self._location_word(CONFIRMED_FOR):
+            return True
+        return bool(await self._nodes.word(CONFIRMED_FOR) or await self._nodes.word(0))
+
+    async def _location_word(self, within: float) -> bool | None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CONFIRMED_FOR):
-                if await self._location.word(CONFIRMED_FOR):
-                    return True
-        return bool(await self._nodes.word(CONFIRMED_FOR) or await self._nodes.word(0))
+                return await self._location.word(within)
+        return None
 
     async def until_replaced(self) -> None:
         async with running(
