@@ -1,5 +1,6 @@
 """A local cluster whose one coordinator runs in the foreground, with any recovery location or none."""
 
+import socket
 import subprocess
 
 from medoid.cli.launcher.planning import Wishes, plan
@@ -8,6 +9,11 @@ from medoid.errors import Unavailable
 from tests.support.cluster import MEDOID, Cluster, eventually
 
 _OWN = {"coordinator", "coordinator-0"}
+
+
+def _listens(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 class Relocatable(Cluster):
@@ -62,6 +68,7 @@ class Relocatable(Cluster):
             command = [*MEDOID, "coordinator", *(f"--{name}={to}" for name, to in options.items() if to)]
             with self.home.log_file(slot.name).open("a") as log:
                 self._coordinator = subprocess.Popen(command, stdout=log, stderr=log, env=self.env)
+            eventually(lambda: _listens(slot.port), what="the coordinator")  # a client tries for only 2 s
 
     def kill(self, *targets):
         if _OWN & set(targets) and self._coordinator:
