@@ -18,7 +18,7 @@ from medoid.api.jobs import RESULT_KEY
 from medoid.api.results import picks_alone
 from medoid.coordinator.jobs.requests import set_aside
 from medoid.jobs.request import Request
-from tests.client.helpers import cli_json, refusal, write_parquet
+from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain
 
 COVERAGE, RBF = {"objective": "coverage", "threshold": "auto"}, {"objective": "rbf", "gamma": "auto"}
@@ -176,7 +176,7 @@ def test_more_numbers_than_a_job_s_record_holds_repeat_the_job(client, name, tmp
     again = rows.select(300, balance="g", objective="rbf", **numbers)
     assert set_aside(again.request)[1] and (again.ids, again.gains) == (result.ids, result.gains)
     assert again.job in [each.job for each in client.jobs()]
-    assert client.job(again.job).info.request == result.request
+    assert html.unescape(shown) in cli("jobs", "show", again.job).out
 
 
 def test_a_record_can_be_read_whichever_field_is_set_aside():

@@ -254,6 +254,8 @@ def _check_snapshot(work, earlier):
             result = expected[key] = expected.get(key) or runs[op["algorithm"]](op["request"])
             if (op["ids"], op["gains"], op["value"]) != (result.ids, result.gains, result.value):
                 complaints.append(("2", f"in process, {op['request']} gives another answer"))
+            elif op["algorithm"] > 4 and op["cut_short"] != result.cut_short:
+                complaints.append(("2", f"in process, {op['request']} has another cut_short"))
         if shape.planted and optimum != model.PLANTED_CLUSTERS * model.PLANTED_SIZE:
             complaints.append(("history", "the planted clusters are not as planted"))
         elif shape.planted and op["value"] < optimum / 2:

@@ -205,6 +205,7 @@ def test_what_cannot_be_checked_does_not_pass(good):
 def test_a_least_gain_or_an_auto_that_is_not_honoured_is_caught(good):
     last = next(op for op in reversed(good) if op["kind"] == "select")
     assert "3" in broken(changed(good, "select", request=last["request"] | {"min_gain": last["value"] + 1}))
+    assert "2" in broken(changed(good, "select", cut_short=not last["cut_short"]))
     auto = {"objective": "rbf", "gamma": "auto"}
     assert "3" in broken(changed(good, "select", request=last["request"] | auto, used={"gamma": 0.123}))
 

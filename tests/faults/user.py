@@ -265,6 +265,7 @@ def _record_result(reply, job, progress=None):
     reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
     reply["columns"] = {name: np.asarray(values).tolist() for name, values in result.columns.items()}
     reply["near_copies"] = getattr(result, "near_copies", None)  # earlier releases have none
+    reply["cut_short"] = getattr(result, "cut_short", None)
     reply["used"] = {"gamma": result.request.gamma, "threshold": result.request.threshold}
     reply["used"]["group_parameters"] = getattr(result.request, "group_parameters", ()) or ()
     reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]

@@ -18,7 +18,7 @@ from medoid.client.client import Client
 from medoid.client.job import Job
 from medoid.client.result import Result
 from medoid.errors import BadRequest
-from medoid.jobs.request import DEFAULT_CAPACITY, DEFAULT_ROUTING, Request, is_picking
+from medoid.jobs.request import DEFAULT_CAPACITY, DEFAULT_ROUTING, Request, is_picking, spelled
 
 _JOB = click.argument("job_id", metavar="JOB")
 _USUAL = msgspec.to_builtins(Request(routing=DEFAULT_ROUTING, merge_capacity=DEFAULT_CAPACITY))
@@ -60,7 +60,7 @@ def list_jobs(kept: bool, as_json: bool) -> None:
 def _options(info: JobInfo) -> str:
     """Those that are not the defaults. A digest tells long values, and lists of one size, apart."""
     words = []
-    for name, value in msgspec.to_builtins(info.request).items():
+    for name, value in spelled(info.request).items():
         if name != "k" and value is not None and value != _USUAL.get(name):
             text = ",".join(value) if name == "columns" else str(value)
             text = text if shlex.quote(text) == text else f'"{text}"'  # a filter has single quotes of its own
@@ -93,7 +93,7 @@ def show(job_id: str, as_json: bool) -> None:
         "snapshot": f"{info.collection}@{info.snapshot}",
         "submitted": clock(info.submitted),
         "seconds": f"{info.seconds:.2f}",
-        **msgspec.to_builtins(info.request),
+        **spelled(info.request),
         "columns": ", ".join(info.request.columns) or None,
         **info.lists,
     }
