@@ -24,7 +24,7 @@ A list that has an entry for each row only by chance is still taken as a column.
 
 ## Quotes in CSV and TSV
 
-Only medoid's own results had their quotes heeded, by their header. Now any file with a bare number says by its quotes what is text.
+Only medoid's own results had their quotes heeded, by their header. Now any file with an unquoted cell says by its quotes what is text.
 Making every quoted column text would have turned pandas' quoted dates and R's quoted IDs into text, so only numbers whose spelling could be lost are affected.
 A file that quotes everything cannot tell `"2101.00010"` from a price, and gets a note.
 
@@ -82,9 +82,9 @@ Each of several lists must now name a row. The union was made in the client, so 
 | Count by list in the scoring tasks | Changes stored jobs, and a stored answer would skip the check |
 | **Send the lists' lengths, and count when the job is submitted** | Chosen. It is the search that a delete makes, and nothing new is stored |
 
-A purge that matches nothing cannot be refused: it may be a repeat, and a finished purge keeps no trace of its IDs. A digest of the list would be one, since a
-single ID can be guessed from it. So a list is judged by its text, as a table is, and an empty file is refused. An error page in free words, such as
-`Entry not found`, or a misspelt list, still ends in "0 of N IDs matched" and exit 0.
+A purge that matches nothing may be a repeat, and a finished purge keeps no trace of its IDs. A digest of the list would be one, since a
+single ID can be guessed from it. So a list is judged by its text, as a table is, and an empty file is refused. [A later test](readers-second-look.md) added
+that a collection's first purge is no repeat, and must match.
 
 Saving the sample lists again in 67 ways found one silent miss: a space after an ID. Trimming would delete another row where the space is meant, and refusing every
 such list would refuse medoid's own. So the rows decide. To exclude, those IDs are a list of their own. To delete, a dry run counts both spellings.
@@ -94,7 +94,6 @@ Of 128 variants of CSV and JSON rows, only a spreadsheet's serial dates were mis
 
 | rule | now |
 |---|---|
-| A Parquet file within a cell is told from an appended one, by reading from its start | Both are refused, if the cell is uncompressed, near the start, and the file has a page index |
 | `[]` among lines of batches is no row | It is a bad row, as among vectors |
 | A CSV shard of only empty rows gives bad rows | It is refused |
 | A lone JSON object with an ID is no list if it has a list without floats | It is none if it has any other key |

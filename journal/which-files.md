@@ -48,7 +48,7 @@ was considered and not built: it is one more guess, with a threshold.
 Refusing whatever looks paged would refuse Apache, whose sort links have queries too. So all such links are followed, and the entries joined. A page whose list has been seen
 leads no further, which ends both endless "next" links and the sort orders. Stopping at a page with no *new* entry was rejected on paper: a view in another order can cut the one chain
 that reaches every file. A denied `?upload` is ignored; a denied "next", or a denied query with a number in it, is a refusal.
-A link to elsewhere that says "next" only in another language or a picture is still missed.
+A link to elsewhere that says "next" only in another language, or in a picture without `alt`, is still missed.
 
 ## The bytes
 
@@ -74,7 +74,7 @@ Seconds for `Points.read` over loopback on two busy cores, one run each but for 
 
 Thirty variants of a CSV file gave the same result from the disk and from a server that chunks and compresses.
 
-Left as it is: an import's fingerprint has the ETag, so a rerun that meets another mirror starts anew. A `.gz` file that its server unpacks unasked is refused in zlib's words.
+Left as it is: an import's fingerprint has the ETag, so a rerun that meets another mirror starts anew.
 Cookies are no longer kept across a redirect.
 
 ## The lines

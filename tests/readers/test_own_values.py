@@ -113,6 +113,14 @@ def test_a_quoted_code_is_text_however_late_it_comes():
     assert read("a.csv")["code"][-1] == "1.10"
 
 
+@pytest.mark.parametrize(("name", "save"), [("code.npy", npy), ("code.json", jsonl)])
+def test_codes_in_a_list_of_texts_stay_text(name, save):
+    npy("a.npy", X), save(name, codes := ["1.10", "1.1"] * 6)
+    assert read("a.npy", metadata=name)["code"] == codes
+    save(name, [1.5, 2.5] * 6)
+    assert read("a.npy", metadata=name)["code"] == [1.5, 2.5] * 6
+
+
 def test_quotes_around_everything_say_nothing(caplog):
     save_quoted(["0.50"] * 12, csv.QUOTE_ALL)
     assert read("a.csv") == {ID: IDS, VECTOR: ROWS, "code": [0.5] * 12, "score": [n / 4 for n in IDS]}

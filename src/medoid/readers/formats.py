@@ -12,6 +12,7 @@ from medoid.readers.json_shapes import BARE
 from medoid.readers.lists import ListReader, read_list
 from medoid.readers.reader import Reader
 from medoid.readers.typed_tables import ArrowReader, ParquetReader
+from medoid.rows.attributes import is_text
 
 FORMATS: dict[str, str] = {
     **dict.fromkeys([".parquet", ".pq", ".parq"], "Parquet"),
@@ -66,9 +67,11 @@ def open_reader(file: File, vector_column: str | None = None, has_vectors: bool 
             if kind == "arrays" and has_vectors:
                 return arrays.ArrayReader(file, vector_column)
             if kind not in _READERS and not has_vectors:
-                return ListReader(file, read_list(file))
+                return ListReader(file, values := read_list(file), kind == "arrays" and is_text(values.type))
             reader = _READERS.get(kind, CsvReader)(file, vector_column, has_vectors)
-            return ListReader(file, reader.texts(BARE)) if reader.names == [BARE] else reader
+            if reader.names == [BARE]:
+                return ListReader(file, reader.texts(BARE), reader.kinds.get(BARE) == "string")
+            return reader
     except BadRequest:
         if kind and not file.head:
             raise BadRequest(f"{file.name} is empty, as a writer that was stopped leaves it") from None

@@ -25,13 +25,15 @@ class ListReader(Reader):
 
     is_text = True
 
-    def __init__(self, file: File, values: pa.Array) -> None:
+    def __init__(self, file: File, values: pa.Array, are_texts: bool = False) -> None:
+        """If the format says that they `are_texts`, a code such as 1.10 is no float."""
         super().__init__(file)
         are_floats = pa.types.is_floating(values.type)
         if are_floats and (integers := cells.exact_integers(values)) is not None:
             values, are_floats = integers, False
         self._values = values = values.cast(pa.large_string())
         kind = "float64" if are_floats else cells.kind_of(values) or "string"
+        kind = "string" if are_texts and kind == "float64" else kind
         are_ids = kind in ("int64", "string") and pc.count_distinct(values).as_py() == len(values)
         name = "id" if are_ids else file.unnumbered
         self.rows, self.names, self.kinds = len(values), [name], {name: kind}
