@@ -1,7 +1,8 @@
 PYTHON ?= python3
 EXTRAS ?= test
 PYTHONS ?= 3.11 3.12 3.13 3.14
-WORKERS ?= $(shell nproc)
+# A test with a cluster takes a little more than a core. With too many, all slow down and idle for longer.
+WORKERS ?= $(shell echo $$(( (3 * $$(nproc) + 3) / 4 )))
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
 .PHONY: setup demo test lint pytest durations lock wheels release-checks sanitize oldest-etcd

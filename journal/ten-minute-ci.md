@@ -1,0 +1,88 @@
+# CI in ten minutes
+
+`.ci/run` took 26 minutes on 32 cores, with 8 workers that were dealt whole files, and two tests had failed it by chance.
+The aim is 10 minutes with no assertion, limit or workload weakened.
+
+**Every figure here is from a machine that other work kept between a third and two thirds busy.** So the CPU seconds are upper bounds,
+and the whole runs do not show what a quiet machine takes.
+
+## Where the time goes
+
+With 16 workers and whole files, 4,587 tests took 11,211 s in all, and the run 13.7 minutes. One file, `test_restore_doubts.py`, took 805 s of that.
+The longest single tests are the fault runs (130 to 260 s) and the planted families (170 to 260 s). They are the floor.
+
+CPU was counted for each test with its servers, by making each worker the reaper of its orphans. Two runs gave 16,300 and 15,500 CPU s:
+
+| tests | CPU s, second run |
+|---|---|
+| faults | 4,560 |
+| data | 3,160 |
+| operations | 2,430 |
+| client (390 of it compiles the wheel twice) | 1,760 |
+| tree | 1,270 |
+| cluster | 1,050 |
+
+We guessed that starting Python was the cost, since 77% of a cluster test's time is inside `medoid` commands. That was mostly wrong: the commands wait.
+**An idle cluster of four nodes takes 0.55 to 0.65 of a core**, two thirds of it in etcd, and writes 1.6 MB a second. Its processes make about 85 reads a second, from some
+forty loops, and each goes through the Raft log and is confirmed by a second member. So a test's CPU follows its wall time. That has two consequences. Waiting is not free,
+and too many workers feed on themselves: each test is slower, so its cluster idles longer, so there is less CPU left.
+
+## What each change gained
+
+| change | by itself |
+|---|---|
+| Compile `src` first, since `PYTHONDONTWRITEBYTECODE` was set | `collection list` 0.78 to 0.45 CPU s; `select --help` 0.58 to 0.44; `status` about the same |
+| Fork commands from a warm parent (`tests/support/forked.py`) | after that, `collection list` 0.48 to 0.11 s; `status` 0.37 to 0.24; an `up` with nothing to start 0.36 to 0.29 |
+| Deal tests, not files (`dealing.py`) | the longest piece of work falls from 805 s to the longest test, 260 s |
+| A session for each worker and server | all 7 fault runs failed by starving before it, and none after it; but see below, since the workers also fell from 32 to 20 |
+| Step the steward (`stepping.py`) | a dead node's copies 65 to 30 s; stored rows outlast retention 38 to 25 s; a kept job 53 to 40 s; the growth test 62 to 59 s |
+| Lint and the oldest etcd beside the tests | neither adds to the run any more; the oldest etcd takes 30 s |
+
+## Dealing
+
+Tests that share a fixture of their file stay together and in order, in hands of at most a minute. Every other test is a hand by itself. Recorded times give the order,
+and a test with none is judged by its fixtures, so nobody keeps a list.
+
+xdist's own `loadgroup` does the rest, but it gives a worker its next hand while two tests are left, since a worker must know the next test before it runs one.
+With the longest first, each worker would begin with two or three of the longest. A scheduler of our own would have the same trouble, so each hand ends with two quick tests.
+
+## The first run starved its own fault tests
+
+With 32 workers, all seven fault runs broke off with etcd timing out, and a planted test got 0.28 of a core, while tests with `medoid up` ran at nearly full speed.
+Linux shares the cores equally between *sessions* (`sched_autogroup_enabled`). Each `up` starts three. All workers and all the fault runs' 105 servers were one.
+Now each worker and each foreground server has its own. For the same reason `nice` does not make a run yield to other work.
+
+| run | workers | cores that it got | result |
+|---|---|---|---|
+| dealt, one session | 32 | about 18 | 16 minutes; 13 failed, 7 of them fault runs |
+| with sessions | 20 | about 13 | 20 minutes; every fault run passed. 16 tests failed from changes that had just landed, 2 from a clash of names, and 2 on ports that another run had probably taken |
+| the same | 32 | about 18 | stopped after 9 minutes, at 2%: up to 270 threads waited for the disk, and ten tests had failed (below) |
+
+So there are three workers for every four cores, not four. That number is a judgement from these runs, and was not itself run.
+
+## Stepping
+
+`Stepper.run_until` does every duty of a real `Steward`, round after round. Each round moves the cluster's clock, and `time.monotonic` in the steward's modules, by 3 s.
+The graces are the real ones, and the limit is in those seconds, so a busy machine neither passes it nor helps to meet it. The converted tests passed ten times each on two cores.
+
+A round still costs about 0.15 s, and taking over restarts the coordinators, so it gains less time than we hoped. It also takes away the overlap of writes with the steward's work.
+That is what `test_rebalancing.py` is for, so a review sent it back to the live steward. Tests that wait for a node, a lease or etcd cannot be stepped, and still poll.
+
+## Tests that failed by chance
+
+- **The memory of a box.** The system's fault: [bugs/unasked-memory.md](bugs/unasked-memory.md).
+- **The order in which `nodes remove` names what it removed** depended on how far a first try had come. The command now sorts it.
+- **A test's own coordinator lost its two-second lease** when the test stalled. It now holds a long one, which the test ends (`leases.py`).
+- **Four tests read `status` once**, and a part of it had timed out. They now take the first whole one. Other tests still read it once.
+- **Six tests of restores asked a coordinator that was still starting**, for which the client waits two seconds. They now ask until their limit.
+- **Two files registered different filesystems as `bucket://`.** Each passed alone.
+
+## Tried, and no use
+
+- **Clusters on tmpfs.** One idle cluster took 5.7 CPU s in 8 s, against 5.4 on disk. It was not tried with many, where the disk may be the limit.
+- **`GOMAXPROCS` for etcd.** 1 saved 18% of etcd's idle CPU and 2 saved nothing. One thread would change what the fault tests try.
+
+## Next
+
+- The idle loops. No one of them makes more than an eighth of the reads, so it takes a design: a watch, or one read for all.
+- A fresh `medoid up` takes 3.7 CPU s, of which 1.4 are the imports of its three parents. Those could be forked too, but a parent is known by its command line.
