@@ -70,7 +70,7 @@ def lose(tracked, *files):
 
     def unreachable():
         return next(
-            each.value for each in cluster.client().status().gauges if each.name == "unreachable_files"
+            each["value"] for each in cluster.whole_status()["gauges"] if each["name"] == "unreachable_files"
         )
 
     before, names = unreachable(), {file.name for file in files}

@@ -91,7 +91,7 @@ def test_a_partition_with_no_sound_copy_is_refused(cluster, points):
         flip(path)
     with pytest.raises(Unavailable, match="damaged"):
         points.export("v1", patience=0)
-    assert any("no copy" in problem for problem in cluster.status()["problems"])
+    assert any("no copy" in problem for problem in cluster.whole_status()["problems"])
     flip(paths[0])
     cluster.restart(paths[0].parts[-3])
 

@@ -113,6 +113,15 @@ class Cluster:
     def status(self):
         return self.json("status", code=None)
 
+    def whole_status(self):
+        """The first of which no part timed out, as one may on a busy machine."""
+
+        def whole():
+            found = self.status()
+            return "part of the status could not be read" not in str(found["problems"]) and found
+
+        return eventually(whole, what="a whole status")
+
     def is_healthy(self):
         return self.run("status", code=None).returncode == 0
 

@@ -1,6 +1,7 @@
 """Rows that are easy to find on a disk, and the ways in which a purge's catalog and files get lost."""
 
 import asyncio
+import contextlib
 import secrets
 import shutil
 from unittest.mock import patch
@@ -119,7 +120,12 @@ def lose_catalog_without(cluster, *absent, first=None):
     eventually(claim, what="a new catalog")
     present = {slot.name for slot in cluster.slots("node")} - set(absent)
     cluster.start("coordinator", *present)
-    eventually(lambda: nodes(cluster).keys() == present, what="the other nodes")
+
+    def have_joined():
+        with contextlib.suppress(Unavailable):  # the client waits only two seconds for a first answer
+            return nodes(cluster).keys() == present
+
+    eventually(have_joined, what="the other nodes")
 
 
 def come_back(cluster):
