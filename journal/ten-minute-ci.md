@@ -10,6 +10,7 @@ and the whole runs do not show what a quiet machine takes.
 
 With 16 workers and whole files, 4,587 tests took 11,211 s in all, and the run 13.7 minutes. One file, `test_restore_doubts.py`, took 805 s of that.
 The longest single tests are the fault runs (130 to 260 s) and the planted families (170 to 260 s). They are the floor.
+Three more fault runs, which cut the network, were skipped in all of these runs for want of `nft`. `.ci/run` now installs it. By themselves they pass in 204 to 241 s.
 
 CPU was counted for each test with its servers, by making each worker the reaper of its orphans. Two runs gave 16,300 and 15,500 CPU s:
 
