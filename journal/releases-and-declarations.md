@@ -70,3 +70,10 @@ The loop over layouts had a second job, which was easy to miss: it gave each *ne
 let garbage collection delete a live segment whenever that was wrong. So a missing note still means doubt, and creating a collection writes the empty one.
 
 `experiments/central_rows.patch` (commit 1069480) and `experiments/scheduling_switches.patch` (commit 9057c10) no longer applied, and are deleted. Both are also in 39f6e63.
+
+## What the checks with the real releases showed
+
+- Status by a shut-out 0.4.0 does not name the format. It stops at "no node runs the algorithm", since the algorithm is now 5. Its requests do name it.
+- The first rolling check sent 0.4.0's purge to a list of coordinators. The client picked an upgraded one, which refuses a purge until the end. It now goes to the old one alone.
+- With four clusters on three cores, the check after a kill missed its 12 jobs in 180 s. Jobs kept being answered, and 0.4.0 had fallen from 20 to 9 a minute before the kill. Run at most two of these on three cores.
+- On three cores each, the check after a kill from 0.4.0 then passed, and so did the rolling upgrade by whole machines under faults (both at ef9943a). The rolling one with roles apart, and those after a kill from 0.1.0 and 0.2.0, were not run.

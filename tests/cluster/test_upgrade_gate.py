@@ -14,6 +14,7 @@ from medoid.catalog.least_release import EARLIER_STEWARD, LEAST_RELEASE
 from medoid.coordinator import upgrade
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.errors import Conflict, Error
+from medoid.net.wire import Rpc
 from medoid.protocol.nodes import Join
 from medoid.protocol.release import RELEASE
 from tests.data.helpers import coordinator
@@ -116,7 +117,24 @@ async def as_release_3_left_it(context):
     return node
 
 
-async def test_a_coordinator_does_not_start_beside_release_3(idle, context):
+async def test_an_upgraded_process_is_not_taken_for_its_old_record(start_cluster):
+    """After everything was stopped, each starts at its old address, and then says what it is."""
+    cluster = start_cluster(nodes=3, coordinators=1)
+    async with coordinator(cluster) as data:
+        context = data.context
+        await as_release_3_left_it(context)
+        (running,) = await coordinators.list_all(context.etcd)
+        outdated = msgspec.structs.replace(running, release=3)
+        with (
+            mock.patch.object(coordinators, "list_all", mock.AsyncMock(return_value=[outdated])),
+            mock.patch.object(upgrade, "is_finished", mock.AsyncMock(return_value=False)),
+            mock.patch.object(context.members, "least_release", 0),
+        ):
+            assert await upgrade._shut_out_the_earliest(context) == []
+
+
+async def test_a_coordinator_does_not_start_beside_release_3(idle, context, monkeypatch):
+    monkeypatch.setattr(upgrade, "WHICH_RELEASE", Rpc("unknown-to-the-nodes", type(None), int))
     await as_release_3_left_it(context)
     async with coordinator(idle) as data:
         with pytest.raises(Conflict, match=r"before 0.4.0 still runs on node-0, .* Stop every process"):

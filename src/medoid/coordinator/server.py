@@ -23,6 +23,7 @@ from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled, serve
 from medoid.protocol.coordinators import NAME
 from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN
+from medoid.protocol.release import WHICH_RELEASE, tell_release
 
 
 async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) -> None:
@@ -48,6 +49,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         app = make_app(config.security)
         app.middlewares.append(standing.admit)
         serve(app, NAME, name)
+        serve(app, WHICH_RELEASE, tell_release)
         serve(app, JOIN, members.join)
         serve(app, FORMER_NAME, members.former_name)
         serve(app, IS_DISPLACED, members.is_displaced)

@@ -12,9 +12,9 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.members import NODES
 from medoid.errors import Conflict, Error
 from medoid.net.loops import every
-from medoid.protocol.coordinators import is_running
+from medoid.net.peers import Peers
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.release import LEAST_BESIDE, RELEASE
+from medoid.protocol.release import LEAST_BESIDE, RELEASE, WHICH_RELEASE
 
 
 def is_known_finished(context: Context) -> bool:
@@ -56,16 +56,25 @@ async def _shut_out_the_earliest(context: Context) -> list[str]:
     store, peers = context.etcd, context.peers
     if await is_finished(context) or context.members.least_release >= LEAST_BESIDE:
         return []
-    others = [each for each in await coordinators.list_all(store) if each.url != context.config.url]
-    nodes = [stored.record for stored in await NODES.scan(store)]
-    asked = {
-        each.name: is_running(peers, each.name, each.url) for each in others if each.release < LEAST_BESIDE
-    }
-    asked |= {node.name: peers.probe(node.url) for node in nodes if node.url and node.release < LEAST_BESIDE}
-    answers = await asyncio.gather(*asked.values())
+    others: list[coordinators.CoordinatorInfo | NodeInfo] = [
+        each for each in await coordinators.list_all(store) if each.url != context.config.url
+    ]
+    others += [stored.record for stored in await NODES.scan(store)]
+    asked = {each.name: each.url for each in others if each.url and each.release < LEAST_BESIDE}
+    answers = await asyncio.gather(*(_runs_an_earlier(peers, url) for url in asked.values()))
     if not (running := [name for name, answer in zip(asked, answers, strict=True) if answer]):
         await _raise_least(context, LEAST_BESIDE, [])
     return running
+
+
+async def _runs_an_earlier(peers: Peers, url: str) -> bool:
+    """The record's address may have a process of this release by now, which has yet to say so."""
+    if not await peers.probe(url):
+        return False
+    try:
+        return await peers.call(url, WHICH_RELEASE, None) < LEAST_BESIDE
+    except Error:  # it has no such call, unless it has only just stopped
+        return await peers.probe(url)
 
 
 async def _finish(context: Context) -> list[str]:

@@ -16,7 +16,7 @@ from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher
 from medoid.protocol.nodes import DISK, WHO
-from medoid.protocol.release import RELEASE, WHICH_RELEASE
+from medoid.protocol.release import WHICH_RELEASE, tell_release
 from medoid.protocol.tasks import LINE
 
 _KEEP_CONNECTIONS = 300.0  # seconds; the handshakes of a shuffle cost more than its calls
@@ -25,9 +25,6 @@ _KEEP_CONNECTIONS = 300.0  # seconds; the handshakes of a shuffle cost more than
 async def run_node(config: NodeConfig, listener: socket.socket) -> None:
     sys.setswitchinterval(0.001)  # after each system call the event loop must win the GIL back from a task
     process = secrets.token_hex(8)
-
-    async def release(_: None, __: memoryview) -> int:
-        return RELEASE
 
     async def who(_: None, __: memoryview) -> str:
         return process
@@ -38,7 +35,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
     async with Peers(config.security, _KEEP_CONNECTIONS) as peers:
         app = make_app(config.security, config.name)
         serve(app, WHO, who)
-        serve(app, WHICH_RELEASE, release)
+        serve(app, WHICH_RELEASE, tell_release)
         serve(app, DISK, disk)
         board = Board(config.box_dir, config.cores, config.memory)
         files = Files(config, peers, board)

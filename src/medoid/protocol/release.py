@@ -11,7 +11,11 @@ LEAST_BESIDE = 4
 _LAST_UNSTATED = 4
 
 WHICH_RELEASE = Rpc("which-release", type(None), int)
-"""For a node whose record a coordinator of 0.4.0 has written, since that drops the release."""
+"""A record may be outdated: its process has just been upgraded, or 0.4.0 has dropped its release."""
+
+
+async def tell_release(_: None, __: memoryview) -> int:
+    return RELEASE
 
 
 class StatesRelease(msgspec.Struct, frozen=True, kw_only=True):

@@ -23,7 +23,7 @@ from medoid.net.server import PING
 from medoid.protocol.coordinators import NAME
 from medoid.protocol.generations import GIVEN_UP
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.release import RELEASE
+from medoid.protocol.release import RELEASE, WHICH_RELEASE
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +32,7 @@ _ASK_LOCATION_EVERY = 10.0  # a bucket charges for each call
 _RETELL = 60.0
 _STALE = 10.0
 _LOCATION_STALE = _ASK_LOCATION_EVERY + 3 * PATIENCE  # so that no write waits for one that hangs
-_NEVER_WAIT = PING.path, NAME.path, "/ping", "/openapi.json", "/v1/status", "/metrics"
+_NEVER_WAIT = PING.path, NAME.path, WHICH_RELEASE.path, "/ping", "/openapi.json", "/v1/status", "/metrics"
 """These must answer while etcd or the nodes do not."""
 _NEED_NO_CONFIRMING = re.compile(r"/v1/(collections/[^/]+/(rows|deletes)|nodes/remove)")
 """Two nodes must take a write, and removing the dead is how a cluster gets its witnesses back."""
