@@ -48,7 +48,7 @@ Those that are still open say so, and are among the README's [known issues](../R
 | Users and operators | |
 |---|---|
 | [reading-files.md](reading-files.md), [export.md](export.md), [filters.md](filters.md) | files as people save them; files that come back the same; what a condition means |
-| [which-files.md](which-files.md), [what-files-hold.md](what-files-hold.md) | rules in place of the readers' guesses |
+| [which-files.md](which-files.md), [what-files-hold.md](what-files-hold.md), [readers-second-look.md](readers-second-look.md) | rules in place of the readers' guesses |
 | [client.md](client.md), [pictures.md](pictures.md) | failing over; the report's examples |
 | [operations.md](operations.md), [upgrading.md](upgrading.md) | the launcher, access and backups; two releases in one cluster |
 
