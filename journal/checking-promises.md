@@ -203,6 +203,60 @@ A quick run strikes as many faults on two or three cores.
 At aac1081, four runs at full size met 1,204 faults with no violation. Seven short runs before that met 186, and found the one bug of the client after a restore.
 Release 0.2.0's campaigns (f321d83, 23e78b4) met 1,855 faults. Their four violations were [one bug](faults-found.md#files-written-during-a-restore-belonged-to-no-catalog).
 
+## What 0.5.0 promises anew
+
+Read from the documents against those of 39f6e63. The five promises of the brief, and the rows of the first table, stand as they were.
+
+| Promise | Change | Under faults and load |
+|---|---|---|
+| The disks of two machines may be lost together, and acknowledged writes are kept | Stronger: they might be lost. A write now waits for its third copy, unless no third machine can take it | Only the second checker, below. `tests/faults` harms one disk at a time |
+| With three lost, `status` names the rows, writes that could never be sealed are refused, and `accept-loss` serves no outdated row | New | `test_loss_under_load.py` |
+| Layouts and manifests have five copies, and a lost manifest or frame is made again | New | No |
+| The catalog is backed up hourly to the recovery location, and `restore --latest` takes that | New | No: the runs restore their own backups |
+| A purge is acknowledged once it is in the location, and a restore with any number of machines away brings no purged row back | Stronger: one machine | With one machine away. The location itself meets no fault |
+| With no location, a purge is refused while backups are kept | Narrower | No: the rig now always has a location |
+| A purge beside an import does not fail | Stronger | No |
+| Only the latest generation of a catalog is served. A coordinator that cannot tell takes no change | New, and a new cause of 503 | Only that none refuses wrongly |
+| For a window after a restore, a plain request that may be from before it gets 412 | New | No |
+| Upgrades roll from 0.4.0 only. Format 5 is written only once all run 0.5.0 | Narrower: they rolled from 0.2.0 | `tests/release` |
+| A file that would lose a quarter of its rows to repeated IDs is refused without `--as-given` | Narrower: the later row won | The second checker met it |
+| `cut_short` tells a list that k ended | New | It must equal the replay's. When it is due rests on `tests/client/test_cut_short.py` |
+| `auto` gives a group its own number, and the recorded numbers repeat the job | New | Recomputed, but rarely reached: 2 of 783 requests. `test_checker.py` now holds that branch to planted errors |
+
+## Tests that were changed after 39f6e63
+
+No fault run had its limits, workload or seed changed.
+
+| Test | Verdict |
+|---|---|
+| `check_results.py` scores a point by its group's number | As strict. The numbers are the result's own, as `auto`'s always were, and the replay pins them |
+| The rig's coordinators have a recovery location | Right, as that is the default. But no random run now restores by the roll on the nodes |
+| The rig's servers each have a session; its commands start a fresh Python | The same assertions and limits. Servers get more of a crowded box |
+| `shrunk.py` finds the rows to avoid by name; helpers moved out of `test_catalog_damage.py` and `test_restores.py` | The same |
+| Tests of expiry, garbage and merges step the steward | The same assertions, and the same limits in the steward's seconds. A duty that is slow no longer fails them, and one of a minute runs every 3 s |
+| `test_rebalancing.py` stepped it too | Looser: no write met a move in flight, and no test had a live steward give up a node. Put back |
+| A test's own sealer has its lease revoked, where it ran out | As strict for the sealer that wakes |
+| Two tests ask for `status` again while a part of it could not be read | Slightly looser: a first, partial answer no longer fails them. The whole one is judged as before |
+| The count of copies in `test_growth.py` | Right: layouts and manifests have more |
+
+`test_cuts.py`, `test_long_cut.py` and `test_long_faults.py` are skipped on a machine without `nft`, and were in no whole run during these changes. CI now installs it.
+
+## The runs on 0.5.0
+
+All ran on three cores of a box whose load was 150 to 500. The *second checker* shares no code with `tests/faults`. It ran with its lighter workload, and no cuts. Its runs end with a machine that stays dead, a second loss, and a restore during which a machine is killed.
+
+| Commit | Run | Faults | Calls | Violations |
+|---|---|---|---|---|
+| e882933 | second checker, seed 501, 240 s | 38 | 2,881 acknowledged writes, 205 jobs | 43, see below |
+| cb7a6f8 | the same, importing with `--as-given` | 36 | 4,768 writes, 319 jobs, 512 readings | 0, and all 25 planted errors were found |
+| 44c7d06 | `campaign --seeds 15060 --seconds 330 --hold 0.5 --pace 0.3 --scale 0.1`, with three sources made narrow and more requests with groups and `auto` | 24 | 2,079 operations; 13 results had groups' own numbers | 0 |
+| 81ab957 | `test_cuts.py` and `test_long_faults.py` | 11 | 6,017 operations | 0 |
+
+The 43 had one cause. The checker imports files in which later rows are meant to win, which now takes `--as-given`. Ten imports were refused, and the run broke off for want of their collection.
+Three purges were then in flight, and so not on record: 31 complaints were of the rows, snapshots and results that they had rightly taken. One snapshot was taken too late to be read.
+
+A purge took up to 247 s while faults came back to back, since old files go only once one steward has lasted 30 s.
+
 ## What reading found
 
 - Centred vectors were refused as transposed, and an outlier dimension that had been bfloat16 as a column of IDs. Both are [mended](reading-files.md).
