@@ -18,6 +18,7 @@ from medoid.api.jobs import ARROW
 from medoid.coordinator.http.bodies import MAX_BODY, MAX_HELD_FOR_TEAM
 from medoid.rows.ipc import encode_table
 from tests.operations.load import DIM, answer, fill
+from tests.support.cluster import eventually
 
 SECONDS_CAP = 60
 MEMORY_CAP = 1 << 30
@@ -164,17 +165,28 @@ def target(start_shared_cluster):
     assert answer(untouched) == expected
 
 
+def stopped_downloads(cluster):
+    cause = "broke off: NotFound('a purge has stopped this download')"
+    return sum(cause in line["message"] for line in cluster.log("coordinator"))
+
+
 def test_no_request_gets_an_internal_error_or_hangs(target):
     fuzzed = fill(target.client(), "fuzzed", rows=200, partitions=2)
     pool = urllib3.connection_from_url(target.urls[0], timeout=SECONDS_CAP, retries=False)
     fuzzer = Fuzzer(pool.request("GET", "/openapi.json").json(), fuzzed.select(k=3).job)
-    faults, accepted = {}, 0
+    faults, accepted, stopped = {}, 0, 0
     for _ in range(REQUESTS):
         method, path, body, kind = fuzzer.request()
         if len(path) > 8000:  # the HTTP parser's own limit, tested below
             continue
         headers = {"Authorization": f"Bearer {target.token}", "Content-Type": kind}
-        reply = pool.urlopen(method, path, body, headers)
+        try:
+            reply = pool.urlopen(method, path, body, headers)
+        except urllib3.exceptions.ProtocolError:
+            # Only a download that one of the fuzzer's own purges has stopped may break off.
+            stopped += 1
+            eventually(lambda count=stopped: stopped_downloads(target) == count, what=f"the cause of {path}")
+            continue
         accepted += reply.status == 200
         # Only the refusal that the request's own, short time-out asks for.
         waited = re.search(rb"could not be taken within (\S+) s", reply.data)
