@@ -237,6 +237,8 @@ No fault run had its limits, workload or seed changed.
 | `test_rebalancing.py` stepped it too | Looser: no write met a move in flight, and no test had a live steward give up a node. Put back |
 | A test's own sealer has its lease revoked, where it ran out | As strict for the sealer that wakes |
 | Two tests ask for `status` again while a part of it could not be read | Slightly looser: a first, partial answer no longer fails them. The whole one is judged as before |
+| The HTTP fuzzer lets a download break off | Right, and as strict otherwise: each break needs a log line of its own that names a purge |
+| A coordinator beside 0.3.0: the test's nodes no longer tell their release; a repeated purge | The same assertions. The first purge of a list that names no row is now refused, which is tested |
 | The count of copies in `test_growth.py` | Right: layouts and manifests have more |
 
 `test_cuts.py`, `test_long_cut.py` and `test_long_faults.py` are skipped on a machine without `nft`, and were in no whole run during these changes. CI now installs it.
@@ -251,9 +253,15 @@ All ran on three cores of a box whose load was 150 to 500. The *second checker* 
 | cb7a6f8 | the same, importing with `--as-given` | 36 | 4,768 writes, 319 jobs, 512 readings | 0, and all 25 planted errors were found |
 | 44c7d06 | `campaign --seeds 15060 --seconds 330 --hold 0.5 --pace 0.3 --scale 0.1`, with three sources made narrow and more requests with groups and `auto` | 24 | 2,079 operations; 13 results had groups' own numbers | 0 |
 | 81ab957 | `test_cuts.py` and `test_long_faults.py` | 11 | 6,017 operations | 0 |
+| d7f1f96 | second checker, seed 502, 220 s, with four wipes of two machines' nodes at once | 21 | 4,288 writes, 255 jobs, 435 readings | 1, see below |
+| 780846b | `campaign --seeds 15084 --seconds 300 --hold 0.5 --pace 0.1 --scale 0.1` | 48 | 750 writes, 213 jobs, 188 exports | 0 |
 
 The 43 had one cause. The checker imports files in which later rows are meant to win, which now takes `--as-given`. Ten imports were refused, and the run broke off for want of their collection.
 Three purges were then in flight, and so not on record: 31 complaints were of the rows, snapshots and results that they had rightly taken. One snapshot was taken too late to be read.
+
+The 1 is a right answer that took 26.1 s while a machine was killed, where that checker allows 25 s. Its driver was killed, and another had the job within a second. Its root then shared one node with two other jobs' roots, and it
+ended 14 s after that began, while jobs on other nodes ended. Three clusters had the three cores then, and a like request took 4.2 s once they were free. So the cause is most likely a lack of CPU.
+That is not proved, and the run was not repeated.
 
 A purge took up to 247 s while faults came back to back, since old files go only once one steward has lasted 30 s.
 
