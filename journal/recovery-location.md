@@ -63,12 +63,13 @@ A cluster that 0.4.0 restored, and whose late disk returns only after the upgrad
 
 ## Scenes that are gone
 
-These scripts of 0.3.0's bugs can no longer set their scenes. Each test is in `tests/data/`.
+These scripts of 0.3.0's bugs can no longer set their scenes. Each test is in `tests/data/`, unless its folder is given.
 
 | Script | Why | Test |
 |---|---|---|
 | `old-disk-undoes-purge` | Its coordinator has no location, so its purge is refused | `test_restore_away.py`: `test_old_disks_bring_no_purged_row_back_and_the_restore_waits_for_the_mended_files`, and `test_a_purge_goes_on_though_no_disk_has_heard_of_it[put back]` |
 | `new-nodes-hide-purge` | The same | `test_restore_away.py`: `test_a_purge_goes_on_though_no_disk_has_heard_of_it[away]` |
+| `outliving-coordinator-blocks-steward` | The same | `operations/test_etcd_foundings.py`: `test_a_coordinator_that_outlives_its_catalog_ends_and_writes_nothing` |
 | `upgraded-empty-disks-undo-purge` | It upgrades from 0.2.0 machine by machine, which 0.5.0 does not allow | `test_restore_no_location.py`: `test_an_empty_disk_does_not_pass_for_one_whose_id_is_not_on_record` |
 
 With `--recovery` added, the first (also with two old disks) and the second hold: the restore is refused, as the mended files are only on the late machines.

@@ -3,8 +3,10 @@
 `.ci/run` took 26 minutes on 32 cores, with 8 workers that were dealt whole files, and two tests had failed it by chance.
 The aim is 10 minutes with no assertion, limit or workload weakened.
 
-**Every figure here is from a machine that other work kept between a third and two thirds busy.** So the CPU seconds are upper bounds,
-and the whole runs do not show what a quiet machine takes.
+**It now takes 11.0 minutes** from a fresh clone on a quiet 32-core Xeon, with 24 workers (2e892b8: 5,198 passed). Set-up is half a minute of that, and the cores are 88 to 100% busy
+for the rest. So more workers cannot gain the last minute, and only less work can. Beside about 9 busy cores it took 12.4 minutes.
+
+Every other figure here is from a machine that other work kept between a third and two thirds busy, so the CPU seconds are upper bounds.
 
 ## Where the time goes
 
@@ -59,7 +61,7 @@ Now each worker and each foreground server has its own. For the same reason `nic
 | with sessions | 20 | about 13 | 20 minutes; every fault run passed. 16 tests failed from changes that had just landed, 2 from a clash of names, and 2 on ports that another run had probably taken |
 | the same | 32 | about 18 | stopped after 9 minutes, at 2%: up to 270 threads waited for the disk, and ten tests had failed (below) |
 
-So there are three workers for every four cores, not four. That number is a judgement from these runs, and was not itself run.
+So there are three workers for every four cores, not four.
 
 ## Stepping
 
@@ -76,11 +78,13 @@ That is what `test_rebalancing.py` is for, so a review sent it back to the live 
 - **A test's own coordinator lost its two-second lease** when the test stalled. It now holds a long one, which the test ends (`leases.py`).
 - **Four tests read `status` once**, and a part of it had timed out. They now take the first whole one. Other tests still read it once.
 - **Six tests of restores asked a coordinator that was still starting**, for which the client waits two seconds. They now ask until their limit.
+- **The fuzzer's own purge stopped its download,** as the manual says that it does. New routes had changed the order of its requests. It now accepts a broken reply only with that cause in the log.
 - **Two files registered different filesystems as `bucket://`.** Each passed alone.
 
 ## Tried, and no use
 
 - **Clusters on tmpfs.** One idle cluster took 5.7 CPU s in 8 s, against 5.4 on disk. It was not tried with many, where the disk may be the limit.
+- **`GOGC=800` for etcd.** An idle cluster's members took 0.33 of a core against 0.34, with three times the memory. The cost is in each request, about 4 ms, and not in the collector.
 - **`GOMAXPROCS` for etcd.** 1 saved 18% of etcd's idle CPU and 2 saved nothing. One thread would change what the fault tests try.
 
 ## Next

@@ -43,6 +43,17 @@ node was down, and each write would have waited again. The writer now asks for t
 
 What it costs: a write takes the time of the slowest of three syncs, and no longer of the second. A node that is slow by less than 0.2 s slows every write that it is part of.
 
+0.4.0 against e882933, in turns, on 8 nodes of one 32-core AMD EPYC. The later commit also writes the [fingerprints](accepting-loss.md) of a batch's IDs, and the two costs were not told apart.
+Only the first pair of runs had a quiet host, so these show a cost of about a seventh, and do not prove it.
+
+| | 0.4.0 | e882933 |
+|---|---|---|
+| Insert of 20 rows, median ms | 16.3, 18.0, 38.9 | 18.5, 23.6, 27.8 |
+| Insert of 20,000 x 64, median ms | 52, 55, 125 | 64, 78, 73 |
+| Snapshot after an insert, median ms | 155, 169, 442 | 178, 210, 226 |
+| Small inserts a second, 16 callers | 161, 120, 68 | 153, 89, 120 |
+| Seconds that the CPUs waited for the host | 0.2, 4, 393 | 0.2, 94, 34 |
+
 ## Which machines
 
 | Option | A rack of adjacent names | Racks that take the names in turns | Different triples |
