@@ -477,6 +477,34 @@ def test_lost_manifests_and_frames_are_made_again_unasked(cluster, make, steward
     assert cluster.client().status().healthy
 
 
+def said_repeatable(cluster, job):
+    """By the job, the listing, the result, its warnings and the report."""
+    client = cluster.client()
+    result, page = client.job(job.id).wait(), cluster.transport().request("GET", f"/v1/jobs/{job.id}/report")
+    (listed,) = [each for each in client.jobs() if each.job == job.id]
+    flags = {each.repeatable for each in (client.job(job.id).info, listed, result)}
+    return flags | {"no longer repeatable" not in text for text in (str(result.warnings), page.data.decode())}
+
+
+def test_a_job_is_repeatable_only_while_its_snapshot_is_there(cluster, steward):
+    tracked = Tracked(cluster, partitions=2)
+    points, jobs = cluster.client().collection(tracked.name), []
+    for ids in range(LARGE), in_partition(tracked, 0, range(LARGE, LARGE + 40)):
+        tracked.insert(ids)
+        jobs.append(points.submit(3))
+        picks = jobs[-1].wait().ids
+    whole, retired = jobs
+    retired.keep()
+    lose(tracked, tracked.layout().partitions[0].segments[1].file)
+    accept(tracked)
+    assert [said_repeatable(cluster, job) for job in jobs] == [{True}, {False}]
+    assert cluster.client().job(retired.id).wait().ids == picks
+    assert not cluster.transport().call("POST", f"/v1/jobs/{retired.id}/keep")["repeatable"]
+    retired.delete()
+    tracked.call("DELETE")
+    assert said_repeatable(cluster, whole) == {False}
+
+
 def test_a_job_that_has_lost_its_result_says_so_and_one_that_has_lost_a_list_keeps_it(cluster, make):
     tracked = make(rows=50)
     points = cluster.client().collection(tracked.name)
@@ -491,6 +519,7 @@ def test_a_job_that_has_lost_its_result_says_so_and_one_that_has_lost_a_list_kee
     with pytest.raises(NotFound, match="files were lost"):
         cluster.client().job(jobs[0].id).wait()
     assert list(cluster.client().job(jobs[1].id).wait().ids) == list(results[1].ids)
+    assert said_repeatable(cluster, jobs[1]) == {False}
     assert list(points.select(3, snapshot="first").ids) == list(results[0].ids)
     check(tracked)
 

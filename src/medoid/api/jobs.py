@@ -22,7 +22,8 @@ from medoid.jobs.tasks import Stage
 
 ARROW = "application/vnd.apache.arrow.stream"
 RESULT_KEY = b"medoid.result"
-UNREPEATABLE = "this job is no longer repeatable: a purge has retired its snapshot"
+UNREPEATABLE = "this job is no longer repeatable: its snapshot was retired or dropped, or files were lost"
+PURGED = "this job is no longer repeatable: a purge has retired its snapshot"
 
 Ids = list[int | str]
 JobId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{8,64}\Z")]
@@ -118,7 +119,7 @@ class JobInfo(msgspec.Struct, kw_only=True):
     kept: bool = False
     """The result and its snapshot stay until the job is deleted."""
     repeatable: bool = True
-    """False once a purge has retired a kept job's snapshot. Its picks and their figures stay."""
+    """False once a finished job's snapshot or one of its lists is gone. Its picks and their figures stay."""
 
 
 class Result(msgspec.Struct, kw_only=True):
@@ -160,7 +161,7 @@ class Result(msgspec.Struct, kw_only=True):
     """An estimate, from a sample, of a random subset's value."""
     finalist: str
     repeatable: bool = True
-    """As in JobInfo. If it is false, `map`, `examples` and `groups` are empty."""
+    """As in JobInfo. If a purge made it false, `map`, `examples` and `groups` are empty."""
     trace: list[StageTrace] = []
     map: MapPoints = MapPoints()
     examples: Examples = Examples()

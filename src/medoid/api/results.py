@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from medoid.api.jobs import RESULT_KEY, UNREPEATABLE, Result, StageTrace
+from medoid.api.jobs import PURGED, RESULT_KEY, UNREPEATABLE, Result, StageTrace
 from medoid.errors import BadRequest, Error
 from medoid.jobs.request import (
     AUTO,
@@ -158,7 +158,7 @@ def read_result(table: pa.Table, kind: type[R]) -> R:
 def _warnings(result: Result) -> Iterator[str]:
     request, picks = result.request, len(result.ids)
     if not result.repeatable:
-        yield UNREPEATABLE
+        yield PURGED if result.map == MapPoints() else UNREPEATABLE  # only a purge takes the map
     for option, rows in result.matched.items():
         if rows < (listed := list_size(result.lists[option])):
             yield f"--{option.replace('_', '-')} matched only {rows:,} of its {listed:,} IDs"

@@ -43,7 +43,7 @@ def list_jobs(kept: bool, as_json: bool) -> None:
         (
             (
                 info.job,
-                "kept, no longer repeatable" if not info.repeatable else "kept" if info.kept else info.state,
+                ("kept" if info.kept else info.state) + ("" if info.repeatable else ", no longer repeatable"),
                 info.kind,
                 f"{info.collection}@{info.snapshot}",
                 info.request.k or None,
@@ -86,7 +86,7 @@ def show(job_id: str, as_json: bool) -> None:
         "job": info.job,
         "state": info.state,
         "kept": info.kept and "until it is deleted",
-        "repeatable": not info.repeatable and "no longer: its snapshot was retired, or files were lost",
+        "repeatable": not info.repeatable and "no longer: its snapshot is gone, or files were lost",
         "reason": info.failure and info.failure.error,
         "waiting for": info.waiting_for,
         "team": info.team,

@@ -110,7 +110,7 @@ class Snapshots:
     async def of_job(self, job: JobRecord) -> Snapshot:
         """The snapshot that a job names, even if its name has been deleted since."""
         if not (info := job.info).repeatable:
-            raise NotFound(f"{UNREPEATABLE}, or files were lost")
+            raise NotFound(UNREPEATABLE)
         found = await COLLECTIONS.get(self._etcd, info.collection)
         if found is None or found.record.uid != job.collection_uid:
             raise NotFound(f"the collection {info.collection!r} was dropped")

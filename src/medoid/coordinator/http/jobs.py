@@ -10,7 +10,7 @@ import pyarrow as pa
 from aiohttp import web
 
 from medoid.api.jobs import JobInfo, Result, Submit
-from medoid.api.results import outline_of, read_result, rescored, with_public_names
+from medoid.api.results import outline_of, read_result, reissued, rescored, with_public_names
 from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
@@ -102,15 +102,15 @@ class JobRoutes:
     async def _list(self, call: Call) -> list[JobInfo]:
         """List the team's jobs, newest first. An admin sees every team's."""
         team = None if call.caller.role == "admin" else call.caller.team
-        return await all_of(
-            map(self._shown, await self._jobs.catalog.newest(call.query.limit, team, call.query.kept))
-        )
+        records = await self._jobs.catalog.newest(call.query.limit, team, call.query.kept)
+        infos = await all_of(map(self._jobs.requests.shown, await self._jobs.as_of_now(records)))
+        return await all_of(map(self._with_reason, infos))
 
     async def _show(self, call: Call) -> JobInfo:
         """Show a job. Wait up to `wait` seconds for it to end, or for its step to differ from `after`."""
         record = await self._own(call)
         info = await self._jobs.watch(record.info.job, call.query.after, call.query.wait)
-        return await self._shown(record, info)
+        return await self._with_reason(await self._jobs.shown(record, info))
 
     async def _cancel(self, call: Call) -> JobInfo:
         """Cancel a job. One that has ended stays as it is."""
@@ -178,8 +178,13 @@ class JobRoutes:
         )
         return await self._executor.describe(call.caller.team, snapshot)
 
-    async def _shown(self, record: JobRecord, info: JobInfo | None = None) -> JobInfo:
-        info = await self._jobs.requests.shown(record, info)
+    async def _as_of_now(self, record: JobRecord, stored: pa.Buffer) -> pa.Buffer:
+        """The file is not changed, since a purge takes one that is marked for one that it has cleaned."""
+        if (await self._jobs.as_of_now([record]))[0].info.repeatable:
+            return stored
+        return await asyncio.to_thread(lambda: encode_table(reissued(decode_table(stored), repeatable=False)))
+
+    async def _with_reason(self, info: JobInfo) -> JobInfo:
         return msgspec.structs.replace(info, failure=await self._jobs.requests.reason(info))
 
     async def _own(self, call: Call) -> JobRecord:
@@ -199,7 +204,7 @@ class JobRoutes:
         file = await self._data.blobs.find(name := job_blob(info, "result"))
         watch = PurgeWatch.of_blob(self._data, record.collection_uid, name, file.name if file else "")
         with DOWNLOADS.hold(call.caller.team, 2 * file.size if file else 0):
-            yield await self._data.blobs.read(name), watch.check
+            yield await self._as_of_now(record, await self._data.blobs.read(name)), watch.check
 
     async def _with_columns(self, record: JobRecord, result: pa.Table, columns: Sequence[str]) -> pa.Table:
         (scored,) = [each async for each in await self._on_picks("score", record, result, columns)]

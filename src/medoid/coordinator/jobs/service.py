@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
 from medoid.api.results import as_json, json_digest, list_digest
+from medoid.catalog.data import SNAPSHOTS
 from medoid.catalog.jobs import DELETED_JOBS, JOBS, REQUEST, JobCatalog, JobRecord, driving, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
@@ -102,12 +103,28 @@ class Jobs:
         if record.info.state == "running":
             with contextlib.suppress(Unavailable):  # the job is accepted, and whoever can will adopt it
                 await self._claim(record, sealing=time.time() - submitted)
-        return await self.requests.shown(record)
+        return await self.shown(record)
 
     async def record(self, job: str) -> JobRecord:
         if not (record := await self.catalog.get(job)):
             raise NotFound(f"there is no job {job!r}")
         return record
+
+    async def shown(self, record: JobRecord, info: JobInfo | None = None) -> JobInfo:
+        """The job's `info`, or else the record's, as users see it."""
+        (record,) = await self.as_of_now([replace(record, info=info or record.info)])
+        return await self.requests.shown(record)
+
+    async def as_of_now(self, records: list[JobRecord]) -> list[JobRecord]:
+        """With `repeatable` read off their snapshots, so that whatever removes one need not find its jobs."""
+        needed = {each.snapshot_key for each in records if each.info.state == "done"}
+        gone = needed - {each.key for each in await SNAPSHOTS.get_many(self._context.etcd, list(needed))}
+        return [
+            replace(each, info=replace(each.info, repeatable=False))
+            if each.info.state == "done" and each.snapshot_key in gone
+            else each
+            for each in records
+        ]
 
     async def watch(self, job: str, after: int | None, seconds: float) -> JobInfo:
         """The job once it has ended, or its step is no longer `after`, or `seconds` have passed."""
@@ -139,7 +156,7 @@ class Jobs:
         await end_job(self.catalog, self._data, record, Cancelled("the job was cancelled"))
         if run := self._runs.get(record.info.job):
             run.task.cancel()
-        return await self.requests.shown(await self.record(record.info.job))
+        return await self.shown(await self.record(record.info.job))
 
     async def keep(self, record: JobRecord) -> JobInfo:
         while not (stored := await self._ended(record)).record.info.kept:
@@ -149,7 +166,7 @@ class Jobs:
                 )
             await self._data.snapshots.of_job(stored.record)
             await self.catalog.keep(stored)
-        return await self.requests.shown(stored.record)
+        return await self.shown(stored.record)
 
     async def delete(self, record: JobRecord) -> None:
         window = math.ceil(self._context.config.request_ttl)
