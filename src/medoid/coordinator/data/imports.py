@@ -138,7 +138,8 @@ class Imports:
             outdated = taking.outdated if replaces else {}
             # If another file has taken its IDs since, its parts are overwritten, and it must start over.
             if known and not (taking.are_taken or known.record.overtaken):
-                parts = await PARTS.scan(self._etcd, known.key + "/")
+                if (parts := await self._parts_of(known)) is None:
+                    continue
                 info = _progress(collection, known.record, parts, with_names=True)
                 return msgspec.structs.replace(info, outdated=outdated)
             if len(unfinished) >= MAX_UNFINISHED and not known:
@@ -170,6 +171,11 @@ class Imports:
             ]
             if (await self._etcd.txn([COLLECTIONS.unchanged(stored)], ops)).succeeded:
                 return msgspec.structs.replace(_info(collection, new), outdated=outdated)
+
+    async def _parts_of(self, stored: Stored[Import]) -> list[Stored[Receipt]] | None:
+        """None if the import has ended since it was read, as its end also deletes them."""
+        parts = await PARTS.scan(self._etcd, stored.key + "/")
+        return parts if await IMPORTS.get(self._etcd, stored.key) else None
 
     async def _overtaking(self, taking: claims.Taking, unfinished: list[Stored[Import]]) -> list[Op]:
         """Stop the imports of the files that are replaced. They still hold off snapshots."""
@@ -206,7 +212,8 @@ class Imports:
         """Seal the import's rows, count those that replaced others, and let snapshots be taken again."""
         key = _key(collection, import_id)
         while stored := await IMPORTS.get(self._etcd, key):
-            parts = await PARTS.scan(self._etcd, key + "/")
+            if (parts := await self._parts_of(stored)) is None:
+                break
             unsent = {f"{key}/{part}" for part in stored.record.lost_parts} - {part.key for part in parts}
             if stored.record.lost_rows or unsent:
                 raise _rows_lost(import_id)
