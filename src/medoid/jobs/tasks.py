@@ -11,6 +11,7 @@ The last stage's outputs, in order, are the job's result. Most kinds end in one 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -34,6 +35,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     attachments: dict[str, int] = {}
     """Row counts of the lists that come with the job: "given", "exclude" and "ids", each one ID column.
     If its kind `uses_frame`, a task may also name "frame", the result of the snapshot's frame job."""
+    options: dict[str, Any] = {}
+    """Those that only its kind has."""
 
 
 class Pull(msgspec.Struct, frozen=True, array_like=True):
