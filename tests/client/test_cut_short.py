@@ -33,7 +33,7 @@ def is_cut(result):
         ({"stratify": "side"}, 420, 450),
         ({"candidates": "true"}, 399, 400),
         ({"candidates": "id < 200"}, 199, 200),
-        ({"avoid": "id < 10", "avoid_threshold": 0.95}, 389, 391),
+        ({"avoid": "id < 10", "avoid_threshold": 0.95}, 389, 390),
         ({"min_gain": 2}, 119, 121),
     ],
 )
@@ -69,6 +69,33 @@ def test_rows_to_avoid_are_no_spare_candidates(options):
         points.select(k, avoid="side", avoid_threshold=0.95, **options, **NO_COPIES) for k in (4, 50)
     )
     assert (len(whole.ids), is_cut(short), is_cut(whole)) == (5, True, False)
+
+
+@pytest.mark.parametrize(
+    "objective", [NO_COPIES, {"min_gain": 0.5}, {"objective": "rbf", "gamma": 0.1, "min_gain": 0.1}]
+)
+@pytest.mark.parametrize("options", [{}, {"balance": "side"}, {"candidates": "true"}, {"weight": "w"}])
+def test_a_k_of_just_the_rows_that_pass_cuts_nothing(objective, options):
+    points = medoid.Points(DISTINCT[:9], attributes={"side": np.arange(9) < 4, "w": 2}, partitions=2)
+    options = options | objective
+    short, whole = (points.select(k, avoid="side", avoid_threshold=0.95, **options) for k in (4, 5))
+    assert (len(whole.ids), is_cut(short), is_cut(whole)) == (5, True, False)
+
+
+@pytest.mark.parametrize("options", [{}, {"stratify": "one"}, {"candidates": "true"}])
+def test_near_copies_of_rows_to_avoid_are_not_still_to_be_earned(options):
+    vectors = np.tile(DISTINCT[:20], (40, 1)) + 0.05 * np.random.default_rng(1).standard_normal((800, 64))
+    points = medoid.Points(vectors, attributes={"one": 1}, partitions=2)
+    options = options | NO_COPIES | {"avoid": "id < 5", "avoid_threshold": 0.97}
+    assert [is_cut(points.select(k, **options)) for k in (14, 15)] == [True, False]
+
+
+def test_a_barred_row_that_a_spare_candidate_covers_is_still_to_be_earned():
+    """On an arc: a row to avoid, one that it bars, one that covers that, and a pile that covers the last."""
+    angles = np.array([0, 0.1, 0.4] + [0.65] * 3 + [0.9] * 3)
+    points = medoid.Points(np.c_[np.cos(angles), np.sin(angles)], partitions=2)
+    options = NO_COPIES | {"where": "id > 0", "avoid": "id = 0", "avoid_threshold": 0.99}
+    assert [is_cut(points.select(k, **options)) for k in (1, 2)] == [True, False]
 
 
 def test_what_is_left_in_several_groups_is_not_added_up():

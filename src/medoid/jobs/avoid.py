@@ -44,7 +44,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
-    """A stage of the picking, with the rows to avoid for each task that checks some."""
+    """A stage, with the rows to avoid for each task that checks some."""
     count, dim = _count(reports), job.schema.dim
 
     def with_rows(task: Task) -> Task:
@@ -84,9 +84,10 @@ def screen_of(
     return Screen.checking(vectors, is_open, check(job, inputs))
 
 
-def check(job: Job, inputs: Inputs) -> Callable[[np.ndarray], np.ndarray]:
-    """Marks those of some vectors that are near no row to avoid."""
-    cosine, avoided = job.request.avoid_threshold, cache(lambda: to_matrix(inputs.table(OUTPUT.name)[VECTOR]))
+def check(job: Job, inputs: Inputs, near: float | None = None) -> Callable[[np.ndarray], np.ndarray]:
+    """Marks those of some vectors that are near no row to avoid: by that cosine, or else the request's."""
+    cosine = job.request.avoid_threshold if near is None else near
+    avoided = cache(lambda: to_matrix(inputs.table(OUTPUT.name)[VECTOR]))
 
     def passes(vectors: np.ndarray) -> np.ndarray:
         if not job.request.avoid or not len(vectors):

@@ -3,22 +3,29 @@
 A list, or a group's part of it, is *spent* if its last pick gained too little, or it took every candidate.
 Any other was cut short if it leaves a candidate, and the least gain still to be earned. Under `coverage` so
 was any list that leaves a candidate uncovered whose own weight is enough.
+
+A row that `avoid` bars is no candidate. Under `coverage` its weight is still to be earned only if a candidate
+that passes *borders* on the rows to avoid: lies so near to one that it could cover a barred row.
 """
+
+import math
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.jobs import eligible, group_objectives, strata
+from medoid.jobs import avoid, eligible, group_objectives, strata
 from medoid.jobs.request import allotted_by
 from medoid.jobs.strata import GROUP
 from medoid.jobs.tasks import Inputs, Job
 from medoid.kernels.exact import Cover
-from medoid.rows.schema import ID
+from medoid.kernels.objectives import Coverage
+from medoid.rows.schema import ID, VECTOR, to_matrix
 
 SPENT = "$spent"
 """A part beside the finalists that were thinned: the last pick of each spent list."""
-_SUMS = ("left", "spare", "enough_alone")
+_SUMS = ("left", "barred", "spare", "bordering", "enough_alone")
+_FIRST_CHECKS = 256
 
 
 def spent(job: Job, picks: pa.Table, stays: np.ndarray, groups: pa.Table | None = None) -> pa.Table:
@@ -43,20 +50,46 @@ def of_share(
         has_picks, has_ended = (
             pc.is_in(share[GROUP], each[GROUP].combine_chunks()).to_numpy() for each in (chosen, ended)
         )
-        # If no group was passed over, those with no picks have only rows to avoid, which look spare here.
         is_open = ~has_ended & (has_picks | bool(passed_over))
     weights, left = eligible.weights(job, share, counted), np.zeros(len(share))
     scores = group_objectives.scores(request, strata.columns(share, ID).filter(counted), covered)
     left[counted] = (1 - scores) * (1 if weights is None else weights)
     is_spare = eligible.allowed(job, inputs) & ~eligible.given(inputs) & ~eligible.has_id(share, chosen[ID])
     is_sure = request.objective == "coverage" and not request.avoid
-    rows = {
-        GROUP: share[GROUP] if allotted_by(request) else np.zeros(len(share), bool),
-        "left": left * is_open,
-        "spare": 1.0 * is_spare,
-        "enough_alone": 1.0 * (is_spare & (left >= request.min_gain) & is_sure),
-    }
-    return merged(pa.table(rows).filter(is_spare | (left > 0)))
+    rows = pa.table(
+        {
+            GROUP: share[GROUP] if allotted_by(request) else np.zeros(len(share), bool),
+            **dict.fromkeys(_SUMS, np.zeros(len(share))),
+            "left": left * is_open,
+            "spare": 1.0 * is_spare,
+            "enough_alone": 1.0 * (is_spare & (left >= request.min_gain) & is_sure),
+        }
+    )
+    matters = is_spare | (left > 0)
+    if not request.avoid:
+        return merged(rows.filter(matters))
+    # Checks are dear, and a few rows usually show that the list was cut.
+    due, sums, count = np.flatnonzero(matters & is_open), merged(rows[:0]), _FIRST_CHECKS
+    due = due[np.argsort(-left[due], kind="stable")]
+    while len(due) and not is_cut(job, sums):
+        more = _screened(job, inputs, rows.take(due[:count]), to_matrix(share[VECTOR].take(due[:count])))
+        due, sums, count = due[count:], merged(pa.concat_tables([sums, merged(more)])), 4 * count
+    return sums
+
+
+def _screened(job: Job, inputs: Inputs, rows: pa.Table, vectors: np.ndarray) -> pa.Table:
+    """Those rows' terms of the sums, once they have been compared with the rows to avoid."""
+    passes, terms = avoid.check(job, inputs)(vectors), {name: rows[name].to_numpy() for name in _SUMS}
+    terms["spare"] = terms["spare"] * passes
+    thresholds = [e.threshold for e in group_objectives.listed(job.request) if isinstance(e, Coverage)]
+    if thresholds:
+        covers, bars = min(thresholds), job.request.avoid_threshold
+        assert isinstance(bars, float)
+        both = covers * bars - math.sqrt((1 - covers**2) * (1 - bars**2)) - 1e-9  # the two angles, added
+        is_far = avoid.check(job, inputs, both)(vectors) if both > 0 else np.zeros(len(rows), bool)
+        terms["bordering"] = terms["spare"] * ~is_far
+        terms["left"], terms["barred"] = terms["left"] * passes, terms["left"] * ~passes
+    return pa.table({GROUP: rows[GROUP], **terms})
 
 
 def merged(sums: pa.Table) -> pa.Table:
@@ -68,5 +101,5 @@ def merged(sums: pa.Table) -> pa.Table:
 
 
 def is_cut(job: Job, sums: pa.Table) -> bool:
-    left, spare, enough_alone = (sums[name].to_numpy() for name in _SUMS)
-    return bool(enough_alone.any() or spare[left >= job.request.min_gain].any())
+    left, barred, spare, bordering, enough_alone = (sums[name].to_numpy() for name in _SUMS)
+    return bool(enough_alone.any() or spare[left + barred * (bordering > 0) >= job.request.min_gain].any())

@@ -45,7 +45,9 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
         eligible.check_matched(job, round.candidates)
     if job.request.avoid and not round.picks:
         raise avoid.nothing_left(job)
-    return score.next_stage(job, reports, round, (finalists, *given))
+    scoring = score.next_stage(job, reports, round, (finalists, *given))
+    is_checking = job.request.avoid and job.request.min_gain  # for `cut_short`
+    return avoid.supplied(job, reports, scoring) if scoring and is_checking else scoring
 
 
 def _run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
