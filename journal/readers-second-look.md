@@ -42,7 +42,7 @@ a coordinator passes on 200 MB/s, which is 1.3 microseconds for a row of 64 valu
 
 These are left, since nothing in the input tells them from ordinary use:
 
-- `emb_0 emb_1`, named one by one, with the same IDs. The later path wins, as for `day1 day2`.
+- `emb1 emb2`, named one by one, with the same IDs. The later path wins, as for `day1 day2`. `emb_0 emb_1` is [now refused](bugs/named-shards-restart-ids.md).
 - A short text at the top of a batch that is about one row and does not name it.
 - A lone JSON object with an ID and a vector of its own is one row, even if a list in it holds others. That list is named as not stored.
 - `version=1.10` in a folder's name, and an unquoted `1.10` in CSV, are numbers.

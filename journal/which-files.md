@@ -41,7 +41,7 @@ Without IDs or texts, nothing in two tables says whether their points are the sa
 Wrong guess: that different texts prove different points. A column `model` has one text in each file, so only a text that varies counts. Also, `model_a` and `vit_b32`
 had passed for shard codes, and `minilm/0.parquet` was exempt for its short name. The cost is that `cat.parquet` and `dog.parquet`, of equal length and with no IDs or
 texts, need a pattern. `model1` and `model2` still look like shards, and two models that kept different numbers of rows are not noticed. Comparing the tables' Gram matrices
-was considered and not built: it is one more guess, with a threshold.
+was considered and not built: it is one more guess, with a threshold. [A later rule](bugs/named-shards-restart-ids.md) catches both where the tables have texts.
 
 ## Pages of a listing
 

@@ -66,8 +66,34 @@ def test_corrections_and_copies_are_read():
     parquet("d/1.parquet", id=NUMBERS, emb=ROWS)
     assert len(read()[ID]) == 24
     parquet("d/1.parquet", id=NUMBERS, emb=(-X).tolist())
-    for paths in ["d/0.parquet", "d/1.parquet"], ["d", "d/1.parquet"]:
-        assert read(paths)[VECTOR][12:] == (-X).tolist()
+    assert read(["d", "d/1.parquet"])[VECTOR][12:] == (-X).tolist()
+
+
+def written_twice(stems):
+    paths = [f"d/{stem}.parquet" for stem in stems.split()]
+    parquet(paths[0], id=NUMBERS, emb=ROWS)
+    parquet(paths[1], id=NUMBERS, emb=(-X).tolist())
+    return paths
+
+
+@pytest.mark.parametrize(
+    "stems", ["emb_0 emb_1", "0 1", "emb0 emb7", "a-1 a-2", "a01 a02", "0/emb 1/emb", "0/part-0 1/part-0"]
+)
+def test_counted_files_that_restart_their_ids_are_refused_when_named(stems):
+    paths = written_twice(stems)
+    with pytest.raises(BadRequest, match="would lose 100%"):
+        read(paths)
+    assert len(read(paths, as_given=True)[ID]) == 24
+    parquet(paths[1], id=NUMBERS[3:], emb=ROWS[:9])
+    assert len(read(paths)[ID]) == 21
+
+
+@pytest.mark.parametrize(
+    "stems",
+    ["old new", "day1 day2", "v0 v1", "v1.0 v1.2", "a_0_try1 a_0_try2", "2024-01-01 2024-02-11", "v1/0 v2/0"],
+)
+def test_a_later_path_replaces_every_row_of_an_earlier_one(stems):
+    assert read(written_twice(stems))[VECTOR][12:] == (-X).tolist()
 
 
 def test_a_sample_of_the_ids_is_enough(monkeypatch):

@@ -158,7 +158,14 @@ def test_the_files_that_deltas_log_has_as_current_may_be_named():
 
 @pytest.mark.parametrize("has_label", [False, True])
 @pytest.mark.parametrize(
-    "stems", [("minilm", "mpnet"), ("minilm/0", "mpnet/0"), ("model_a", "model_b"), ("vit_b16", "vit_b32")]
+    "stems",
+    [
+        ("minilm", "mpnet"),
+        ("minilm/0", "mpnet/0"),
+        ("model_a", "model_b"),
+        ("vit_b16", "vit_b32"),
+        ("model1", "model2"),
+    ],
 )
 def test_two_models_tables_of_the_same_rows_are_refused(stems, has_label):
     for stem, sign in zip(stems, (1, -1), strict=True):
@@ -166,6 +173,21 @@ def test_two_models_tables_of_the_same_rows_are_refused(stems, has_label):
     with pytest.raises(BadRequest, match="more than one set"):
         read()
     assert len(read("d/**/*.parquet")[ID]) == 24
+
+
+@pytest.mark.parametrize("stems", [("minilm", "mpnet"), ("resnet50", "resnet101"), ("emb_0", "emb_1")])
+@pytest.mark.parametrize("kept", [slice(None), slice(2, None), slice(None, None, -1)], ids=str)
+def test_tables_that_share_their_texts_are_refused_whatever_their_names_and_lengths(stems, kept):
+    parquet(f"d/{stems[0]}.parquet", emb=ROWS, text=NAMES)
+    parquet(f"d/{stems[1]}.parquet", emb=(-X[kept]).tolist(), text=NAMES[kept])
+    with pytest.raises(BadRequest, match="more than one set"):
+        read()
+
+
+def test_shards_that_share_their_labels_are_one_set():
+    for number, sign in enumerate((1, -1)):
+        parquet(f"d/emb_{number}.parquet", emb=(sign * X).tolist(), label=(NAMES[:10] * 2)[:12])
+    assert len(read()[ID]) == 24
 
 
 def test_sets_are_compared_by_all_their_shards():

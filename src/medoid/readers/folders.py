@@ -28,6 +28,7 @@ from medoid.rows.schema import VECTOR
 from medoid.rows.vector_columns import VECTOR_WORD
 
 _TELLING = 8  # rows
+_TEXTS = 256  # rows
 _MANY = 1 << 14  # so many rows of two versions overlap, even if ten million were shuffled
 _NAME_THEM = "name the files to read, for instance with a pattern such as '*.parquet'"
 # These keep the files of deleted and rewritten rows, and only their log says which files count.
@@ -41,7 +42,7 @@ _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
 _VARIANT = re.compile(
     r"(?i)(?<![a-z0-9])((?:ep|epoch|layer|ckpt|checkpoint|seed|version|v)[_=-]?[0-9]+(?![a-z0-9])"
     r"|(?:train(?:ing)?|test(?:ing)?|val(?:id|idation)?|dev|eval|query|queries)(?:sets?|data)?(?![a-z])"
-    r"|(?:old|bak|backup|orig(?:inal)?)(?=[_-]?[0-9]*[./]))"
+    r"|model[0-9]+(?![a-z0-9])|(?:old|bak|backup|orig(?:inal)?)(?=[_-]?[0-9]*[./]))"
 )
 _SHARD_NUMBER = re.compile(
     r"(?i)(?<![a-z0-9])(rank|gpu|worker|node|proc|shard|part|batch|chunk|block|split|step)?[0-9]+|[0-9]+$"
@@ -184,6 +185,20 @@ def check_versions(shards: Sequence[Shard], id_column: str | None, pool: Executo
         key = told if len(told) == _TELLING else (sum(each.rows for each in own), len(told) > 1 and told)
         if first.setdefault(key, own[0]) is not own[0]:
             raise _versions(first[key], own[0])
+    bare = [each for each in shards if not id_column and not ID_NAMES & set(map(str.lower, each.columns))]
+    _refuse_shared_texts(bare if len(bare) > 1 else [], pool)
+
+
+def _refuse_shared_texts(shards: Sequence[Shard], pool: Executor) -> None:
+    """Whatever the files' names and lengths. A text that repeats within a file is a label, and no sign."""
+    owners = dict[object, Shard]()
+    for shard, texts in zip(shards, pool.map(partial(_points, None, rows=_TEXTS), shards), strict=True):
+        if len(texts) >= max(min(shard.rows, _TEXTS), _TELLING):
+            partition = str(shard.vectors.file.partition)
+            shared = Counter(owners.setdefault(hash((partition, text)), shard) for text in texts)
+            for other, count in shared.items():
+                if other is not shard and 2 * count > len(texts):
+                    raise _versions(other, shard)
 
 
 def _words(file: File) -> tuple[str, ...]:

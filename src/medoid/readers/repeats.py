@@ -5,7 +5,7 @@ A later row replaces an earlier one, which suits corrections. Within one path, t
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 
 import numpy as np
@@ -21,21 +21,36 @@ from medoid.rows.schema import ID, VECTOR, to_matrix
 _SAMPLE = 1 << 22  # of more rows than this, a share of the IDs is compared, chosen by their hashes
 _START = 8  # IDs
 _SHARD = re.compile(r"(?i)(part|shard|chunk|batch|rank)[-_.]?[0-9]|[0-9]-of-[0-9]")
+_NUMBER = re.compile("=[^/]*|[0-9a-f-]{8,}|[0-9]")
+_FIRST = re.compile(r"(?i)((?<![0-9])(0|0+[01])|(?<![a-z0-9])1)(?![0-9])")
+_DATE_OR_VERSION = re.compile(r"(?i)(?<!\d)(19|20)\d\d([-_./]\d\d?)+|(?<![a-z])v\d+(\.\d+)*")
 Tables = Callable[[Shard], Iterable[pa.Table]]
 
 
-def by_path(shards: Sequence[Shard], paths: Sequence[Sequence[File]]) -> Iterable[list[Shard]]:
-    """Shards that are named one by one, as a shell's pattern gives them, count as one path."""
+def by_path(shards: Sequence[Shard], paths: Sequence[Sequence[File]]) -> Iterator[tuple[list[Shard], bool]]:
+    """Each path's shards, and whether they surely are one path. A shell's pattern names them one by one."""
     places = {file: place for place, files in enumerate(paths) for file in files}
     groups = defaultdict[object, list[Shard]](list)
     for shard, file in ((each, each.vectors.file) for each in shards if each.rows):
-        is_named_shard = len(paths[places[file]]) == 1 and _SHARD.search(file.stem)
-        series = re.sub("=[^/]*", "", file.folder), re.sub("[0-9a-f-]{8,}|[0-9]", "", file.stem)
-        groups[series if is_named_shard else places[file]].append(shard)
-    return groups.values()
+        series = _NUMBER.sub("", f"{file.folder}/{file.stem}")
+        groups[series if len(paths[places[file]]) == 1 else places[file]].append(shard)
+    for key, group in groups.items():
+        sure = defaultdict[object, list[Shard]](list)
+        for shard, file in ((each, each.vectors.file) for each in group):
+            is_shard = isinstance(key, str) and _SHARD.search(file.stem)
+            sure[re.sub("=[^/]*", "", file.folder) if is_shard else places[file]].append(shard)
+        yield from ((each, True) for each in sure.values())
+        if len(sure) > 1 and _are_counted([each.vectors.file for each in group]):
+            yield group, False
 
 
-def refuse_repeats(shards: Sequence[Shard], ids: Tables, rows: Tables, pool: Executor) -> None:
+def _are_counted(files: Sequence[File]) -> bool:
+    """As a program counts: from 0, or from a 1 that stands apart. `v1`, `day1` and dates are names."""
+    names = (_DATE_OR_VERSION.sub("", f"{file.folder}/{file.stem}") for file in files)
+    return len({tuple(_FIRST.findall(name)) for name in names}) > 1
+
+
+def refuse_repeats(shards: Sequence[Shard], is_sure: bool, ids: Tables, rows: Tables, pool: Executor) -> None:
     """A row is lost if a later one has its ID and another vector. Most inputs are cleared by `ids` alone."""
     step = -(-sum(shard.rows for shard in shards) // _SAMPLE)
     for tables in ids, rows:
@@ -49,7 +64,8 @@ def refuse_repeats(shards: Sequence[Shard], ids: Tables, rows: Tables, pool: Exe
         starts = [each[0, :_START].tobytes() if each.shape[1] >= _START else b"" for each in samples]
         lasts = {start: at for at, start in enumerate(starts) if start}
         restarts = [lasts.get(start, at) > at for at, start in enumerate(starts)]
-        if not len(losers := np.flatnonzero(((4 * lost >= sizes) | restarts) & (lost >= min(step, 16)))):
+        is_mistake = ((4 * lost >= sizes) & is_sure) | restarts
+        if not len(losers := np.flatnonzero(is_mistake & (lost >= min(step, 16)))):
             return
     raise BadRequest(
         f"{shards[losers[0]].name} would lose {lost[losers[0]] / sizes[losers[0]]:.0%} of its rows to later "

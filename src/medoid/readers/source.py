@@ -61,8 +61,8 @@ def open_source(
         layout = Layout(_many(paths), _many(options.metadata or []), options, pool)
         source = Source(layout.shards, options, into)
         if source.id_column is not None and not options.as_given:
-            for shards in repeats.by_path(layout.shards, layout.paths):
-                repeats.refuse_repeats(shards, source.ids_of, source.rows_of, pool)
+            for shards, is_sure in repeats.by_path(layout.shards, layout.paths):
+                repeats.refuse_repeats(shards, is_sure, source.ids_of, source.rows_of, pool)
     log.info(account.summary(source.files, source.schema, source.id_column, options.id_from_path))
     for note in layout.notes + source.notes:
         log.warning(note)
