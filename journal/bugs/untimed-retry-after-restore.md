@@ -8,4 +8,7 @@
 - **Cost.** A receipt or two in the backup's file for each such write of the last window. Backups of 0.3.0 do not have them, and nothing can tell them afterwards.
 - **For those**, the rows do not say which request wrote them, and a retry looks like a first attempt. So for one request window after such a restore, a write to a restored collection
   with a request ID and no ticket gets 412. A later retry is a new write in any case. The clients always send a ticket. Test: `tests/data/test_after_restore.py`, on a stored backup of 0.3.0.
-- **Left.** Those backups also lack the receipts of an import's parts. An import that is resumed after their restore sends such parts again, at any later time, and so undoes writes to their rows that came in between.
+- **Imports.** Those backups also lack the receipts of an import's parts. An import that was resumed after their restore sent such parts again, at any later time. A part loses to its own
+  stored versions, but a purge erases those, so purged rows came back. Now an import that 0.3.0 or earlier began, and that has been through any restore, takes no more parts, and the
+  refusal says how to abandon it and import anew. A flag set by the restore would have missed catalogs that 0.4.0 restored, and their later backups. The missing tag, which 0.4.0 added
+  to every import, marks them all. Test: `test_an_import_whose_receipts_an_old_backup_lacks_is_not_resumed`.

@@ -45,3 +45,24 @@ def test_a_retry_is_not_made_again_after_the_restore_of_a_backup_by_release_3(st
     assert send("rows", f"&ticket={info['ticket']}") == 200
     end_the_window(cluster)
     assert send("deletes") == 200
+
+
+def test_an_import_whose_receipts_an_old_backup_lacks_is_not_resumed(start_cluster, tmp_path):
+    def post(to, message=None):
+        return plain(cluster, "POST", f"collections/arriving/{to}", message)
+
+    stored, begin = purged.FOLDER.with_name("format-1"), {"fingerprint": "two parts"}
+    cluster, part = start_cluster(nodes=folder.NODES, coordinators=1), {"rows": [{"id": 1, "vector": [1, 0]}]}
+    folder.load_files(cluster, stored)
+    cluster.up().run("catalog", "restore", stored / "backup.json")
+    for is_first in True, False:
+        (old,) = cluster.client().collection("arriving").imports()
+        for reply in post("imports", begin), post(f"rows?import_id={old.import_id}&part=1", part):
+            assert reply.status == 409
+            assert f"medoid imports abandon arriving {old.import_id}" in reply.data.decode()
+        if is_first:  # a new backup knows no more
+            back_up(cluster, file := tmp_path / "backup.json")
+            lose_catalog(cluster)
+            cluster.run("catalog", "restore", file)
+    cluster.client().collection("arriving").abandon_import(old.import_id)
+    assert post(f"rows?import_id={post('imports', begin).json()['import_id']}&part=1", part).status == 200

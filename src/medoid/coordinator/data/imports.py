@@ -11,6 +11,7 @@ import msgspec
 
 from medoid.api.collections import BeginImport, ImportInfo, MadeIds, Original
 from medoid.api.headers import MAX_ID_COLUMNS
+from medoid.catalog.backups import RESTORE
 from medoid.catalog.data import (
     COLLECTIONS,
     FINISHED_IMPORTS,
@@ -64,6 +65,22 @@ def _rows_lost(import_id: str) -> Conflict:
     return Conflict(f"rows that import {import_id} had written are lost: run the import again")
 
 
+async def _require_receipts(store: Etcd, collection: Collection, stored: Stored[Import]) -> None:
+    """Backups by 0.3.0 or earlier have an import's rows but not its receipts, and later ones pass that on.
+
+    A part that came again could undo a purge. Only imports that those releases began have no tag.
+    """
+    restore = None if stored.record.tag else await RESTORE.get(store, "")
+    if restore and stored.created <= restore.revision:
+        name = import_id_of(collection, stored.record)
+        raise Conflict(
+            f"import {name} cannot be resumed: release 0.3.0 or earlier began it, and after a restore it is "
+            "not known which of its parts were written. To write all its rows anew, also those that have "
+            f"been changed, deleted or purged since, run `medoid imports abandon {collection.name} {name}` "
+            "and import again"
+        )
+
+
 async def still_writing(store: Etcd, collection: Collection, import_id: str) -> Stored[Import]:
     """Each of the import's writes is made only if this record is unchanged."""
     if (stored := await IMPORTS.get(store, _key(collection, import_id))) is None:
@@ -75,6 +92,7 @@ async def still_writing(store: Etcd, collection: Collection, import_id: str) -> 
             f"another import has taken IDs of import {import_id} for other files of the same names, so "
             "this one may write no more"
         )
+    await _require_receipts(store, collection, stored)
     return stored
 
 
@@ -138,6 +156,7 @@ class Imports:
             outdated = taking.outdated if replaces else {}
             # If another file has taken its IDs since, its parts are overwritten, and it must start over.
             if known and not (taking.are_taken or known.record.overtaken):
+                await _require_receipts(self._etcd, collection, known)
                 if (parts := await self._parts_of(known)) is None:
                     continue
                 info = _progress(collection, known.record, parts, with_names=True)
