@@ -79,7 +79,7 @@ async def test_a_slow_machine_is_waited_for_if_there_is_no_spare(size):
 @pytest.mark.parametrize("fault", ["silent", "hung"])
 async def test_writes_go_on_with_two_machines(fault):
     nodes = Nodes(TARGETS[:4], **{fault: {"b1"}})
-    assert await nodes.write(10) == (("a1", "b1", "c1"), {"a1", "c1"})
+    assert await nodes.write(10) == on("a1", "c1")
     assert await nodes.write(2 << 20) == on("a1", "c1")
     assert await Nodes(TARGETS[:4], failing={"b1"}).write(10) == on("a1", "c1")
 

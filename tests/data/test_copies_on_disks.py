@@ -1,10 +1,13 @@
 """How many disks have a file at the moment that it is acknowledged. No steward runs unless it is stepped."""
 
+import asyncio
 from collections import Counter
 
 import pytest
 
-from tests.data.helpers import Tracked, copies
+from tests.data.helpers import Tracked, coordinator, copies
+from tests.support.leases import lease_held
+from tests.support.stepping import Stepper
 
 NODES = [f"node-{number}" for number in range(6)]
 
@@ -62,3 +65,30 @@ def test_repair_brings_layouts_and_manifests_back_to_five_copies(cluster, stewar
     steward.do("mend")
     assert [counts(cluster, "")[name] for name in names] == [5, 5]
     points.check("v1")
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_the_last_working_node_of_a_third_machine_gets_every_third_copy(start_cluster, fault):
+    cluster = start_cluster(nodes=21, machines=3, coordinators=1)
+    Stepper(cluster).take_over()
+    points = Tracked(cluster, partitions=24)
+    points.insert(range(500))
+    *failing, last = [slot.name for slot in cluster.slots("node") if slot.machine == "m1"]
+
+    async def written(write):
+        async with coordinator(cluster) as data, lease_held(data):
+            data.replicas._works = lambda _: True  # as when it chooses before it has heard of any failure
+            await data.clock.refresh()
+            async with data.clock.stamp() as stamp:
+                return await write(data, stamp)
+
+    async def seal(data, _):
+        await data.sealer.seal((await data.collections.get(points.name)).record)
+
+    getattr(cluster, fault)(*failing)
+    asyncio.run(written(seal))
+    files = [segment.file for segment, _ in points.layout().stored()]
+    for blob in [bytes(10), bytes(2 << 20)] * 2:
+        files.append(asyncio.run(written(lambda data, at, blob=blob: data.replicas.write("blob", blob, at))))
+    stored = counts(cluster, "", [last])
+    assert [file for file in files if last not in file.holders or file.name not in stored] == []

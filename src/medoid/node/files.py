@@ -134,7 +134,7 @@ class Files:
         file = copy.file
         if await self._shelf.work(self._disk.keep, file.name, copy.stamp, file.digest):
             return
-        put = calls.Put(file.name, file.digest, copy.stamp)
+        put = calls.Put(file.name, file.digest, copy.stamp, copy.use_reserve)
         if not can_hold(self._board, file.size):
             async with self._shelf.downloaded(file) as draft:
                 return await self._shelf.put(put, draft)

@@ -1,9 +1,10 @@
 """Writing a new file to several machines. A spare takes the place of one that is slow."""
 
 import asyncio
+import contextlib
 import math
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 
 from medoid.errors import Unavailable
 from medoid.net.peers import Peers
@@ -41,12 +42,12 @@ class Copier:
         self._unawaited: set[asyncio.Future[None]] = set()  # the event loop holds tasks only weakly
 
     async def write(self, send: Send, size: int, targets: Sequence[Target], copies: int) -> tuple[str, ...]:
-        """Write to the first targets that work and are on different machines, and name them.
+        """Write to the first targets that work and are on different machines, and name those that have it.
 
-        On return every copy is durable, unless no further machine can take one. Two always are.
+        They are fewer than `copies` only if no further target can take one. Two always have it.
         """
-        began, writing = time.monotonic(), _Writing(send, targets, copies, self._hung)
-        try:
+        began = time.monotonic()
+        with self._writing(send, targets, copies) as writing:
             while len(writing.stored) < QUORUM:
                 # One spare at most: if all are slow, more copies only make them slower.
                 writing.start_more(late_after=patience(size), spares=1)
@@ -54,34 +55,45 @@ class Copier:
                     causes = "; ".join(writing.failures[:3]) or "no node is up"
                     raise Unavailable(f"cannot write to {QUORUM} machines: {causes}"[:1000])
                 await writing.wait(_LOOK_AGAIN)
-            usual = 2 * (time.monotonic() - began)
-            # A node that seems out of reach may be back, so even that gets the usual time.
-            until = began + usual + (0 if size <= _SMALL else patience(0))
-            while writing.start_more(late_after=usual + _SPARE_AFTER, spares=len(targets)):
-                if any(map(self._works, writing.hopes(usual + _HUNG_AFTER * patience(size)))):
-                    await writing.wait(_LOOK_AGAIN)
-                elif (rest := until - time.monotonic()) > 0:
-                    await writing.wait(min(rest, _LOOK_AGAIN))
-                else:
-                    return self._give_up(writing, size)
-            return writing.holders()
+            return await self._finish(writing, size, began, usual=2 * (time.monotonic() - began))
+
+    async def add(self, send: Send, size: int, targets: Sequence[Target]) -> tuple[str, ...]:
+        """One more copy of a file that is durable already, if any of the targets can take it."""
+        with self._writing(send, targets, 1) as writing:
+            return await self._finish(writing, size, time.monotonic(), usual=patience(size) - patience(0))
+
+    @contextlib.contextmanager
+    def _writing(self, send: Send, targets: Sequence[Target], copies: int) -> Iterator["_Writing"]:
+        writing = _Writing(send, targets, copies, self._hung)
+        try:
+            yield writing
         finally:
             for attempt, (target, _) in writing.sending.items():
                 attempt.cancel()
                 self._peers.doubt(target.url)  # or the next write would wait for it too
 
+    async def _finish(self, writing: "_Writing", size: int, began: float, usual: float) -> tuple[str, ...]:
+        # A node that seems out of reach may be back, so even that gets the usual time.
+        until = began + usual + (0 if size <= _SMALL else patience(0))
+        while writing.start_more(late_after=usual + _SPARE_AFTER, spares=math.inf):
+            if any(map(self._works, writing.hopes(usual + _HUNG_AFTER * patience(size)))):
+                await writing.wait(_LOOK_AGAIN)
+            elif (rest := until - time.monotonic()) > 0:
+                await writing.wait(min(rest, _LOOK_AGAIN))
+            else:
+                self._give_up(writing, size)
+                break
+        return writing.holders()
+
     def _works(self, target: Target) -> bool:
         return self._peers.answers(target.url) and target.url not in self._hung
 
-    def _give_up(self, writing: "_Writing", size: int) -> tuple[str, ...]:
+    def _give_up(self, writing: "_Writing", size: int) -> None:
         late = [target for target, _ in writing.sending.values()]
         self._hung.update(target.url for target in late if self._peers.answers(target.url))
-        if size > _SMALL:  # unsent copies would pile up in memory
-            return writing.holders()
-        while writing.sending:
+        while writing.sending and size <= _SMALL:  # large unsent copies would pile up in memory
             self._unawaited.add(attempt := writing.sending.popitem()[0])
             attempt.add_done_callback(self._unawaited.discard)
-        return writing.holders(late)  # repair makes up for a late failure
 
 
 class _Writing:
@@ -99,7 +111,7 @@ class _Writing:
         """By machine."""
         self.failures: list[str] = []
 
-    def start_more(self, late_after: float, spares: int) -> bool:
+    def start_more(self, late_after: float, spares: float) -> bool:
         """Have an attempt that is not late for each missing copy. False if there is nothing to wait for."""
         covered = {*self.stored, *(target.machine for target in self._under_way(late_after))}
         while len(covered) < self._copies and len(self.stored) + len(self.sending) < self._copies + spares:
@@ -127,11 +139,8 @@ class _Writing:
             else:
                 self.stored.setdefault(target.machine, target)
 
-    def holders(self, late: Sequence[Target] = ()) -> tuple[str, ...]:
-        by_machine = dict(self.stored)
-        for target in late:
-            by_machine.setdefault(target.machine, target)
-        chosen = list(by_machine.values())[: self._copies]
+    def holders(self) -> tuple[str, ...]:
+        chosen = list(self.stored.values())[: self._copies]
         return tuple(target.name for target in self._targets if target in chosen)
 
     async def _copy_to(self, target: Target) -> None:

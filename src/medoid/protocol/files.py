@@ -125,6 +125,7 @@ class Copy(msgspec.Struct, frozen=True):
 
     file: FileRef
     stamp: int
+    use_reserve: bool = True
 
 
 ANY_STAMP = 1 << 62

@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
+from typing import TypeVar
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
@@ -12,9 +13,11 @@ from medoid.catalog.segment_names import segment_kind
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.hedging import Hedges
 from medoid.net.peers import Peers
-from medoid.net.wire import Bytes, M, Rpc
+from medoid.net.wire import Bytes, Rpc
 from medoid.protocol.fetching import deadline, patience
-from medoid.protocol.files import Built, Target
+from medoid.protocol.files import Built, Compact, Erase, Seal, Target
+
+M = TypeVar("M", Seal, Compact, Erase)
 
 _AT_ONCE_A_NODE = 4
 _AT_ONCE = 512
@@ -58,8 +61,9 @@ class Builds:
         async def attempt(builder: Target, targets: list[Target]) -> tuple[File, Built]:
             name = self._clock.new_name(self._kind)
             timeout = self._slack * deadline(size)
-            built = await self._peers.call(builder.url, rpc, order(name, targets), bulk, timeout)
-            return File(name, built.size, built.digest, built.holders), built
+            built = await self._peers.call(builder.url, rpc, message := order(name, targets), bulk, timeout)
+            file = File(name, built.size, built.digest, built.holders)
+            return await self._replicas.completed(file, message.stamp, targets), built
 
         async with self._node_turns[partition.homes[:1]], self._turns:
             async with self._gate:  # one start for each turn of the event loop, which inserts share

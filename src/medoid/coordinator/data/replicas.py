@@ -9,17 +9,19 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import TypeVar
 
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.homes import Homes, deal, fingerprint
 from medoid.coordinator.data.spreading import far_apart
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.protocol.copies import COPIES, Copier, copies_of, send_copy
 from medoid.protocol.fetching import deadline, fetch, patience
-from medoid.protocol.files import SPREAD, TAKE_IN, FileRef, Put, Spread, TakeIn, Taken, Target
+from medoid.protocol.files import COPY, SPREAD, TAKE_IN, Copy, FileRef, Put, Spread, TakeIn, Taken, Target
 from medoid.protocol.nodes import NodeInfo
 from medoid.storage.container import Bytes, Packed, pack
 from medoid.storage.preparing import ArrowRows, Shape
@@ -68,6 +70,12 @@ class Replicas:
         """The nodes that may be given files, whether up or not."""
         return [target for machine in self._by_machine() for target in machine]
 
+    async def homes(self, uid: str, old: Sequence[Homes]) -> tuple[list[Homes], str]:
+        """The homes of a collection's partitions, given those that they have, and its `placed_on`."""
+        if not (nodes := self.open_nodes()):
+            raise Unavailable("the cluster has no node that takes files")
+        return await asyncio.to_thread(deal, old, nodes, uid), fingerprint(nodes)
+
     def targets(
         self, first: Iterable[str] = (), key: str | None = None, count: int = _SPARES
     ) -> list[Target]:
@@ -108,9 +116,30 @@ class Replicas:
             )
             return self._peers.call(target.url, TAKE_IN, order, [rows.body], 2 * deadline(size))
 
-        if taken := await self._through_one(ask, size, targets):
-            self._shun_missing(targets, taken.holders)
-        return taken
+        if not (taken := await self._through_one(ask, size, targets)):
+            return None
+        self._shun_missing(targets, taken.holders)
+        file = File(taken.name, taken.size, taken.digest, taken.holders)
+        return replace(taken, holders=(await self.completed(file, stamp, targets, use_reserve=False)).holders)
+
+    async def completed(
+        self, file: File, stamp: int, tried: Sequence[Target], use_reserve: bool = True
+    ) -> File:
+        """A new file with its third copy, if any node can take one. Its writer knew only of those `tried`."""
+        if not 0 < len(file.holders) < COPIES:
+            return file
+        held = {target.machine for target in tried if target.name in file.holders}
+        others = [
+            target
+            for target in self._walk(random.getrandbits(64))
+            if target.machine not in held and target not in tried and self._peers.answers(target.url)
+        ]
+        order = Copy(self.ref(file), stamp, use_reserve)
+
+        async def send(target: Target) -> None:
+            await self._peers.call(target.url, COPY, order, (), 2 * deadline(file.size))
+
+        return replace(file, holders=file.holders + await self._copier.add(send, file.size, others))
 
     async def write(self, kind: str, data: Bytes, stamp: int) -> File:
         """Plain bytes as a file."""
@@ -135,7 +164,8 @@ class Replicas:
         else:
             holders = await self._copier.write(send, len(data), targets, copies_of(put.name))
         self._shun_missing(targets, holders)
-        return File(put.name, len(data), put.digest, holders)
+        file = File(put.name, len(data), put.digest, holders)
+        return await self.completed(file, put.stamp, targets, put.use_reserve)
 
     async def _relay(self, put: Put, data: memoryview, targets: list[Target]) -> tuple[str, ...]:
         """Send a large file once, and let that node send the other copies: a coordinator has one link."""

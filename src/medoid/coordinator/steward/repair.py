@@ -162,6 +162,7 @@ class Repair:
 
         def spares() -> Iterator[str]:
             yield from (target.name for target in self._replicas.targets(key=file.name))
+            yield from survey.nodes  # those few may all be full
 
         def in_order() -> Iterator[str]:
             failed = []
