@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from medoid.jobs.request import Request, objective_of
 from medoid.kernels._native import KERNELS
-from medoid.kernels.exact import cover, gains_over
+from medoid.kernels.exact import add_sums, cosines, cover, gains_over, nearest_above, sums_of, values
 from tests.support import plain
 
 COSINE = Request()
@@ -241,3 +241,23 @@ def test_gains_over_a_fixed_cover(request_, shape):
         threads=2,
     )
     np.testing.assert_allclose(found, expected, rtol=1e-9, atol=1e-12)
+
+
+def test_sums_have_the_same_bits_however_the_rows_are_shared_out():
+    points, picks = draw("plain", 11, 900, 50, 8)
+    weights, objective = np.random.default_rng(11).lognormal(0, 40, 900), objective_of(COSINE)
+    parts = [cover(objective, points[start::7], picks, weights[start::7]).sums for start in range(7)]
+    added = add_sums([add_sums(parts[4:]), add_sums(parts[3::-1])])
+    np.testing.assert_array_equal(added, cover(objective, points, picks, weights).sums)
+    terms = np.append(weights, [0, 5e-324, 1e-310, 1.7e308])
+    np.testing.assert_array_equal(values(sums_of(terms)), terms)
+
+
+@pytest.mark.parametrize("dtype", [np.float16, np.float32])
+def test_cosines_of_pairs_and_floors_agree_with_the_cover(dtype):
+    points, picks = draw("plain", 12, 4999, 50, 21, dtype)
+    whole, rows = cover(objective_of(COSINE), points, picks, None), np.arange(len(points))
+    np.testing.assert_array_equal(cosines(points, rows, picks, whole.nearest, 2), whole.closeness)
+    floor = np.where(rows % 2, whole.closeness, np.nextafter(whole.closeness, -2))
+    found = nearest_above(points, picks, floor)
+    np.testing.assert_array_equal(found.nearest, np.where(rows % 2, -1, whole.nearest))

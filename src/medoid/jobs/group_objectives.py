@@ -44,7 +44,8 @@ def cover(
     vectors, centres = to_matrix(points[VECTOR]), to_matrix(picks[VECTOR])
     values = pa.chunked_array([picks[strata.GROUP].unique()])
     of_points, of_picks = strata.numbers(points, values), strata.numbers(picks, values)
-    whole = Cover(np.zeros(len(picks)), np.full(len(points), -1, np.int32), *np.zeros((2, len(points))))
+    nothing = exact.sums_of(np.zeros(len(picks)))
+    whole = Cover(nothing, np.full(len(points), -1, np.int32), *np.zeros((2, len(points))))
     members = (strata.members(places(request, each), len(objectives)) for each in (points, picks))
     for objective, rows, own in zip(objectives, *members, strict=True):
         if len(rows):
@@ -52,7 +53,7 @@ def cover(
             # Every objective but the last is that of one group.
             groups = (of_points[rows], of_picks[own]) if objective is objectives[-1] else None
             found = exact.cover(objective, vectors[rows], centres[own], part, threads, groups)
-            whole.gains[own], whole.nearest[rows] = found.gains, np.append(own, -1)[found.nearest]
+            whole.sums[own], whole.nearest[rows] = found.sums, np.append(own, -1)[found.nearest]
             whole.similarity[rows], whole.closeness[rows] = found.similarity, found.closeness
     return whole
 

@@ -1,6 +1,8 @@
 """The exact pass: how well an ordered list of picks covers some points, in float64 on the stored vectors."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 
@@ -16,14 +18,44 @@ Groups = tuple[np.ndarray, np.ndarray]
 
 @dataclass(frozen=True)
 class Cover:
-    gains: np.ndarray
-    """What each pick adds to the value of those before it."""
+    sums: np.ndarray
+    """The gains, in the form that `add_sums` takes."""
     nearest: np.ndarray
     """For each point, the first of its most similar picks; -1 if there are no picks."""
     similarity: np.ndarray
     """To that pick: the kernel's value for rbf, and otherwise the cosine."""
     closeness: np.ndarray
     """To that pick: minus the squared distance for rbf, and otherwise the cosine."""
+
+    @cached_property
+    def gains(self) -> np.ndarray:
+        """What each pick adds to the value of those before it."""
+        return values(self.sums)
+
+
+def sums_of(terms: np.ndarray) -> np.ndarray:
+    """Each float, which is not negative, as a place and three 32-bit digits: see `Sum` in exact.h."""
+    bits = np.ascontiguousarray(terms, np.float64).view(np.uint64)
+    exponent = bits >> 52 & 0x7FF
+    mantissa, shift = bits & (1 << 52) - 1 | np.minimum(exponent, 1) << 52, np.maximum(exponent, 1) % 32
+    high = mantissa >> 32 - shift
+    return np.stack([exponent // 32, mantissa << shift & 0xFFFFFFFF, high & 0xFFFFFFFF, high >> 32], axis=1)
+
+
+def add_sums(parts: Sequence[np.ndarray]) -> np.ndarray:
+    """The same bits in any order and grouping of up to 2^32 terms."""
+    whole = np.zeros_like(parts[0])
+    whole[:, 0] = top = np.max([part[:, 0] for part in parts], axis=0)
+    for part in parts:
+        for lower in range(3):
+            whole[:, 1 : 4 - lower] += part[:, 1 + lower :] * (top - part[:, 0] == lower)[:, None]
+    return whole
+
+
+def values(sums: np.ndarray) -> np.ndarray:
+    place, low, middle, high = sums.T
+    with np.errstate(over="ignore"):
+        return np.ldexp(low + middle * 2.0**32 + high * 2.0**64, 32 * place.astype(np.int32) - 1075)
 
 
 def cover(
@@ -52,7 +84,21 @@ def gains_over(
 def has_neighbour(points: np.ndarray, others: np.ndarray, cosine: float, threads: int = 1) -> np.ndarray:
     """Marks the points with that cosine or more to one of the others, as `coverage` computes it."""
     just_below = np.full(len(points), np.nextafter(cosine, -np.inf))
-    return _pass(Coverage(cosine), points, others, None, just_below, True, threads).nearest >= 0
+    return nearest_above(points, others, just_below, threads).nearest >= 0
+
+
+def nearest_above(points: np.ndarray, others: np.ndarray, floor: np.ndarray, threads: int = 1) -> Cover:
+    """A point has a nearest among the others only if their cosine is above its `floor`."""
+    return _pass(Cosine(), points, others, None, floor.astype(np.float64), True, threads)
+
+
+def cosines(
+    first: np.ndarray, first_rows: np.ndarray, second: np.ndarray, second_rows: np.ndarray, threads: int = 1
+) -> np.ndarray:
+    """Of those pairs of rows, with the bits that `cover` gives."""
+    out, rows = np.empty(len(first_rows)), (each.astype(np.int64) for each in (first_rows, second_rows))
+    loops(_loops.portable).cosines(*_alike(first, second), *rows, out, threads)
+    return out
 
 
 def cover_bytes(points: int, picks: int, dim: int) -> int:
@@ -79,18 +125,22 @@ def _pass(
     point_group, pick_group = _renumbered(*groups) if groups else np.empty((2, 0), np.int32)
     largest = picks[pick_group == np.bincount(pick_group).argmax()] if len(pick_group) else picks
     axes = _main_axes(points, largest, objective.unit)
-    half = points.dtype == picks.dtype == np.float16
-    points, picks = (
-        np.ascontiguousarray(rows).view(np.uint16) if half else np.ascontiguousarray(rows, np.float32)
-        for rows in (points, picks)
-    )
+    points, picks = _alike(points, picks)
     weights = np.empty(0) if weights is None else np.ascontiguousarray(weights, np.float64)
-    nearest, scores, gains = np.empty(len(points), np.int32), np.empty(len(points)), np.empty(len(picks))
+    nearest, scores = np.empty(len(points), np.int32), np.empty(len(points))
+    gains = np.empty((len(picks), 4), np.uint64)
     # No result here depends on the integers, so the "numpy" kernel has no twin of this loop to offer.
     loop = loops(_loops.portable).cover
     form, outputs = native_form(objective), (closeness, nearest, scores, gains)
     loop(points, picks, axes, weights, point_group, pick_group, *form, in_turn, *outputs, threads)
     return Cover(gains, nearest, closeness if objective.unit else scores, closeness)
+
+
+def _alike(*matrices: np.ndarray) -> list[np.ndarray]:
+    """In one type, as the native loops take it."""
+    if all(rows.dtype == np.float16 for rows in matrices):
+        return [np.ascontiguousarray(rows).view(np.uint16) for rows in matrices]
+    return [np.ascontiguousarray(rows, np.float32) for rows in matrices]
 
 
 def _renumbered(of_points: np.ndarray, of_picks: np.ndarray) -> Groups:

@@ -269,15 +269,15 @@ struct Pass {
 template <class Stored>
 void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<double> weights,
            In<int32_t> point_group, In<int32_t> pick_group, int kind, double parameter, bool in_turn,
-           Out<double> closeness, Out<int32_t> nearest, Out<double> scores, Out<double> gains, int threads) {
+           Out<double> closeness, Out<int32_t> nearest, Out<double> scores, Out<uint64_t, 2> gains, int threads) {
   const size_t count = points.shape(0);
   require(points.shape(1) == picks.shape(1) && points.shape(1) >= 1 && points.shape(1) <= 4096, "wrong dimension");
   require(std::max(count, picks.shape(0)) < INT32_MAX - kTilePicks, "too many rows");
   require(axes.shape(0) == points.shape(1), "one row of the axes for each dimension");
   require(weights.size() == 0 || weights.size() == count, "one weight for each point");
   require(closeness.size() == count && nearest.size() == count && scores.size() == count, "wrong output shape");
-  require(gains.size() == picks.shape(0) && kind >= 0 && kind <= 2 && threads >= 1, "wrong arguments");
-  require(!pick_group.size() || (pick_group.size() == gains.size() && point_group.size() == count), "wrong groups");
+  require(gains.shape(0) == picks.shape(0) && gains.shape(1) == 4 && kind >= 0 && kind <= 2 && threads >= 1, "wrong arguments");
+  require(!pick_group.size() || (pick_group.size() == picks.shape(0) && point_group.size() == count), "wrong groups");
   const bool unit = Score(kind) != Score::kRbf;
   Pass<Stored> pass{{points, unit, threads}, {picks, unit, threads}, axes, Score(kind), parameter,
                     weights.size() ? weights.data() : nullptr, in_turn, closeness.data(), nearest.data(), scores.data()};
@@ -289,9 +289,32 @@ void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<doub
     pass.scan_groups(point_group.data(), pick_group.data(), threads);
   else
     pass.scan(rows_between(0, count), rows_between(0, picks.shape(0)), threads);
-  for (size_t pick = 0; pick < gains.size(); pick++) gains(pick) = pass.gains[pick].value();
+  for (size_t pick = 0; pick < picks.shape(0); pick++) pass.gains[pick].write(&gains(pick, 0));
+}
+
+template <class Stored>
+void cosines(In<Stored, 2> first, In<Stored, 2> second, In<int64_t> first_rows, In<int64_t> second_rows, Out<double> out,
+             int threads) {
+  constexpr int64_t kPairs = 4096;
+  const int64_t count = out.size();
+  require(first.shape(1) == second.shape(1) && first_rows.size() == out.size() && second_rows.size() == out.size(), "wrong shape");
+  require(within(first_rows.data(), count, 0, first.shape(0)) && within(second_rows.data(), count, 0, second.shape(0)), "no such row");
+  const Vectors<Stored> a(first, true, threads), b(second, true, threads);
+  parallel(divide_up(count, kPairs), threads, [&](Tasks& tasks) {
+    for (int64_t task; tasks.next(task);)
+      for (int64_t next = task * kPairs; next < std::min(count, (task + 1) * kPairs); next += kDoubleLanes) {
+        const Doubles found = a.closeness(b, [&](int i) MEDOID_LAMBDA {
+          const int64_t pair = std::min(next + i, count - 1);
+          return std::pair(first_rows(pair), second_rows(pair));
+        });
+        for (int i = 0; i < std::min<int64_t>(kDoubleLanes, count - next); i++) out(next + i) = found[i];
+      }
+  });
 }
 
 MEDOID_END
 
-MEDOID_BIND(module) { module.def("cover", cover<float>, ReleaseGil()).def("cover", cover<uint16_t>, ReleaseGil()); }
+MEDOID_BIND(module) {
+  module.def("cover", cover<float>, ReleaseGil()).def("cover", cover<uint16_t>, ReleaseGil());
+  module.def("cosines", cosines<float>, ReleaseGil()).def("cosines", cosines<uint16_t>, ReleaseGil());
+}

@@ -163,10 +163,7 @@ class Sum {
     for (int i = 0; i < 3; i++) digits_[i] += digits[i + lower];
   }
 
-  double value() const {
-    const double whole = double(digits_[0]) + double(digits_[1]) * 0x1p32 + double(digits_[2]) * 0x1p64;
-    return std::ldexp(whole, 32 * place_ - 1075);
-  }
+  void write(uint64_t* to) const { to[0] = place_, std::copy_n(digits_, 3, to + 1); }
 
  private:
   uint64_t digits_[3] = {};
