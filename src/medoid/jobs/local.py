@@ -14,7 +14,7 @@ from medoid.errors import TooLarge
 from medoid.jobs import blas, plan
 from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.request import Request
-from medoid.jobs.tasks import Inputs, Job, Output, Stage, Task, by_name
+from medoid.jobs.tasks import Inputs, Job, Once, Output, Stage, Task, by_name
 from medoid.kernels.threads import map_in_threads
 from medoid.rows.ipc import decode_table, write_table
 
@@ -52,7 +52,7 @@ def run(
     outputs: dict[str, list[Output]] = {}
     held: list[int] = []
 
-    def run_task(stage: Stage, sharing: tuple[int, int], task: Task) -> Output:
+    def run_task(stage: Stage, sharing: tuple[int, int], once: Once, task: Task) -> Output:
         if psutil.virtual_memory().available < min(task.memory, _LEAST_FREE):
             raise TooLarge(
                 f"this machine's memory ran out in the stage {stage.name!r}; free some, set "
@@ -67,6 +67,7 @@ def run(
             pulled=by_name(task.pulls, pulled),
             attachments={name: tables[name] for name in task.attachments},
             threads=_threads_for(task.index, len(stage.tasks), *sharing),
+            once=once,
         )
         output = plan.run_task(job, stage.name, task, inputs)
         on_task()
@@ -83,7 +84,7 @@ def run(
             on_stage(stage)
         sharing = _workers(stage, threads)
         last = outputs[stage.name] = map_in_threads(
-            partial(run_task, stage, sharing), stage.tasks, sharing[0]
+            partial(run_task, stage, sharing, Once()), stage.tasks, sharing[0]
         )
         reports[stage.name] = [output.report for output in last]
         if stage.name in checkpoints:

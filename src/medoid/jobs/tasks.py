@@ -6,12 +6,15 @@ The cluster and the in-process runner know only these types and two functions of
     run_task(job, stage_name, task, inputs) -> Output
 
 The last stage's outputs, in order, are the job's result. Most kinds end in one task.
+
+A cluster may run neighbouring tasks as one, if their stage `joins` or `adds`: see `bundles`.
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any
+import threading
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -20,6 +23,7 @@ import pyarrow as pa
 from medoid.jobs.request import Request
 from medoid.rows.schema import Schema
 
+T = TypeVar("T")
 Reports = Mapping[str, Sequence[bytes]]
 
 
@@ -66,7 +70,7 @@ def by_name(pulls: Iterable[Pull], tables: Iterable[Sequence[pa.Table]]) -> Pull
     return pulled
 
 
-class Task(msgspec.Struct, frozen=True, kw_only=True):
+class Task(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     index: int
     partition: int | None = None
     """The partition whose share the task reads, if any."""
@@ -78,6 +82,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     """Upper estimate of the bytes that the task needs."""
     seconds: float = 0.0
     """Rough time on one core. It only guides scheduling."""
+    filtered: bool = False
+    """Its share may lack the rows that fail the request's `where` and are in none of its lists of IDs."""
 
 
 class Stage(msgspec.Struct, frozen=True, kw_only=True):
@@ -90,6 +96,24 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     """What the level below sent to this stage of the tree: candidates, and rows or edges of demand."""
     reason: str = ""
     """Why the plan chose these sizes."""
+    joins: bool = False
+    """Its outputs have the same columns and buckets, and their pullers only put them end to end. So a pull
+    may give fewer tables than it has sources. Slices of a pull `in_pieces` still count sources."""
+
+
+class Once:
+    """What the tasks of one stage share within a process. They may run at the same time."""
+
+    def __init__(self) -> None:
+        self._made: dict[Hashable, Any] = {}
+        self._lock = threading.RLock()
+
+    def __call__(self, key: Hashable, make: Callable[[], T]) -> T:
+        with self._lock:
+            if key not in self._made:
+                self._made[key] = make()
+            made: T = self._made[key]
+        return made
 
 
 @dataclass(frozen=True)
@@ -103,6 +127,15 @@ class Inputs:
     """The bytes that are set aside for it."""
     grow: Callable[[int], bool] = lambda _: False
     """Sets so many bytes aside instead, if they are free now."""
+    once: Once = field(default_factory=Once)
+    left_out: int = 0
+    """The rows that the share of a `filtered` task lacks."""
+
+    @property
+    def scanned(self) -> int:
+        """The rows that the share stands for."""
+        assert self.share is not None
+        return len(self.share) + self.left_out
 
     def pulls(self, name: str) -> Sequence[Sequence[pa.Table]]:
         """All of that name, perhaps none."""
