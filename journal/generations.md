@@ -15,8 +15,23 @@ A restored catalog takes the lost one's name, since its files bear that name. Th
 A generation is a fencing token. A restore or `abandon` creates `generations/N` in the catalog's folder, exclusively, records the token in etcd, and then tells the nodes.
 Calls carry it, and a node refuses a lower one.
 
-A coordinator takes a change only if the location, or else two machines, have said within the last 2 s that there is no later generation. A restore outwaits those 2 s before it returns, so this is a lease.
-Inserts and deletes do not ask, since the nodes must take them anyway.
+A coordinator acknowledges a change only if the location, or else enough machines, have said within the last 2 s that there is no later generation. A restore outwaits those 2 s before it returns, so this is a lease.
+
+## Who can vouch for a catalog
+
+At first two machines could, and inserts did not ask at all, "since the nodes must take them anyway". That was right while a restore told all machines but one, and wrong once the location let it go on with many away.
+The machines that vouch and those that a restore tells must overlap.
+
+| Rule while the location is silent | A sound cluster's writes stop if, besides, | A restore needs |
+|---|---|---|
+| Nobody can vouch | always | nothing |
+| All machines but one | two are down: always, among 800 | two machines |
+| A majority | half are down | half. The test of a restore with three of five away would need `--skip-lost` |
+| Over two thirds, or all but one (chosen) | a third are down, or two of up to six | a third, and two at least |
+
+With no location a restore tells all but one, so two would do. Half are asked, which also covers most uses of `--skip-lost`.
+
+The word is checked when the reply is ready. For a write the question is sent as it arrives, and again once the word is 1 s old, so it runs beside the write. An idle cluster asks no more than before.
 
 ## What was considered
 
@@ -61,6 +76,6 @@ The repair for a catalog that 0.3.0 restored after 0.4.0 had restored it is gone
 
 ## Limits
 
-- With no location, a lost catalog that reaches two machines which both missed the restore goes on until it meets two that know. That takes `--skip-lost`.
+- After `--skip-lost` or `abandon`, a lost catalog that cannot reach the location, and keeps enough untold machines to vouch for it, goes on until it meets two that know. To it, that looks just like an outage.
 - A lost catalog's coordinator of 0.4.0 or earlier does not look at the location.
 - fsspec has an atomic exclusive create for S3 and GCS, and ours for a folder is a hard link. Elsewhere, as over SFTP, it is a check and then a write. Two restores can then both get past it, and the nodes serve the higher token.

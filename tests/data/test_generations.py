@@ -9,7 +9,7 @@ import contextvars
 import secrets
 import shutil
 from dataclasses import replace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -22,14 +22,18 @@ from medoid.coordinator.data import generations
 from medoid.coordinator.data.generations import confirm, names_lost, take_over
 from medoid.coordinator.data.lost_catalogs import lost_catalogs
 from medoid.coordinator.data.recovery import own_folder
+from medoid.coordinator.http import standing as standing_module
 from medoid.coordinator.http.standing import Standing
+from medoid.coordinator.last_roll import LastRoll
 from medoid.errors import Conflict, Unavailable
 from medoid.net.security import Security
 from medoid.protocol.generations import SUCCESSIONS, Succession
+from medoid.protocol.nodes import NodeInfo
 from medoid.storage.location import Location
 from tests.data.helpers import coordinator, copies
 
 FOUNDING = contextvars.ContextVar("founding", default="original")
+WRITES = ("POST", "/v1/collections/rows/rows"), ("POST", "/v1/collections/rows/deletes")
 CHANGES = ("POST", "/v1/tokens"), ("DELETE", "/v1/tokens/1"), ("DELETE", "/v1/collections/rows")
 
 
@@ -116,9 +120,40 @@ async def test_either_the_location_or_the_nodes_are_enough_for_a_live_catalog(cl
     (tmp_path / "no folder").touch()
     async with reaching(cluster, []) as data:
         assert await answers(data, name, CHANGES[0]) == ["served"]
-    for reached, said in ([0, 1], "served"), ([0], "in doubt"):
+    for reached, said in ([0, 1, 2], "served"), ([0, 1], "in doubt"), ([0], "in doubt"):
         async with reaching(cluster, reached, recovery=Location.at(str(tmp_path / "no folder"))) as data:
-            assert await answers(data, name, CHANGES[0]) == [said]
+            assert await answers(data, name, CHANGES[0], *WRITES) == [said] * 3
+
+
+@pytest.mark.parametrize("change", [*WRITES, CHANGES[0]])
+@pytest.mark.parametrize("finds_location", [True, False])
+async def test_a_catalog_that_runs_through_its_restore_acknowledges_nothing_after_it(
+    cluster, name, change, finds_location, tmp_path, monkeypatch
+):
+    """It reaches just the two machines that the restore does not, and the request began before."""
+    monkeypatch.setattr(standing_module, "CONFIRMED_FOR", 0)  # which a restore outwaits
+    async with reaching(cluster, [2, 3]) as lost, reaching(cluster, [0, 1]) as new:
+        standing = Standing(lost.context, AsyncMock(time=Time(name)))
+
+        async def restore_meanwhile(_):
+            await acting("new", take_over(new.context, [name]))
+            if not finds_location:
+                shutil.move(cluster.home.recovery / name, tmp_path)
+
+        with pytest.raises(Unavailable, match="given up" if finds_location else "acknowledges no change"):
+            await standing.admit(make_mocked_request(*change), restore_meanwhile)
+
+
+@pytest.mark.parametrize("machines, most_away", [(3, 1), (4, 2), (5, 3), (800, 533)])
+def test_a_restore_leaves_too_few_machines_untold_to_vouch_for_the_lost_catalog(machines, most_away):
+    nodes = [
+        NodeInfo(name=f"n{at}", machine=f"m{at}", box="", cores=1, url=f"n{at}", algorithm=5)
+        for at in range(machines)
+    ]
+    last = LastRoll(None, Mock(nodes=nodes, stand_ins=[]), Mock(answered=nodes[-1:]))
+    last.location = "there"
+    assert not last.may_run_on([*nodes[:most_away], nodes[-1]])  # the last is back, with an empty disk
+    assert last.may_run_on(nodes[: most_away + 1])
 
 
 async def test_nodes_of_release_4_are_witnesses_too(cluster, name, monkeypatch):

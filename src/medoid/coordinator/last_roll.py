@@ -17,6 +17,7 @@ from medoid.catalog.foreign import writer
 from medoid.catalog.holds import latest
 from medoid.catalog.purges import RECORD_KEY, ids_name
 from medoid.catalog.rolls import ROLL_KIND, Roll
+from medoid.coordinator.data.generations import vouching
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recovery import folder_of
 from medoid.coordinator.data.roll import latest_roll
@@ -98,6 +99,17 @@ class LastRoll:
         """Why a purge cannot be ruled out, and what to do about it."""
         doubts = (*self._of_history(), *(() if self.location else self._of_nodes(missing)))
         return [f"a purge cannot be ruled out, since {doubt}, {_OR_SKIP}" for doubt in doubts[:1]]
+
+    def may_run_on(self, missing: list[NodeInfo]) -> list[str]:
+        """Why the lost catalog could go on acknowledging writes, if it is cut off and not dead."""
+        told = {node.url for node in self._places.answered}
+        away = {node.machine for node in missing if node.url not in told}
+        if not self.location or len(away) < vouching(len({node.machine for node in self.roll.nodes}), True):
+            return []
+        return [
+            f"the lost catalog may still be taking writes on the machines {some_of(sorted(away))}: start "
+            "their nodes and try again, or make sure that it has stopped and restore with --skip-lost"
+        ]
 
     def _of_history(self) -> Iterator[str]:
         backup, roll = self._backup, self.roll

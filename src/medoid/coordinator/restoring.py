@@ -131,8 +131,9 @@ class _Restore:
             self._writers.update(map(foreign.writer, hold.needed))
         missing = last.missing(self._holders, self._writers)
         doubts = last.doubts(missing)
-        if not options.skip_lost and (causes := "; ".join([*doubts, *self._obstacles(lost, again)])):
-            raise Conflict(causes)
+        causes = [*doubts, *self._obstacles(lost, again), *last.may_run_on(missing)]
+        if causes and not options.skip_lost:
+            raise Conflict("; ".join(causes))
         is_trusted = last.is_found and not doubts
         is_last = is_trusted and bool(last.location or not missing)
         await clock.refresh()

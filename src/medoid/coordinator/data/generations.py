@@ -162,9 +162,20 @@ async def is_current_in(folder: Folder, held: Held, catalog: str) -> bool:
     return not any(held.is_outdated(catalog, {catalog: each}) for each in (await _read_all(folder)).values())
 
 
-async def is_current_on_nodes(context: Context, held: Held, catalog: str) -> bool | None:
-    """By the word of two machines, since a restore tells all but one. None if too few agree."""
-    nodes = [node for node in context.members.nodes.values() if node.url]
+def vouching(machines: int, has_location: bool) -> int:
+    """How many of a catalog's machines can vouch for it. A restore must not leave so many untold.
+
+    With a location they only stand in for it, so more can be asked of them, and less of a restore.
+    """
+    return max(QUORUM, machines - max(1, (machines - 1) // 3) if has_location else -(-machines // 2))
+
+
+async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch: bool = False) -> bool | None:
+    """By the word of two machines, or of enough to `vouch` for it. None if too few agree."""
+    members = context.members.nodes.values()
+    everyone = len({node.machine for node in members})
+    needed = vouching(everyone, bool(context.config.recovery)) if vouch else QUORUM
+    nodes = [node for node in members if node.url]
     random.shuffle(nodes)
     nodes.sort(key=lambda node: (not context.peers.answers(node.url), node.release < RELEASE))
     machines = dict[str, NodeInfo]()
@@ -181,16 +192,17 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str) -> boo
                 )
         if known is not None:
             (refusing if held.is_outdated(catalog, known) else agreeing).append(node.name)
-            if QUORUM in (len(agreeing), len(refusing)):
+            if len(agreeing) == needed or len(refusing) == QUORUM:
                 enough.set()
 
-    await first_of(all_of(map(ask, list(machines.values())[:_MACHINES_ASKED])), enough.wait())
+    asked = list(machines.values())[: everyone if vouch else _MACHINES_ASKED]
+    await first_of(all_of(map(ask, asked)), enough.wait())
     if len(refusing) >= QUORUM:
         return False
     if refusing:  # one disk must not stop the cluster: it may be from a restore of copies of the disks
         log.warning("%s alone takes this catalog for replaced, and refuses its calls", *refusing)
-    witnesses = {node.machine for node in context.members.nodes.values() if node.release >= RELEASE}
-    return len(agreeing) >= min(QUORUM, len(witnesses)) or None
+    witnesses = {node.machine for node in members if node.release >= RELEASE}
+    return len(agreeing) >= min(needed, len(witnesses)) or None
 
 
 async def names_lost(context: Context, node: NodeInfo) -> set[str]:

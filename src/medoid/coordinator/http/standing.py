@@ -7,6 +7,7 @@ import math
 import re
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -18,7 +19,8 @@ from medoid.coordinator.data.generations import CONFIRMED_FOR, PATIENCE, Held
 from medoid.coordinator.data.recovery import own_folder
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
-from medoid.net.loops import SingleFlight, every, running
+from medoid.net.hedging import Hedges
+from medoid.net.loops import Lingering, SingleFlight, every, running
 from medoid.net.server import PING
 from medoid.protocol.coordinators import NAME
 from medoid.protocol.generations import GIVEN_UP
@@ -34,11 +36,13 @@ _STALE = 10.0
 _LOCATION_STALE = _ASK_LOCATION_EVERY + 3 * PATIENCE  # so that no write waits for one that hangs
 _NEVER_WAIT = PING.path, NAME.path, WHICH_RELEASE.path, "/ping", "/openapi.json", "/v1/status", "/metrics"
 """These must answer while etcd or the nodes do not."""
-_NEED_NO_CONFIRMING = re.compile(r"/v1/(collections/[^/]+/(rows|deletes)|nodes/remove)")
-"""Two nodes must take a write, and removing the dead is how a cluster gets its witnesses back."""
+_ASK_MACHINES_AFTER = 0.1  # of the location's silence
+_WRITES = re.compile(r"/v1/collections/[^/]+/(rows|deletes)")
+_REMOVE = "/v1/nodes/remove"  # which is how a cluster gets its witnesses back
+_RESTORE = "/v1/catalog/restore"  # which ends as another catalog, and confirms that itself
 _IN_DOUBT = (
-    "this coordinator takes no change until it knows that its catalog has not been restored elsewhere, and "
-    "it can ask neither a recovery location nor the nodes of two machines"
+    "this coordinator acknowledges no change until it knows that its catalog has not been restored "
+    "elsewhere, and it can ask neither a recovery location nor the nodes of enough machines"
 )
 
 
@@ -51,6 +55,9 @@ class _Witness:
         self._asking = SingleFlight[None]()
         self._asked_at = -math.inf
         self._word: bool | None = None
+
+    def has_agreed(self, within: float) -> bool:
+        return bool(self._word) and time.monotonic() - self._asked_at <= within
 
     async def word(self, within: float) -> bool | None:
         since = time.monotonic() - within
@@ -80,6 +87,8 @@ class Standing:
         self._outdated = asyncio.Event()
         self._nodes = _Witness(self._ask_nodes, self._outdated)
         self._location = _Witness(self._ask_location, self._outdated)
+        self._either = _Witness(self._ask_either, self._outdated)
+        self._renewals = Lingering[None](0)
 
     def caller(self) -> str:
         """What its calls to the nodes say. A node of release 0.4.0 expects no number."""
@@ -90,23 +99,46 @@ class Standing:
     @web.middleware
     async def admit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """After a start or a pause all wait for both witnesses: they may meet no node that knows."""
-        is_confirmed = True
         if request.path not in _NEVER_WAIT and not self._outdated.is_set():
             await self._nodes.word(_STALE)
             await self._location_word(_LOCATION_STALE)
-            if _needs_confirming(request):
-                is_confirmed = await self._is_confirmed()
+        if self._outdated.is_set():
+            raise Unavailable(GIVEN_UP)
+        if request.method == "GET" or not request.path.startswith("/v1/") or request.path == _REMOVE:
+            return await handler(request)
+        if not self._either.has_agreed(CONFIRMED_FOR / 2):
+            self._renewals.start(None, self._either.ask)
+        if not _WRITES.fullmatch(request.path):  # a write does no harm until it is acknowledged
+            await self._confirm()
+        response = await handler(request)
+        if request.path != _RESTORE:
+            await self._confirm()
+        return response
+
+    async def _confirm(self) -> None:
+        is_confirmed = await self._either.word(CONFIRMED_FOR) or await self._either.word(0)
         if self._outdated.is_set():
             raise Unavailable(GIVEN_UP)
         if not is_confirmed:
             raise Unavailable(_IN_DOUBT)
-        return await handler(request)
 
-    async def _is_confirmed(self) -> bool:
-        """The location first, as it also knows of a restore for which machines were away."""
-        if await self._location_word(CONFIRMED_FOR):
-            return True
-        return bool(await self._nodes.word(CONFIRMED_FOR) or await self._nodes.word(0))
+    async def _ask_either(self) -> bool | None:
+        """The location first: it is one call, and the machines may be hundreds."""
+
+        async def sure(ask: Callable[[], Awaitable[bool | None]]) -> bool:
+            if (word := await ask()) is None:
+                raise Unavailable(_IN_DOUBT)
+            return word
+
+        witnesses = partial(self._location.word, 0), partial(self._ask_nodes, vouch=True)
+        try:
+            return await Hedges(1).first_answer(
+                (partial(sure, ask) for ask in witnesses), _ASK_MACHINES_AFTER, "no witness can be asked"
+            )
+        except Unavailable as error:
+            if _IN_DOUBT not in str(error):  # etcd is away, which is the cause to name
+                raise
+            return None
 
     async def _location_word(self, within: float) -> bool | None:
         with contextlib.suppress(TimeoutError):
@@ -130,13 +162,13 @@ class Standing:
             await self._clock.refresh()
         return self._clock.time.catalog
 
-    async def _ask_nodes(self) -> bool | None:
+    async def _ask_nodes(self, vouch: bool = False) -> bool | None:
         context, catalog = self._context, await self._catalog()
         if not context.members.nodes:
             await context.members.refresh()
         if (held := await generations.read_held(context)) != self._held:
             self._held, self._told = held, set()
-        return await generations.is_current_on_nodes(context, held, catalog)
+        return await generations.is_current_on_nodes(context, held, catalog, vouch)
 
     async def _ask_location(self) -> bool | None:
         context, catalog = self._context, await self._catalog()
@@ -158,8 +190,3 @@ class Standing:
     async def _forget_told(self) -> None:
         """A disk may have gone back to an old image."""
         self._told = set()
-
-
-def _needs_confirming(request: web.Request) -> bool:
-    is_change = request.method != "GET" and request.path.startswith("/v1/")
-    return is_change and not _NEED_NO_CONFIRMING.fullmatch(request.path)
