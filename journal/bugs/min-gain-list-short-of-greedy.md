@@ -22,5 +22,12 @@
   least gains had 0.59 to 0.87 of greedy's value. They now have 1.00 to 1.02, and lengths within 8%. `test_the_one_row_that_gains_enough_is_found` has the empty list.
 - **Its cost.** Those jobs take twice the CPU time. On 200,000 normal rows of 256, with k = 2,000, the value rose from 2,093 to 3,178, and the CPU time from 93 to 129 s.
 - **Tried.** Adding the rows that pass batch by batch: as much value or more, but lists up to 17% longer than greedy's.
-- **Open.** Only all pairs tell, and no round is left to share them out. So the root does this only up to 2^45 pairs times dimensions, where a pair that beats a row's
-  nearest pick counts 64 times under `cosine` and `rbf`. Past that the list is as before. `test_relisting.py` has that as expected to fail.
+- **Fourth fix.** Past 2^45 pairs times dimensions the root summed no exact gains at all. With that budget set to nothing, six jobs on 30,000 normal rows had 0.37 to 0.94 of greedy's
+  value. But the mergers have already compared most near pairs, so the lucky rows are among their offers. The root now sums exact gains for its k picks, the offers by worth, and then
+  its pool, as far as the budget goes and for at least 4 k. Five of the six then had 1.00 to 1.01. Four jobs on 150,000 rows had 0.98 to 1.00, with all of the offers.
+  One of the six showed a second fault, at any size: the exact sums ran only if one of the *last* picks tried had nearly passed. It had 0.76, and now has 1.00.
+- **What cannot be done.** Take a least gain equal to the largest gain of any row. Greedy's list is that one row, and any other list is empty. So any share of greedy's value, however small,
+  needs the exact maximum over all rows. Under `coverage` with a least gain of 2, that decides whether any two of n vectors have a given cosine, and no method much
+  faster than all pairs is known for long vectors. One would refute the strong exponential time hypothesis (Williams, 2005). All pairs of 2B rows of 64 take 22 years of a core.
+- **So the limit is this.** Where no row stands out, and the least gain lets only the luckiest thousandth of the rows pass, a job that is too large for all pairs finds only those that the mergers saw.
+  The sixth job is of that kind: its best row gains 213 and the least is 190. It lists 19 picks for greedy's 21, or 0.88, and 20 with all pairs.

@@ -82,18 +82,23 @@ def test_a_large_least_gain_is_judged_on_a_part_of_the_rows(monkeypatch):
     assert max(len(call.args[2]) for call in summing.call_args_list) == 4000
 
 
-_TOO_MANY_PAIRS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a sample cannot tell gains that differ so little"
-)
-
-
-@pytest.mark.parametrize("work", [relisting._EXACT_WORK, pytest.param(0, marks=_TOO_MANY_PAIRS)])
+@pytest.mark.parametrize("work", [relisting._EXACT_WORK, 0])
 def test_a_short_list_where_all_gains_are_near_the_least_and_the_rows_are_sampled(monkeypatch, work):
     monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 2000)
     monkeypatch.setattr(relisting, "_EXACT_WORK", work)
     result = points().select(1200, min_gain=LEAST, merge_capacity=1500, **OBJECTIVE)
     assert result.value >= 0.96 * greedys_gains().sum()
     assert len(result.ids) == pytest.approx(len(greedys_gains()), rel=0.1)
+
+
+def test_a_list_is_completed_though_the_last_picks_tried_were_far_from_passing(monkeypatch):
+    monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 4000)
+    monkeypatch.setattr(relisting, "_EXACT_WORK", 0)
+    vectors = np.random.default_rng(0).normal(size=(30_000, 16)).astype(np.float32)
+    rows, options = medoid.Points(vectors, partitions=8, threads=2), OBJECTIVE | {"threshold": 0.75}
+    gains = np.array(rows.score(greedy(vectors, vectors, 40, **options), **options).gains)
+    result = rows.select(1500, min_gain=19, merge_capacity=10_000, **options)
+    assert result.value >= 0.96 * gains[gains >= 19].sum()
 
 
 @pytest.mark.parametrize(

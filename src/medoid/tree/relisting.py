@@ -33,6 +33,7 @@ _SAME_VALUE, _SAME_LENGTH = 0.02, 0.05
 _FEW = 8  # picks
 _CLOSE = 1.5  # times more or less than the least gain
 _EXACT_WORK = 1 << 45  # pairs times dimensions, or five minutes of a core
+_LEADS_PER_PICK = 4  # so many candidates get exact gains at any size, for the work of as many scorings
 _DEAR_PAIR = 64  # times the usual work, for a pair that is nearer than the row's pick
 _AT_ONCE = 4096  # candidates, on top of twice the list
 
@@ -48,6 +49,8 @@ class _Whole:
     sizes: tuple[int, int]
     """About how many there are of each."""
     passes: Check = always
+    leads: Candidates | None = None
+    """Candidates that a search on more rows than the root's has found to be good, best first."""
 
     def gains(self, problem: Problem, picks: Candidates) -> np.ndarray:
         """Of each pick, after those before it."""
@@ -87,7 +90,12 @@ def room(k: int, dim: int) -> int:
 
 
 def with_relisted_from(
-    problem: Problem, sets: dict[str, Candidates], pieces: Pieces, size: int, passes: Check
+    problem: Problem,
+    sets: dict[str, Candidates],
+    pieces: Pieces,
+    size: int,
+    passes: Check,
+    leads: Candidates | None = None,
 ) -> dict[str, Candidates]:
     """The same, from so many rows that are read in pieces.
 
@@ -106,6 +114,7 @@ def with_relisted_from(
         lambda: (Target(piece.points.vectors, piece.weight) for piece in judges()),
         (size, judged),
         passes,
+        leads,
     )
     return sets | {NAME: _from_pieces(problem, first, count, pieces, whole)}
 
@@ -144,9 +153,7 @@ def _from_pieces(
         screen = Screen.checking(vectors.__getitem__, piece.allowed.copy(), whole.passes)
         wanted = math.ceil(share * len(piece)), -(-size // len(piece)), evidence, screen
         kept.append(piece.points[target.leaf_picks(short, vectors, rows, stand_ins, *wanted)].to_table())
-    pool = Candidates.of(pa.concat_tables(kept))
-    pool = pool[np.unique(pc.index_in(pool.ids, pool.ids).to_numpy())]
-    return _relisted(problem, first, count, pool, rows, whole)
+    return _relisted(problem, first, count, _distinct(Candidates.of(pa.concat_tables(kept))), rows, whole)
 
 
 def _enough(problem: Problem, pieces: Pieces, size: int, dim: int) -> tuple[Pieces, int]:
@@ -184,8 +191,10 @@ def _relisted(
         if (1 - _SAME_VALUE / 2) * math.fsum(other[1].tolist()) > math.fsum(gains.tolist()):
             head, gains, tried = other
     value, weak = (math.fsum(each.tolist()) for each in (gains, gains[gains < _CLOSE * least]))
-    if _CLOSE * tried.max(initial=0) > least and weak + least > 2 * _SAME_VALUE * value:
-        head = _completed(problem, head, value, len(first), whole)
+    if (weak or _CLOSE * tried.max(initial=0) > least) and weak + least > 2 * _SAME_VALUE * value:
+        head = _completed(
+            problem, head, value, len(first), _affordable(problem, head, first, candidates, whole)
+        )
     return filled(head, first)
 
 
@@ -209,12 +218,28 @@ def _grown(
     return head, gains, tried
 
 
-def _completed(problem: Problem, head: Candidates, value: float, most: int, whole: _Whole) -> Candidates:
-    """With the candidates that still gain enough, best first, if that many pairs can be compared."""
-    least, dim, (count, rows) = problem.least_gain, head.vectors.shape[1], whole.sizes
+def _affordable(
+    problem: Problem, head: Candidates, first: Candidates, pool: Candidates, whole: _Whole
+) -> _Whole:
+    """With only the likeliest candidates, if all pairs are too many to compare."""
     picked = len(head) + (0 if problem.given is None else len(problem.given))
-    pair = max(dim, 64) * (1 + problem.objective.smooth * _DEAR_PAIR / (picked + 1))
-    if len(head) == most or count * rows * pair > _EXACT_WORK:
+    pair = max(head.vectors.shape[1], 64) * (1 + problem.objective.smooth * _DEAR_PAIR / (picked + 1))
+    (count, rows), leads = whole.sizes, first if whole.leads is None else joined(first, whole.leads)
+    if (most := int(_EXACT_WORK / pair / max(rows, 1))) >= count:
+        return whole
+    likeliest = _distinct(joined(leads, pool[problem.shuffled(len(pool))[:most]]))
+    likeliest = likeliest[np.arange(min(max(most, _LEADS_PER_PICK * len(first)), len(likeliest)))]
+    return replace(whole, candidates=lambda: [likeliest], sizes=(len(likeliest), rows))
+
+
+def _distinct(candidates: Candidates) -> Candidates:
+    return candidates[np.unique(pc.index_in(candidates.ids, candidates.ids).to_numpy())]
+
+
+def _completed(problem: Problem, head: Candidates, value: float, most: int, whole: _Whole) -> Candidates:
+    """With the candidates that still gain enough, best first."""
+    least, dim, count = problem.least_gain, head.vectors.shape[1], whole.sizes[0]
+    if len(head) == most:
         return head
 
     def best(some: Candidates, gains: np.ndarray) -> tuple[Candidates, np.ndarray]:

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from medoid.jobs.select import mergers
-from medoid.jobs.select.common import for_scoring, frame_of, problem_of, task_of
+from medoid.jobs.select.common import LEADS, for_scoring, frame_of, problem_of, task_of
 from medoid.jobs.select.intake import Intake, Turns
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.select.mergers import MergeOrder, MergeReport
@@ -34,6 +34,8 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="hash"):
             "leaf": wire.candidates_in(inputs.table("finalist"), job.schema),
         }
         sets = finalists(problem, sets, root.Judges.of(problem, sample))
+        if problem.least_gain:
+            sets[LEADS] = candidates
         return for_scoring(sets, self.candidates, 3)
 
 

@@ -10,7 +10,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.jobs.select import mergers
-from medoid.jobs.select.common import for_scoring, frame_of, problem_of, sizes_of, task_of
+from medoid.jobs.select.common import LEADS, for_scoring, frame_of, problem_of, sizes_of, task_of
 from medoid.jobs.select.intake import Intake
 from medoid.jobs.select.leaves import Leaves, check_intake
 from medoid.jobs.select.mergers import MergeOrder, MergeReport, Region
@@ -45,12 +45,15 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="region"):
             facts["weight"] *= scale
         packed = pa.concat_tables(decode_table(each["judges"][0].as_buffer()) for each in tables)
         judges = root.Judges.of(problem, wire.sample_in(packed, space, job.schema.dim))
+        by_worth = best_first(facts["worth"].astype(np.float32))
         sets = {
             "root": root.of_edges(problem, offers, facts, counts, rows, losses, judges.space),
-            "merger": offers[best_first(facts["worth"].astype(np.float32))[: problem.k]],
+            "merger": offers[by_worth[: problem.k]],
             "leaf": wire.candidates_in(inputs.table("finalist"), job.schema),
         }
         sets = finalists(problem, sets, judges)
+        if problem.least_gain:
+            sets[LEADS] = offers[by_worth]
         return for_scoring(sets, self.candidates, 3)
 
 

@@ -26,6 +26,8 @@ from medoid.tree.problem import Problem
 from medoid.tree.sizes import Sizes
 
 OUTPUT = Pull("root", (0, 1), name="finalists")
+LEADS = "$leads"
+"""Not a finalist: the mergers' offers, which a root hands on for `relisting`."""
 
 
 class Scan(msgspec.Struct, frozen=True, array_like=True):

@@ -18,7 +18,7 @@ from medoid.jobs.parts import unpack
 from medoid.jobs.request import has_target
 from medoid.jobs.score import Round
 from medoid.jobs.select import by_hash, by_region, direct, folded, for_target, leaves, mergers
-from medoid.jobs.select.common import costs_of, for_scoring, problem_of, relisting_memory, sizes_of
+from medoid.jobs.select.common import LEADS, costs_of, for_scoring, problem_of, relisting_memory, sizes_of
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree import relisting
@@ -105,9 +105,10 @@ class _ThenRows(msgspec.Struct, frozen=True, array_like=True, tag="rows"):
         order = msgspec.msgpack.decode(self.params, type=_Order)
         output: Output = order.run(job, inputs)
         sets = {name: Candidates.of(picks) for name, picks in unpack(output.table).items()}
+        leads = sets.pop(LEADS, None)
         if self.rows:
             rows, passes = partial(idle_picks.rows_in, job, inputs.tables("kept")), avoid.check(job, inputs)
-            sets = relisting.with_relisted_from(problem_of(job, inputs), sets, rows, self.rows, passes)
+            sets = relisting.with_relisted_from(problem_of(job, inputs), sets, rows, self.rows, passes, leads)
         mended = idle_picks.replacing(job, inputs, inputs.tables("kept"))
         round = msgspec.msgpack.decode(output.report, type=Round)
         return for_scoring(
