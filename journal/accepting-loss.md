@@ -76,7 +76,11 @@ After a lost segment an import starts over under a new number. Sending its parts
 The segments' names tell their collection, but the disks also have replaced files and those of failed seals. Each partition takes the newest file, then each time the
 one that reaches furthest back, and the result counts only if it has the head's rows and checksum.
 That first guess [failed beside a backup](bugs/lost-layout-beside-backup.md), so a partition now tries others until it has the manifest's count. Each snapshot is checked against its own digest.
-If a segment is lost too, nothing can be proven and all sealed rows go. A checksum for each partition, in the manifest, would bound that; it was left for the regrouping of partitions.
+If a segment was lost too, nothing could be proven at first, and all sealed rows went. The layout now has a checksum for each partition, and the head 32 bits of each,
+or of each of 1,024 runs of them. So only the partitions whose checksum is wrong go, by tombstones, and a snapshot from before the lost segment stays.
+The first plan put the checksums in the manifest. But whatever takes five copies of the layout may take the manifest too, and the head is in etcd.
+A count alone would not do: without a segment that only replaced rows, the counts are right and the vectors old. The head grows by at most 5.5 kB.
+A collection from 0.4.0 gets its checksums from the migration, or from its next seal if that comes first. Until then it has only the one proof.
 The case is rare, since a layout has five copies and the steward writes it again from memory as soon as none is within reach.
 
 ## Old snapshots

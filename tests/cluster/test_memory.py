@@ -61,7 +61,7 @@ def test_a_merge_stays_within_the_memory_of_its_box(start_cluster):
         rows.send(range(first, stop), rows.vectors(stop - first))
         rows.call("POST", "/snapshots", {})
     with repeated(lambda: sum(node.memory_full_info().uss for node in nodes)) as held:
-        eventually(lambda: len(rows.layout().partitions[0].segments) == 1, 180, "the merge")
+        eventually(lambda: len(rows.layout().tablets[0].segments) == 1, 180, "the merge")
     assert max(held) <= 1.1 * (256 << 20)
 
 

@@ -124,7 +124,7 @@ async def test_a_task_that_waits_for_its_turn_follows_its_files(start_cluster):
     rows = Tracked(cluster, partitions=1)
     rows.insert(range(300))
     rows.snapshot("v1")
-    (old,) = (await asyncio.to_thread(rows.layout)).partitions[0].segments
+    (old,) = (await asyncio.to_thread(rows.layout)).tablets[0].segments
     board = Board(cluster.dir / "box", 1, 1 << 40)
     beating = asyncio.create_task(board.run())
 

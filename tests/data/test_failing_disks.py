@@ -33,7 +33,7 @@ def test_status_names_a_node_on_which_opening_a_file_hangs(start_cluster):
     points = Tracked(cluster, partitions=1)
     points.insert(range(10))
     points.snapshot("v1")
-    name = points.layout().partitions[0].segments[0].file.name
+    name = points.layout().tablets[0].segments[0].file.name
     (path,) = eventually(lambda: [each for each in copies(cluster, nodes=["node-0"]) if each.stem == name])
     os.mkfifo(pipe := path.with_name("pipe"))
     pipe.rename(path)  # it has changed, so the node opens it
@@ -52,7 +52,7 @@ def test_a_segment_of_the_second_format_is_copied_as_it_is(start_cluster):
     points.snapshot("v1")
     points.delete(range(50))
     points.snapshot("v2")
-    name = points.layout().partitions[0].segments[-1].file.name
+    name = points.layout().tablets[0].segments[-1].file.name
 
     def contents():
         return [path.read_bytes() for path in copies(cluster, "segment") if path.stem == name]

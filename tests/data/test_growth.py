@@ -39,7 +39,7 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
         has_its_frame()
         points.insert([step, 10_000 + step])
         last = points.snapshot()
-    assert all(len(partition.segments) <= 9 for partition in points.layout().partitions)
+    assert all(len(partition.segments) <= 9 for partition in points.layout().tablets)
     steward = Stepper(cluster).take_over()
     for round in (0, 1, 3, 4, 5):
         points.call("DELETE", f"/snapshots/v{round}")
@@ -64,7 +64,7 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
     steward.run_until(lambda: [found["name"] for found in points.call("GET", "/snapshots")] == ["v2", last])
 
     def segments():
-        return [segment for partition in points.layout().partitions for segment in partition.segments]
+        return [segment for partition in points.layout().tablets for segment in partition.segments]
 
     # The rows of v2 and of today. The 60 that small inserts replaced are too few to be worth a merge.
     steward.run_until(lambda: sum(segment.versions for segment in segments()) <= 10_000 + 10_060 + 60)

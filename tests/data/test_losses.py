@@ -124,7 +124,7 @@ def test_a_lost_segment_is_named_stops_writes_and_is_given_up(cluster, make):
     before = points.select(3)
     gone = in_partition(tracked, 1, range(LARGE))
     tracked.insert([LARGE], request_id="early")
-    lose(tracked, tracked.layout().partitions[1].segments[0].file)
+    lose(tracked, tracked.layout().tablets[1].segments[0].file)
 
     (loss,) = [each for each in cluster.status()["losses"] if each["collection"] == tracked.name]
     assert (loss["state"], loss["rows"], loss["of_rows"]) == ("lost", len(gone), LARGE)
@@ -163,7 +163,7 @@ def test_a_lost_segment_is_named_stops_writes_and_is_given_up(cluster, make):
 
 def test_writes_stay_refused_while_a_holder_that_had_no_copy_is_silent(cluster, make):
     tracked = make()
-    lose(tracked, file := tracked.layout().partitions[0].segments[0].file)
+    lose(tracked, file := tracked.layout().tablets[0].segments[0].file)
     cluster.kill(file.holders[0])
     assert losses(tracked)
     try:
@@ -190,7 +190,7 @@ def test_a_lost_segment_that_only_added_rows_takes_no_others(make):
     new = in_partition(tracked, 0, range(LARGE, LARGE + 40))
     tracked.insert(new)
     tracked.snapshot("second")
-    lose(tracked, tracked.layout().partitions[0].segments[1].file)
+    lose(tracked, tracked.layout().tablets[0].segments[1].file)
     went = accept(tracked)
     assert (went.rows, went.doubtful, went.snapshots) == (len(new), 0, ["second"])
     forget(tracked, new, "second")
@@ -205,7 +205,7 @@ def test_rows_under_a_lost_segment_that_outdated_some_are_dropped(make, steward,
     tracked.snapshot("second")
     tracked.insert(newer := older[990:1010])
     tracked.snapshot("third")
-    _, middle, _ = tracked.layout().partitions[0].segments
+    _, middle, _ = tracked.layout().tablets[0].segments
     lose(tracked, middle.file)
     went = accept(tracked)
     assert (went.doubtful, went.snapshots) == (len(older) - len(newer), ["second", "third"])
@@ -216,7 +216,7 @@ def test_rows_under_a_lost_segment_that_outdated_some_are_dropped(make, steward,
     forget(tracked, (), "first")
     monkeypatch.setattr(compaction, "_QUIET_AFTER", -1)
     steward.do("expire", "compact", "expire")
-    assert tracked.layout().partitions[0].dead == 0
+    assert tracked.layout().tablets[0].dead == 0
     check(tracked)
     stored = sum(each.file.size for each, _ in tracked.layout().stored())
     assert 3 * stored <= scan(tracked, LEDGER)[0].record.held["rows"][tracked.info["owner"]] < 3.3 * stored
@@ -228,7 +228,7 @@ def test_rows_above_a_lost_old_segment_stay(make):
     tracked.insert(older[:10])
     tracked.delete(older[10:20])
     tracked.snapshot("second")
-    lose(tracked, tracked.layout().partitions[0].segments[0].file)
+    lose(tracked, tracked.layout().tablets[0].segments[0].file)
     went = accept(tracked)
     assert (went.rows, went.doubtful) == (len(older) - 20, 0)
     forget(tracked, older[10:], "first", "second")
@@ -242,8 +242,8 @@ def test_a_lost_segment_that_partitions_share(make, steward, which):
     tracked.snapshot("second")
     layout = tracked.layout()
     assert shares_files(layout)
-    assert len(layout.partitions) == 4
-    lose(tracked, layout.partitions[0].segments[which].file)
+    assert layout.partitions == 4
+    lose(tracked, layout.tablets[0].segments[which].file)
     gone = in_partition(tracked, 0, [range(LARGE), range(LARGE, LARGE + 100)][which])
     went = accept(tracked)
     assert (went.files, went.rows, went.partitions) == (1, len(gone), [0, 1])
@@ -253,7 +253,7 @@ def test_a_lost_segment_that_partitions_share(make, steward, which):
     assert not shares_files(tracked.layout())
     tracked.insert(range(2 * LARGE + 200))
     check(tracked)
-    assert len(tracked.layout().partitions) == 8
+    assert tracked.layout().partitions == 8
 
 
 def test_lost_batches_take_only_the_rows_that_they_touched_in_their_order(make):
@@ -331,7 +331,7 @@ def test_a_purge_that_waited_for_a_lost_segment_leaves_nothing(cluster, make, st
     picked.wait()
     vectors = [tracked.rows[zero[7]], tracked.rows[one[7]]]
     start_purge(tracked, [zero[7], one[7]])
-    lose(tracked, tracked.layout().partitions[0].segments[1].file)
+    lose(tracked, tracked.layout().tablets[0].segments[1].file)
     with pytest.raises(Unavailable):  # this binds the purge to an epoch
         tracked.call("POST", "/snapshots", {}, patience=0)
     accept(tracked)
@@ -339,7 +339,7 @@ def test_a_purge_that_waited_for_a_lost_segment_leaves_nothing(cluster, make, st
     forget(tracked, zero, "first", "second")
     check(tracked)
     assert not any(has_bytes(cluster, vector) for vector in vectors)
-    assert sum(each.dead for each in tracked.layout().partitions) == 0
+    assert sum(each.dead for each in tracked.layout().tablets) == 0
     with pytest.raises(NotFound, match="purge"):
         picked.wait()
 
@@ -370,7 +370,7 @@ def test_an_import_that_has_lost_rows_ends_only_when_it_has_been_run_again(clust
     first = run().import_id
     if sealed:
         points.snapshot(partial=True)
-    lose(tracked, tracked.layout().partitions[0].segments[0].file if sealed else waiting(tracked)[1])
+    lose(tracked, tracked.layout().tablets[0].segments[0].file if sealed else waiting(tracked)[1])
     assert accept(tracked).imports == [first]
     with pytest.raises(Conflict, match="run the import again"):
         points.finish_import(first)
@@ -439,7 +439,7 @@ def test_a_lost_layout_is_found_beside_the_replaced_segments_of_a_backup(
     tracked.delete(ids[deleted])
     tracked.snapshot("third")
     steward.do("expire", "compact")
-    assert not any(each.dead for each in tracked.layout().partitions)
+    assert not any(each.dead for each in tracked.layout().tablets)
     steward.run_until(lambda: steward.seconds > 45, what="the tombstones to leave the disks")
     lose_layout(tracked)
     went = accept(tracked)
@@ -448,16 +448,36 @@ def test_a_lost_layout_is_found_beside_the_replaced_segments_of_a_backup(
     check(tracked)
 
 
-def test_a_lost_layout_whose_rows_cannot_be_proven_takes_them_all(make):
+@pytest.mark.parametrize("change", ["delete", "insert"])
+@pytest.mark.parametrize("with_manifest", [False, True])
+def test_a_layout_that_is_lost_with_a_segment_takes_only_that_partition(make, change, with_manifest):
     tracked = make()
-    tracked.delete(in_partition(tracked, 0, range(10)))
+    older = in_partition(tracked, 0, range(LARGE))
+    getattr(tracked, change)(older[:10])  # after an insert the counts are the same without its segment
     tracked.snapshot("second")
-    sealed = list(tracked.rows)
     tracked.insert([-1])
-    lose_layout(tracked, tracked.layout().partitions[0].segments[1].file)
-    assert accept(tracked).rows == len(sealed)
-    forget(tracked, sealed, "first", "second")
+    manifests = blobs(tracked, f"epochs/{tracked.info['uid']}") if with_manifest else []
+    lose_layout(tracked, tracked.layout().tablets[0].segments[1].file, *manifests)
+    went = accept(tracked)
+    assert (went.rows, went.partitions, went.snapshots) == (len(tracked.rows.keys() & older), [0], ["second"])
+    forget(tracked, older, "second")
+    check(tracked)  # and the first snapshot is whole
+
+
+def test_a_layout_that_is_lost_with_a_segment_during_a_purge(cluster, make, steward):
+    tracked = make(seed=3, split_at=3010)
+    tracked.insert(range(LARGE, LARGE + 100))
+    tracked.snapshot("second")
+    zero, one = (in_partition(tracked, index, tracked.rows) for index in (0, 1))
+    vectors = [tracked.rows[zero[7]], tracked.rows[one[7]]]
+    start_purge(tracked, [zero[7], one[7]])
+    tracked.snapshot("third")
+    lose_layout(tracked, tracked.layout().tablets[0].segments[1].file)
+    assert accept(tracked).partitions == [0, 1]
+    steward.until("done")
+    forget(tracked, zero, "first", "second", "third")
     check(tracked)
+    assert not any(has_bytes(cluster, vector) for vector in vectors)
 
 
 def test_lost_manifests_and_frames_are_made_again_unasked(cluster, make, steward):
@@ -527,7 +547,7 @@ def test_a_job_that_has_lost_its_result_says_so_and_one_that_has_lost_a_list_kee
 def test_a_late_request_does_not_accept_a_later_loss(cluster, make):
     tracked = make()
     now = tracked.http.request("GET", tracked.path).headers["Medoid-Now"]
-    file = tracked.layout().partitions[0].segments[0].file
+    file = tracked.layout().tablets[0].segments[0].file
     cluster.kill(file.holders[0])
     cluster.up()
     lose(tracked, file)
@@ -556,8 +576,8 @@ def test_silent_nodes_keep_their_files_and_a_removed_disk_that_returns_changes_n
     tracked.snapshot("first")
     gone = in_partition(tracked, 0, range(LARGE))
     layout = tracked.layout()
-    holders = layout.partitions[0].segments[0].file.holders
-    if set(holders) == set(layout.partitions[1].segments[0].file.holders):
+    holders = layout.tablets[0].segments[0].file.holders
+    if set(holders) == set(layout.tablets[1].segments[0].file.holders):
         gone = list(range(LARGE))
 
     def remove(name):  # the command would delete a local node's folder too
@@ -602,7 +622,7 @@ def test_a_backup_after_a_loss_restores_what_was_left(start_cluster, tmp_path):
     tracked = Tracked(cluster, partitions=2)
     tracked.insert(range(LARGE))
     tracked.snapshot("first")
-    lose(tracked, tracked.layout().partitions[0].segments[0].file)
+    lose(tracked, tracked.layout().tablets[0].segments[0].file)
     accept(tracked)
     forget(tracked, in_partition(tracked, 0, range(LARGE)), "first")
     cluster.run("catalog", "backup", tmp_path / "backup")

@@ -8,7 +8,7 @@ from tests.support.cluster import eventually
 
 
 def is_at_home_on(points, nodes):
-    partitions = points.layout().partitions
+    partitions = points.layout().tablets
     firsts = Counter(partition.homes[0] for partition in partitions)
     return firsts == dict.fromkeys(nodes, len(partitions) // len(nodes)) and all(
         set(segment.file.holders) == set(partition.homes) <= set(nodes)

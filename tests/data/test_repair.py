@@ -37,7 +37,7 @@ def select(points):
 
 
 def segment_copies(points, partition=0):
-    name = points.layout().partitions[partition].segments[0].file.name
+    name = points.layout().tablets[partition].segments[0].file.name
     return [path for path in copies(points.cluster, "segment") if path.stem == name]
 
 

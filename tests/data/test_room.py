@@ -61,7 +61,7 @@ def test_deleting_the_only_snapshot_that_holds_deleted_rows_frees_them(cluster, 
     rows.delete(range(1000))
     rows.snapshot("emptied")
     steward.run_until(
-        lambda: rows.layout().partitions[0].pruned.epoch == 4, 120, "a pruning that spares the rows"
+        lambda: rows.layout().tablets[0].pruned.epoch == 4, 120, "a pruning that spares the rows"
     )
     rows.call("DELETE", "/snapshots/large")
     steward.run_until(lambda: stored(rows) < 20_000, 120, "the room")

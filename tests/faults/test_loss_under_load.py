@@ -67,7 +67,7 @@ def test_no_outdated_row_is_served_after_a_loss_under_load(start_cluster):
         work = [pool.submit(take_snapshots), *(pool.submit(each.run, accepted, stop) for each in writers)]
         try:
             let_them_write()
-            holders = list(tracked.layout().partitions[0].segments[0].file.holders)
+            holders = list(tracked.layout().tablets[0].segments[0].file.holders)
             cluster.kill(*holders)
             tracked.http.call("POST", "/v1/nodes/remove", message={"names": holders})
             went = points.accept_loss()

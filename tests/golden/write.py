@@ -38,7 +38,7 @@ def write_data():
         _leave_an_import_unfinished(cluster, client)
         unsealed = {name: _write_through_last_snapshot(client, name) for name in history.COLLECTIONS}
         client.collection("words").delete_snapshot(history.DELETED_SNAPSHOT)
-        eventually(lambda: all(each.pruned.epoch for each in _partitions(cluster, "words")), 120, "a merge")
+        eventually(lambda: all(each.pruned.epoch for each in _tablets(cluster, "words")), 120, "a merge")
         jobs = [
             client.collection("numbers").submit(
                 20, snapshot="second", given=[10, 20], where="score > 150", columns=["label"], seed=1
@@ -52,7 +52,7 @@ def write_data():
             "snapshots": {name: client.collection(name).snapshots() for name in history.COLLECTIONS},
         }
         cluster.run("catalog", "backup", FOLDER / "backup.json")
-        assert all(len(each.segments) > 1 for each in _partitions(cluster, "numbers"))
+        assert all(len(each.segments) > 1 for each in _tablets(cluster, "numbers"))
         for name, steps in unsealed.items():
             _play(client.collection(name), steps)
         folder.save(cluster, FOLDER)
@@ -87,13 +87,13 @@ def _leave_an_import_unfinished(cluster, client):
     http.call("POST", f"{path}/rows", message=rows, query={"import_id": begun["import_id"], "part": 1})
 
 
-def _partitions(cluster, name):
+def _tablets(cluster, name):
     async def read():
         async with coordinator(cluster) as data:
             collection = (await data.collections.get(name)).record
             return await data.layouts.load(collection.uid, (await data.layouts.head(collection)).record)
 
-    return asyncio.run(read()).partitions
+    return asyncio.run(read()).tablets
 
 
 if __name__ == "__main__":

@@ -270,6 +270,7 @@ def mended(saved: Saved, mend: Mend) -> Saved:
             layout=mend.replaced[head.layout.name],
             rows=head.rows - mend.removed_at(head.epoch),
             checksum=(head.checksum - mend.checksum) % MODULUS,
+            range_checksums=b"",
         )
         blobs[manifest_name(uid, head.epoch)] = mend.manifest
     snapshots = {key: each for key, each in saved.snapshots.items() if not mend.removed_at(each.epoch)}

@@ -80,6 +80,12 @@ class Head(_Splittable, frozen=True, kw_only=True):
     layout: File | None = None
     replaced: dict[int, int] = {}
     """For each unfinished import, its sealed rows whose ID was there already."""
+    range_checksums: bytes = b""
+    """Those of its layout. If that is lost, they tell which partitions have been found again."""
+
+    @property
+    def least_format(self) -> int:
+        return 5 if self.range_checksums else super().least_format
 
 
 class Batch(_Splittable, frozen=True, kw_only=True):

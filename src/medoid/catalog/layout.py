@@ -1,11 +1,21 @@
 """The two records that are too large for etcd, and are kept in files that it points to."""
 
-from collections.abc import Iterator, Sequence
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Self
 
 import msgspec
+import numpy as np
+from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
+from medoid.catalog import records
 from medoid.catalog.data import File
+from medoid.rows.digest import MODULUS, Tally
+from medoid.rows.placement import Span
+
+_WITH_TABLETS = 5  # the format
+_MOST_RANGES = 1024
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -13,7 +23,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     versions: int
     first_epoch: int
     shared: bool = False
-    """It is from before a split, so its rows and `versions` are those of other partitions too."""
+    """It is from before a split, so its rows and `versions` are those of other tablets too."""
     tombstones: int = 0
     """Those of its versions that take next to no room."""
 
@@ -26,39 +36,178 @@ class Pruned(msgspec.Struct, frozen=True, array_like=True, gc=False):
     snapshots: int = 0
 
 
-class Partition(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Tablet(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A run of neighbouring partitions whose rows are in the same files."""
+
+    span: Span
+    counts: tuple[int, ...]
+    """The live rows of each of its partitions."""
+    checksums: tuple[int, ...] | None = None
+    """The totals of those rows' checksums. They are not known until the upgrade from 0.4.0 is finished."""
     homes: tuple[str, ...] = ()
     """The nodes that should hold its segments, first choice first."""
     segments: tuple[Segment, ...] = ()
     """Oldest first."""
-    rows: int = 0
     changed: int = 0
     """The last epoch that changed its rows."""
     pruned: Pruned = Pruned()
+
+    @property
+    def rows(self) -> int:
+        return sum(self.counts)
 
     @property
     def dead(self) -> int:
         """Stored versions that are not live rows; more than that while it shares segments."""
         return sum(segment.versions for segment in self.segments) - self.rows
 
+    def with_tally(self, tally: Tally) -> Self:
+        return replace(self, counts=tally.counts, checksums=tally.checksums)
+
+    def plus(self, change: Tally, sign: int = 1) -> Self:
+        """With those live rows more, or fewer."""
+        counts = tuple(old + sign * more for old, more in zip(self.counts, change.counts, strict=True))
+        checksums = self.checksums and tuple(
+            (old + sign * more) % MODULUS for old, more in zip(self.checksums, change.checksums, strict=True)
+        )
+        return replace(self, counts=counts, checksums=checksums)
+
+    def cut(self, widths: Sequence[int]) -> list["Tablet"]:
+        """Into parts of so many partitions. They share its segments until compaction gives them their own."""
+        if len(widths) == 1:
+            return [self]
+        first, _, partitions = self.span
+        shared = tuple(replace(segment, shared=True) for segment in self.segments)
+        return [
+            Tablet(
+                Span(first + start, first + stop, partitions),
+                self.counts[start:stop],
+                self.checksums and self.checksums[start:stop],
+                self.homes,
+                shared,
+                self.changed,
+            )
+            for start, stop in itertools.pairwise(itertools.accumulate(widths, initial=0))
+        ]
+
 
 class Layout(msgspec.Struct, frozen=True):
     """Where a collection's rows are now. Every seal, compaction and repair writes a new one."""
 
-    partitions: tuple[Partition, ...]
+    tablets: tuple[Tablet, ...]
     placed_on: str = ""
     """Stands for the set of nodes over which the homes were dealt."""
+
+    @property
+    def partitions(self) -> int:
+        return self.tablets[0].span.partitions if self.tablets else 0
+
+    @property
+    def has_checksums(self) -> bool:
+        """One without them is as release 0.4.0 reads it: each of its tablets is one partition."""
+        return all(tablet.checksums for tablet in self.tablets)
+
+    def by_partition(self) -> list[int]:
+        """The number of each partition's tablet."""
+        return [at for at, tablet in enumerate(self.tablets) for _ in tablet.counts]
+
+    def partition_homes(self) -> list[tuple[str, ...]]:
+        return [tablet.homes for tablet in self.tablets for _ in tablet.counts]
+
+    def with_homes(self, homes: Sequence[tuple[str, ...]], placed_on: str) -> "Layout":
+        """Given for each partition. A tablet is cut wherever they change."""
+        if len(homes) != self.partitions:  # it has been split meanwhile
+            return self
+        tablets: list[Tablet] = []
+        for tablet in self.tablets:
+            runs = [list(run) for _, run in itertools.groupby(homes[tablet.span.first : tablet.span.stop])]
+            parts = tablet.cut([len(run) for run in runs])
+            tablets += (replace(part, homes=run[0]) for part, run in zip(parts, runs, strict=True))
+        return Layout(tuple(tablets), placed_on)
+
+    def with_files(self, moved: Mapping[File, File]) -> "Layout":
+        """A file whose holders have changed since it was seen is no key of `moved`, and is left alone."""
+        tablets = (
+            replace(t, segments=tuple(replace(s, file=moved.get(s.file, s.file)) for s in t.segments))
+            for t in self.tablets
+        )
+        return replace(self, tablets=tuple(tablets))
+
+    def range_checksums(self) -> bytes:
+        """For the head."""
+        if not self.has_checksums:
+            return b""
+        return range_checksums([each for tablet in self.tablets for each in tablet.checksums or ()]).tobytes()
 
     def stored(self) -> Iterator[tuple[Segment, tuple[str, ...]]]:
         """Each segment once, with its homes. A shared one has none: it stays where it is."""
         shared = set()
-        for partition in self.partitions:
-            for segment in partition.segments:
+        for tablet in self.tablets:
+            for segment in tablet.segments:
                 if not segment.shared:
-                    yield segment, partition.homes
+                    yield segment, tablet.homes
                 elif segment.file.name not in shared:
                     shared.add(segment.file.name)
                     yield segment, ()
+
+
+def ranges_of(partitions: int) -> np.ndarray:
+    """The range that each partition is in. A head, which must stay small, has a checksum for each range."""
+    return np.arange(partitions) * min(partitions, _MOST_RANGES) // partitions
+
+
+def range_checksums(checksums: Sequence[int]) -> np.ndarray:
+    """From those of the partitions."""
+    starts = np.flatnonzero(np.diff(ranges_of(len(checksums)), prepend=-1))
+    return np.add.reduceat(np.array(checksums, np.uint64), starts).astype("<u4")
+
+
+class _Partition(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    homes: tuple[str, ...] = ()
+    segments: tuple[Segment, ...] = ()
+    rows: int = 0
+    changed: int = 0
+    pruned: Pruned = Pruned()
+
+
+class _Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    partitions: tuple[_Partition, ...] = ()
+    """Up to release 0.4.0."""
+    tablets: tuple[tuple[Tablet, tuple[int, ...]], ...] = ()
+    """Each without its segments, and their places in `segments`, since thousands may share one."""
+    segments: tuple[Segment, ...] = ()
+    placed_on: str = ""
+
+
+def encode_layout(layout: Layout) -> bytes:
+    if not layout.has_checksums:
+        assert len(layout.tablets) == layout.partitions
+        partitions = (_Partition(t.homes, t.segments, t.rows, t.changed, t.pruned) for t in layout.tablets)
+        return records.encode(_Stored(partitions=tuple(partitions), placed_on=layout.placed_on))
+    places: dict[Segment, int] = {}
+    tablets = tuple(
+        (
+            replace(tablet, segments=()),
+            tuple(places.setdefault(segment, len(places)) for segment in tablet.segments),
+        )
+        for tablet in layout.tablets
+    )
+    stored = _Stored(tablets=tablets, segments=tuple(places), placed_on=layout.placed_on)
+    return records.encode(stored, _WITH_TABLETS)
+
+
+def decode_layout(content: bytes) -> Layout:
+    stored = records.decode(content, _Stored)
+    count = len(stored.partitions)
+    old = (
+        Tablet(Span.of(at, count), (each.rows,), None, each.homes, each.segments, each.changed, each.pruned)
+        for at, each in enumerate(stored.partitions)
+    )
+    new = (
+        replace(tablet, segments=tuple(stored.segments[at] for at in places))
+        for tablet, places in stored.tablets
+    )
+    return Layout((*old, *new), stored.placed_on)
 
 
 def mean_width(segments: Sequence[Segment]) -> float:
@@ -68,18 +217,19 @@ def mean_width(segments: Sequence[Segment]) -> float:
 
 
 class Manifest(msgspec.Struct, frozen=True):
-    """Each partition's `rows` and `changed` at one epoch. It names no files, so it never changes."""
+    """Each partition's live rows, and its tablet's `changed`. It names no files, so it never changes."""
 
     rows: tuple[int, ...]
     changed: tuple[int, ...]
 
     @classmethod
     def of(cls, layout: Layout) -> "Manifest":
-        return cls(tuple(p.rows for p in layout.partitions), tuple(p.changed for p in layout.partitions))
+        rows = itertools.chain.from_iterable(tablet.counts for tablet in layout.tablets)
+        return cls(tuple(rows), tuple(tablet.changed for tablet in layout.tablets for _ in tablet.counts))
 
 
 def empty_layout(partitions: int) -> Layout:
-    return Layout((Partition(),) * partitions)
+    return Layout(tuple(Tablet(Span.of(at, partitions), (0,)) for at in range(partitions)))
 
 
 def manifest_name(uid: str, epoch: int) -> str:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from medoid.catalog import records
 from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.holds import HOLDS, Hold, Identity, decode_hold, latest, part_of
-from medoid.catalog.layout import Layout
+from medoid.catalog.layout import decode_layout
 from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name, name_mark
 from medoid.coordinator.data.purges import former_purges
@@ -128,8 +128,8 @@ class Leftovers:
             found.needed.update(needed := found.mends[-1].held(named))
             for each in needed if uid and uid not in found.epochs else ():  # release 0.2.0 wrote no label
                 if "-layout-" in each and each in self._places:
-                    layout = records.decode(await self._last.read(each), Layout)
-                    found.epochs[uid] = max(partition.changed for partition in layout.partitions)
+                    layout = decode_layout(await self._last.read(each))
+                    found.epochs[uid] = max(tablet.changed for tablet in layout.tablets)
         return found
 
     async def _read(self, name: str) -> bytes | None:

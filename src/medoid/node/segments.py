@@ -15,7 +15,7 @@ from medoid.node.shelf import Shelf
 from medoid.protocol.copies import COPIES
 from medoid.protocol.fetching import cut, fetch_many
 from medoid.protocol.files import Built, Compact, Erase, FileRef, MadeFrom, Put, Seal, Spread, Trace, Traces
-from medoid.rows.digest import total
+from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
@@ -132,9 +132,11 @@ class Segments:
         def look() -> Traces:
             found = [each[ID].filter(segment.to_purge(each, wanted, asked.through)) for each in keys]
             ids = pa.concat_arrays([each.combine_chunks() for each in found])
+            live = segment.live_purged(keys, wanted, asked.through, asked.span)
             return Traces(
                 changes=segment.lifetimes(keys, wanted, asked.through),
-                checksum=total(segment.live_checksums(keys, wanted, asked.through)),
+                checksum=sum(live.checksums) % MODULUS,
+                by_partition=live,
                 ids=np.flatnonzero(pc.is_in(wanted[ID], ids)).tolist(),
                 files=[file.name for file, each in zip(asked.segments, found, strict=True) if len(each)],
             )

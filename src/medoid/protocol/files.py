@@ -3,6 +3,7 @@
 import msgspec
 
 from medoid.net.wire import Rpc
+from medoid.rows.digest import Tally
 from medoid.rows.placement import Span
 from medoid.rows.schema import Schema
 from medoid.storage.preparing import Prepared, Shape
@@ -45,7 +46,7 @@ class PartitionRef(msgspec.Struct, frozen=True, kw_only=True):
     index: int
     rows: int
     size: int
-    """Bytes in its files."""
+    """About how many bytes of its files are its own."""
     holders: tuple[str, ...]
     """The names of the nodes that store it, first choice first."""
     epoch: int
@@ -213,11 +214,12 @@ class MadeFrom(msgspec.Struct, frozen=True):
 
 
 class Trace(msgspec.Struct, frozen=True):
-    """Look through one partition for what a purge of the IDs in the bulk must erase."""
+    """Look through one tablet for what a purge of the IDs in the bulk must erase."""
 
     through: int
     """The last epoch that the purge covers."""
     segments: list[FileRef]
+    span: Span = Span()
 
 
 class Traces(msgspec.Struct, frozen=True):
@@ -229,6 +231,12 @@ class Traces(msgspec.Struct, frozen=True):
     """The places in the bulk of the IDs that have any."""
     files: list[str]
     """The segments that have any."""
+    by_partition: Tally | None = None
+    """Release 0.4.0 does not say, and is only asked about single partitions."""
+
+    @property
+    def live(self) -> Tally:
+        return self.by_partition or Tally((sum(self.changes.values()),), (self.checksum,))
 
 
 class Erase(msgspec.Struct, frozen=True):

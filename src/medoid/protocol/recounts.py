@@ -1,9 +1,9 @@
-"""The questions that a node answers about the segments which survive a loss."""
+"""The questions that a node answers from segments' keys, after a loss or for a split."""
 
 import msgspec
 
 from medoid.net.wire import Rpc
-from medoid.protocol.files import FileRef, Piece
+from medoid.protocol.files import Piece
 
 
 class Recount(msgspec.Struct, frozen=True):
@@ -30,14 +30,14 @@ class LiveIds(msgspec.Struct, frozen=True):
 
 
 class Extent(msgspec.Struct, frozen=True):
-    """The least and the greatest of a segment's hashes and epochs."""
-
-    hashes: tuple[int, int]
-    epochs: tuple[int, int]
+    first_epoch: int
+    last_epoch: int
     versions: int
     tombstones: int
 
 
-RECOUNT = Rpc("recount", Recount, Totals)
+RECOUNT = Rpc("recount", Recount, list[Totals])
+"""For each partition of the span."""
 LIVE_IDS = Rpc("live-ids", LiveIds, type(None))
-EXTENT = Rpc("extent", FileRef, Extent)
+EXTENTS = Rpc("extents", Piece, dict[int, Extent])
+"""Of one segment, in each partition that it has versions of."""

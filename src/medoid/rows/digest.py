@@ -4,16 +4,34 @@ It is built on a sum of one checksum for each row, so a write changes it without
 It tells accidents apart, and is no proof against forgery. Stored data depends on it, so it never changes.
 """
 
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 import pyarrow as pa
 from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
 
-from medoid.rows.placement import hash_ids, mix
+from medoid.rows.placement import Span, hash_ids, mix, partition_of
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, VECTOR, Schema, to_matrix
 
 MODULUS = 1 << 64
+
+
+class Tally(NamedTuple):
+    """For each partition of a span, a number of rows and the total of their checksums."""
+
+    counts: tuple[int, ...]
+    checksums: tuple[int, ...]
+
+    @classmethod
+    def of(cls, span: Span, hashes: np.ndarray, sums: np.ndarray, signs: np.ndarray | int = 1) -> "Tally":
+        """Of rows with these hashes and checksums. Those with the sign -1 are taken away."""
+        places, signs = partition_of(hashes, span.partitions) - span.first, np.asarray(signs, np.int64)
+        counts, totals = np.zeros(span.width, np.int64), np.zeros(span.width, np.uint64)
+        np.add.at(counts, places, signs)
+        np.add.at(totals, places, sums * signs.view(np.uint64))  # modulo 2**64
+        return cls(tuple(counts.tolist()), tuple(totals.tolist()))
 
 
 def checksums(rows: pa.Table | Ragged) -> np.ndarray:

@@ -93,6 +93,19 @@ class Span(NamedTuple):
     def of(cls, index: int, partitions: int) -> "Span":
         return cls(index, index + 1, partitions)
 
+    @property
+    def width(self) -> int:
+        return self.stop - self.first
+
+    @property
+    def named(self) -> str:
+        """For messages."""
+        return f"partition {self.first}" if self.width == 1 else f"partitions {self.first} to {self.stop - 1}"
+
+    def doubled(self, times: int) -> "Span":
+        """The same hashes, after so many splits."""
+        return Span(self.first << times, self.stop << times, self.partitions << times)
+
     def rows_of(self, table: pa.Table) -> slice:
         """The span's rows of a table that is sorted by HASH."""
         return slice(*_rows_before(table[HASH].to_numpy(), np.array(self[:2]), self.partitions).tolist())

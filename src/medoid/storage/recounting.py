@@ -1,12 +1,13 @@
 """What can be told from segments' keys alone, once other files are lost."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
 
+from medoid.rows.placement import Span
 from medoid.rows.schema import HASH, ID
-from medoid.storage.segment import CHECKSUM, DELETED, EPOCH, WIDTH, group_by_id
+from medoid.storage.segment import CHECKSUM, DELETED, EPOCH, WIDTH, group_by_id, join
 
 _FINGERPRINT = np.dtype("<u4")
 
@@ -23,6 +24,12 @@ def least_hashes(prints: bytes | memoryview) -> np.ndarray:
 
 def _tops(hashes: np.ndarray) -> np.ndarray:
     return (hashes >> np.uint64(32)).astype(_FINGERPRINT)
+
+
+def by_partition(keys: Sequence[pa.Table], span: Span) -> Iterator[pa.Table]:
+    """The segments' keys end to end, for each partition of the span."""
+    for index in range(span.first, span.stop):
+        yield join([Span.of(index, span.partitions).cut(each) for each in keys])
 
 
 def totals(versions: pa.Table, epochs: Sequence[int]) -> list[list[int]]:

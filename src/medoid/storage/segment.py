@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.rows import ragged
+from medoid.rows.digest import Tally
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span, partition_of
 from medoid.rows.ragged import Cells, Ragged
@@ -251,13 +252,12 @@ def to_purge(versions: pa.Table, wanted: pa.Table, through: int) -> np.ndarray:
     return (hidden_since <= through) & pc.is_in(versions[ID], wanted[ID].combine_chunks()).to_numpy()
 
 
-def live_checksums(segments: Sequence[pa.Table], wanted: pa.Table, through: int) -> np.ndarray:
-    """Those of the versions that a purge erases and that are live: in a backup, which lacks its delete."""
-    if not (found := versions_with(segments, wanted[HASH].to_numpy())):
-        return np.zeros(0, np.uint64)
-    versions = join(found)
+def live_purged(segments: Sequence[pa.Table], wanted: pa.Table, through: int, span: Span) -> Tally:
+    """The versions that a purge erases and that are live: in a backup, which lacks its delete."""
+    versions = join(versions_with(segments, wanted[HASH].to_numpy()) or [segments[0][:0]])
     live = versions.take(_live(versions, np.iinfo(np.uint32).max))
-    return live[CHECKSUM].to_numpy()[to_purge(live, wanted, through)]
+    live = live.filter(to_purge(live, wanted, through))
+    return Tally.of(span, live[HASH].to_numpy(), live[CHECKSUM].to_numpy())
 
 
 def without(versions: Ragged, purged: np.ndarray) -> Ragged:

@@ -1,4 +1,4 @@
-"""Having a partition's next segment made by one of its homes."""
+"""Having a tablet's next segment made by one of its homes."""
 
 import asyncio
 from collections import defaultdict
@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
-from medoid.catalog.layout import Partition
+from medoid.catalog.layout import Tablet
 from medoid.catalog.segment_names import segment_kind
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.hedging import Hedges
@@ -45,8 +45,7 @@ class Builds:
 
     async def run(
         self,
-        index: int,
-        partition: Partition,
+        tablet: Tablet,
         rpc: Rpc[M, Built],
         order: Callable[[str, list[Target]], M],
         size: int,
@@ -65,12 +64,12 @@ class Builds:
             file = File(name, built.size, built.digest, built.holders)
             return await self._replicas.completed(file, message.stamp, targets), built
 
-        async with self._node_turns[partition.homes[:1]], self._turns:
+        async with self._node_turns[tablet.homes[:1]], self._turns:
             async with self._gate:  # one start for each turn of the event loop, which inserts share
                 await asyncio.sleep(0)
-            targets = self._replicas.targets(partition.homes)
+            targets = self._replicas.targets(tablet.homes)
             builders = self._replicas.targets(holders) if holders else targets
             attempts = (partial(attempt, builder, targets) for builder in builders[:_BUILDERS])
             return await self._hedges.first_answer(
-                attempts, 3 * patience(size), f"partition {index} cannot be written"
+                attempts, 3 * patience(size), f"{tablet.span.named} cannot be written"
             )

@@ -11,20 +11,21 @@ import pyarrow as pa
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import Batch, Collection, File, Head, Weights
-from medoid.catalog.layout import Layout, Partition, Segment, mean_width
+from medoid.catalog.layout import Layout, Segment, mean_width
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.builds import Builds
-from medoid.coordinator.data.homes import deal, fingerprint
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.splits import Splits
+from medoid.coordinator.data.tablets import first_tablets, homed
 from medoid.coordinator.data.tiers import to_fold
+from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import fetch_many, lay_out
 from medoid.protocol.files import SEAL, SEAL_SPAN, Built, BulkBatch, Seal, Target
-from medoid.rows.digest import MODULUS
+from medoid.rows.digest import MODULUS, Tally
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import Span, partition_offsets
 from medoid.rows.schema import HASH
@@ -41,6 +42,7 @@ class _Sealed(NamedTuple):
 
 class Epochs:
     def __init__(self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
+        self._context = context
         self._peers = context.peers
         self._splits = Splits(context, replicas)
         self._clock = clock
@@ -62,7 +64,8 @@ class Epochs:
         await self._replicas.know(batch.record.file for batch in batches)
         start = await self._layouts.load(collection.uid, head, collection.partitions)
         if head.layout is None:
-            start = await self._first_layout(collection)
+            tablets = first_tablets(collection.partitions, is_known_finished(self._context))
+            start = await homed(self._replicas, collection.uid, tablets)
         async with self._clock.stamp() as stamp:
             sealed = await self._build(collection, head, start, batches, stamp)
             built = _with_segments(start, sealed, head.epoch + 1)
@@ -73,8 +76,8 @@ class Epochs:
                     return None
                 if (new := _with_segments(layout if now.layout else start, sealed, head.epoch + 1)) is None:
                     return None
-                if split:  # upkeep may have changed the files meanwhile, but not the rows
-                    new = split.apply(new, head.epoch + 1)
+                if split and (new := split.apply(new)) is None:
+                    return None
                 replaced = Counter(now.replaced)
                 for item in sealed:
                     replaced.update(item.built.replaced)
@@ -83,7 +86,7 @@ class Epochs:
                     splits=head.splits + (split.times if split else 0),
                     sealed_through=batches[-1].created,
                     schema=collection.schema,
-                    rows=sum(partition.rows for partition in new.partitions),
+                    rows=sum(tablet.rows for tablet in new.tablets),
                     checksum=(now.checksum + sum(item.built.checksum for item in sealed)) % MODULUS,
                     died=now.died + sum(item.built.died for item in sealed),
                     weights=_weights_after(now, layout, sealed),
@@ -91,12 +94,6 @@ class Epochs:
                 ), new
 
             return await self._layouts.update(collection, publish, stamp)
-
-    async def _first_layout(self, collection: Collection) -> Layout:
-        if not (nodes := self._replicas.open_nodes()):
-            raise Unavailable("the cluster has no node that takes files")
-        homes = await asyncio.to_thread(deal, [()] * collection.partitions, nodes, collection.uid)
-        return Layout(tuple(map(Partition, homes)), fingerprint(nodes))
 
     async def _build(
         self,
@@ -106,7 +103,7 @@ class Epochs:
         batches: Sequence[Stored[Batch]],
         stamp: int,
     ) -> list[_Sealed]:
-        ref, count = self._replicas.ref, len(layout.partitions)
+        ref, count = self._replicas.ref, layout.partitions
         bulk = [
             BulkBatch(ref(b.record.file), b.created, b.record.origin, head.splits - b.record.splits)
             for b in batches
@@ -119,7 +116,7 @@ class Epochs:
         builds = Builds(self._peers, self._clock, self._replicas, collection.uid, failures)
 
         async def build(index: int) -> _Sealed:
-            partition, tables = layout.partitions[index], inline.get(index, [])
+            partition, tables = layout.tablets[index], inline.get(index, [])
             size = pulled + sum(map(len, tables))
             fold = to_fold(partition.segments, size)
 
@@ -140,7 +137,7 @@ class Epochs:
                 )
 
             try:
-                file, built = await builds.run(index, partition, rpc, order, size, lay_out(tables))
+                file, built = await builds.run(partition, rpc, order, size, lay_out(tables))
             except Unavailable:
                 self._failed[collection.uid] = index, failures + 1
                 raise
@@ -185,7 +182,7 @@ def _weights_after(head: Head, layout: Layout, sealed: Sequence[_Sealed]) -> Wei
 
 def _with_segments(layout: Layout, sealed: Sequence[_Sealed], epoch: int) -> Layout | None:
     """None if compaction has meanwhile replaced a segment that the seal folded."""
-    partitions = list(layout.partitions)
+    partitions = list(layout.tablets)
     for index, folded, file, built in sealed:
         if not built.versions:
             continue
@@ -196,6 +193,8 @@ def _with_segments(layout: Layout, sealed: Sequence[_Sealed], epoch: int) -> Lay
         first_epoch = folded[0].first_epoch if folded else epoch
         segment = Segment(file, built.versions, first_epoch, tombstones=built.tombstones)
         partitions[index] = msgspec.structs.replace(
-            old, segments=(*old.segments[:kept], segment), rows=old.rows + built.gained, changed=epoch
+            old.plus(Tally((built.gained,), (built.checksum,))),
+            segments=(*old.segments[:kept], segment),
+            changed=epoch,
         )
-    return msgspec.structs.replace(layout, partitions=tuple(partitions))
+    return msgspec.structs.replace(layout, tablets=tuple(partitions))

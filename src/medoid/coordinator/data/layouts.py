@@ -10,7 +10,7 @@ from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import FLOOR, floor_allows
 from medoid.catalog.data import BLOBS, HEADS, Collection, File, Head
 from medoid.catalog.etcd import Etcd, Op
-from medoid.catalog.layout import Layout, Manifest, empty_layout, manifest_name
+from medoid.catalog.layout import Layout, Manifest, decode_layout, empty_layout, encode_layout, manifest_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import NotFound
@@ -41,7 +41,7 @@ class Layouts:
             return empty_layout(partitions)
 
         async def read() -> Layout:
-            return records.decode(bytes(await self._replicas.read(file)), Layout)
+            return decode_layout(bytes(await self._replicas.read(file)))
 
         name, layout = self._latest.get(uid, ("", None))
         if layout is None or name != file.name:
@@ -56,13 +56,14 @@ class Layouts:
         self, uid: str, old: Head, head: Head, layout: Layout, stamp: int
     ) -> tuple[File, list[Op]]:
         """Write the layout's file, and give what a transaction needs to put `head` in place of `old`."""
-        contents: dict[str, object] = {"layout": layout}
+        contents = {"layout": encode_layout(layout)}
         if head.epoch > old.epoch:
-            contents["manifest"] = Manifest.of(layout)
+            contents["manifest"] = records.encode(Manifest.of(layout))
         file, *manifest = await all_of(
-            self._replicas.write(kind, records.encode(record), stamp) for kind, record in contents.items()
+            self._replicas.write(kind, content, stamp) for kind, content in contents.items()
         )
-        ops = [HEADS.put(uid, msgspec.structs.replace(head, layout=file))]
+        head = msgspec.structs.replace(head, layout=file, range_checksums=layout.range_checksums())
+        ops = [HEADS.put(uid, head)]
         return file, ops + [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
 
     async def update(self, collection: Collection, change: Change, stamp: int) -> bool:

@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.catalog.data import Collection, Head
-from medoid.catalog.layout import Layout, Partition, Segment
+from medoid.catalog.layout import Layout, Segment, Tablet
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.hedging import Hedges
@@ -34,7 +34,7 @@ class Findings:
     through: int = 0
     """The last epoch whose versions go."""
     traces: dict[int, Traces] = field(default_factory=dict)
-    """By partition."""
+    """By tablet."""
     files: dict[str, pa.Table] = field(default_factory=dict)
     """The segments that hold any of the rows, by name, each with the IDs that it could hold."""
     clean: set[str] = field(default_factory=set)
@@ -48,15 +48,19 @@ class Findings:
             changes.update(each.changes)
         return changes
 
-    def to_rewrite(self, partition: Partition) -> list[Segment]:
-        return [each for each in partition.segments if each.file.name in self.files]
+    def to_rewrite(self, tablet: Tablet) -> list[Segment]:
+        return [each for each in tablet.segments if each.file.name in self.files]
 
 
-def _by_partition(layout: Layout, wanted: pa.Table) -> dict[int, slice]:
-    """The sorted IDs of each partition that has some, and has segments."""
-    offsets = partition_offsets(wanted[HASH].to_numpy(), len(layout.partitions)).tolist()
-    indexes = np.flatnonzero(np.diff(offsets)).tolist()
-    return {at: slice(offsets[at], offsets[at + 1]) for at in indexes if layout.partitions[at].segments}
+def by_tablet(layout: Layout, rows: pa.Table) -> dict[int, slice]:
+    """Those of the sorted rows that each tablet has, if any."""
+    offsets = partition_offsets(rows[HASH].to_numpy(), layout.partitions)
+    offsets = offsets[[0, *(tablet.span.stop for tablet in layout.tablets)]]
+    return {at: slice(*offsets[at : at + 2].tolist()) for at in np.flatnonzero(np.diff(offsets)).tolist()}
+
+
+def _to_search(layout: Layout, wanted: pa.Table) -> dict[int, slice]:
+    return {at: ids for at, ids in by_tablet(layout, wanted).items() if layout.tablets[at].segments}
 
 
 def live_at(changes: Mapping[int, int], epochs: Sequence[int]) -> list[int]:
@@ -77,9 +81,9 @@ class Search:
         wanted, _ = await asyncio.to_thread(arrange, pa.table({ID: ids}), 1, collection.placement_key)
         head = await self._layouts.head(collection)
         layout = await self._layouts.load(collection.uid, head.record, collection.partitions)
-        changes, parts = Counter[int](), _by_partition(layout, wanted)
-        questions = [(layout.partitions[index].segments, wanted[ids]) for index, ids in parts.items()]
-        for answer in await self._ask(questions, LIFETIMES, lambda files: files):
+        changes, parts = Counter[int](), _to_search(layout, wanted)
+        questions = [(layout.tablets[index], wanted[ids]) for index, ids in parts.items()]
+        for answer in await self._ask(questions, LIFETIMES, lambda files, _: files):
             changes.update(answer)
         return live_at(changes, epochs)
 
@@ -90,31 +94,30 @@ class Search:
         turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
         found: set[str] = set()
 
-        async def look(index: int) -> None:
-            files = tuple(self._replicas.ref(each.file) for each in layout.partitions[index].segments)
-            span = Span.of(index, len(layout.partitions))
+        async def look(tablet: Tablet) -> None:
+            files = tuple(self._replicas.ref(each.file) for each in tablet.segments)
             async with turns:
-                asked, what = MadeFrom(Piece(files, span), prefix, names), f"partition {index}"
+                asked, what = MadeFrom(Piece(files, tablet.span), prefix, names), tablet.span.named
                 found.update((await ask_holders(self._peers, files, MADE_FROM, asked, hedges, what))[0])
 
-        await all_of(look(index) for index, each in enumerate(layout.partitions) if each.rows)
+        await all_of(look(tablet) for tablet in layout.tablets if tablet.rows)
         return found
 
     async def trace(self, layout: Layout, wanted: pa.Table, through: int, clean: set[str]) -> Findings:
         """Look for a purge's sorted IDs. The files in `clean` are known to lack them, and more are added."""
-        found, ask = Findings(layout, through), partial(Trace, through)
+        found = Findings(layout, through)
         segments = [each for each, _ in layout.stored()]
         await self._replicas.know(each.file for each in segments)
         parts = {
             index: ids
-            for index, ids in (_by_partition(layout, wanted) if segments else {}).items()
-            if not clean.issuperset(each.file.name for each in layout.partitions[index].segments)
+            for index, ids in (_to_search(layout, wanted) if segments else {}).items()
+            if not clean.issuperset(each.file.name for each in layout.tablets[index].segments)
         }
         # A file from before a split also has the rows of partitions that no longer list it.
         shared = [each for each in segments if each.shared and each.file.name not in clean]
-        questions = [(layout.partitions[index].segments, wanted[ids]) for index, ids in parts.items()]
-        questions += [((each,), wanted) for each in shared]
-        answers = await self._ask(questions, TRACE, ask)
+        questions = [(layout.tablets[index], wanted[ids]) for index, ids in parts.items()]
+        questions += [(Tablet(Span(), (), segments=(each,)), wanted) for each in shared]
+        answers = await self._ask(questions, TRACE, partial(Trace, through))
         found.traces = dict(zip(parts, answers, strict=False))
         starts = [ids.start for ids in parts.values()] + [0] * len(shared)
         for (_, ids), start, answer in zip(questions, starts, answers, strict=True):
@@ -126,17 +129,21 @@ class Search:
 
     async def _ask(
         self,
-        questions: Sequence[tuple[Sequence[Segment], pa.Table]],
+        questions: Sequence[tuple[Tablet, pa.Table]],
         rpc: Rpc[M, R],
-        message: Callable[[list[FileRef]], M],
+        message: Callable[[list[FileRef], Span], M],
     ) -> list[R]:
-        """For each question, send `message(its segments)` and its IDs to a holder."""
+        """For each question, send `message(its segments, its span)` and its IDs to a holder."""
         turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
 
-        async def ask(segments: Sequence[Segment], ids: pa.Table) -> R:
-            files = [self._replicas.ref(each.file) for each in segments]
+        async def ask(tablet: Tablet, ids: pa.Table) -> R:
+            files = [self._replicas.ref(each.file) for each in tablet.segments]
             async with turns:
                 bulk, what = [encode_table(ids)], f"file {files[0].name}"
-                return (await ask_holders(self._peers, files, rpc, message(files), hedges, what, bulk))[0]
+                return (
+                    await ask_holders(
+                        self._peers, files, rpc, message(files, tablet.span), hedges, what, bulk
+                    )
+                )[0]
 
         return await all_of(ask(*question) for question in questions)

@@ -1,6 +1,5 @@
 """Snapshots: names for epochs, and the files that hold their rows today."""
 
-import itertools
 import secrets
 import time
 
@@ -24,28 +23,27 @@ from medoid.catalog.data import (
     SCHEMAS,
     SNAPSHOTS,
     Collection,
-    File,
     Head,
     SnapshotRecord,
     in_the_way,
 )
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.jobs import JobRecord
-from medoid.catalog.layout import Layout, Manifest, Partition, digest_of, empty_layout, manifest_name
+from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.locating import locate
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.net.loops import breathing
-from medoid.protocol.files import PartitionRef, Piece
+from medoid.protocol.files import PartitionRef
 from medoid.rows.digest import rows_digest
-from medoid.rows.placement import Span
 from medoid.rows.schema import Schema
 
 _WIDE = 512  # bytes of a schema that is not repeated in each snapshot's record
@@ -258,8 +256,10 @@ class Snapshots:
         async def build() -> list[PartitionRef]:
             manifest = await self._manifest(uid, snapshot.epoch, count)
             layout = await self._layouts.load(uid, head.record, count)
-            await self._replicas.know(s.file for partition in layout.partitions for s in partition.segments)
-            return await self._describe(snapshot, manifest, layout)
+            await self._replicas.know(segment.file for segment, _ in layout.stored())
+            return await locate(
+                self._replicas, self._members, uid, layout, manifest, snapshot.epoch, snapshot.schema
+            )
 
         return await self._refs.get((uid, snapshot.epoch, head.revision, self._replicas.version), build)
 
@@ -299,58 +299,10 @@ class Snapshots:
     async def _manifest(self, uid: str, epoch: int, partitions: int) -> Manifest:
         async def read() -> Manifest:
             if not epoch:
-                return Manifest.of(empty_layout(partitions))
+                return Manifest((0,) * partitions, (0,) * partitions)
             return records.decode(bytes(await self._blobs.read(manifest_name(uid, epoch))), Manifest)
 
         return await self._manifests.get((uid, epoch), read)
-
-    async def _describe(self, snapshot: Snapshot, manifest: Manifest, layout: Layout) -> list[PartitionRef]:
-        refs = []
-        anywhere = tuple(target.name for target in self._replicas.targets(key=snapshot.uid, count=3))
-        parts = len(layout.partitions) // len(manifest.rows)
-        async for index in breathing(range(len(manifest.rows))):
-            pieces = self._pieces(layout, range(index * parts, (index + 1) * parts), snapshot.epoch)
-            readers = _readers(layout.partitions[index * parts], index)
-            holders = tuple(name for name in readers if name in self._members.nodes)
-            refs.append(
-                PartitionRef(
-                    index=index,
-                    rows=manifest.rows[index],
-                    size=sum(file.size for piece in pieces for file in piece.segments),
-                    holders=holders or anywhere,
-                    epoch=snapshot.epoch,
-                    schema=snapshot.schema,
-                    pieces=pieces,
-                )
-            )
-        return refs
-
-    def _pieces(self, layout: Layout, parts: range, epoch: int) -> tuple[Piece, ...]:
-        """One for each run of parts that have the same files; and at least one."""
-
-        def files_of(part: int) -> list[File]:
-            return [s.file for s in layout.partitions[part].segments if s.first_epoch <= epoch]
-
-        pieces = []
-        for files, run in itertools.groupby(parts, files_of):
-            if files:
-                alike = list(run)
-                span = Span(alike[0], alike[-1] + 1, len(layout.partitions))
-                pieces.append(Piece(tuple(map(self._replicas.ref, files)), span))
-        return tuple(pieces) or (Piece((), Span()),)
-
-
-def _readers(partition: Partition, index: int) -> tuple[str, ...]:
-    """The nodes with most of the partition on their disks: its homes, unless it is on its way to them."""
-    if not partition.segments:
-        return partition.homes
-    largest = max(partition.segments, key=lambda segment: segment.file.size)
-    holders = largest.file.holders
-    if largest.shared:  # its partitions take turns at being read on each holder
-        return holders[index % len(holders) :] + holders[: index % len(holders)]
-    if holders == partition.homes:
-        return holders
-    return tuple(dict.fromkeys([*(name for name in partition.homes if name in holders), *holders]))
 
 
 def _record(

@@ -1,82 +1,82 @@
 """Doubling a collection's partitions as it grows.
 
-A partition is a range of hashes, and segments are sorted by hash. So a split moves nothing: the parts share
-their parent's segments, each reads only its own range, and compaction gives them their own later.
+A partition is a range of hashes, and segments are sorted by hash. So a split moves nothing: it only counts
+the rows of each half.
 """
 
-import asyncio
 import logging
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from medoid.catalog.data import Collection
-from medoid.catalog.layout import Layout, Partition
+from medoid.catalog.layout import Layout, Tablet
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.homes import Homes, deal, fingerprint
+from medoid.coordinator.data.recounts import Recounter, tally_at
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.tablets import homed
+from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
-from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
-from medoid.protocol.fetching import ask_holders
-from medoid.protocol.files import COUNT, Count, Piece
-from medoid.rows.placement import Span, splits_for
+from medoid.rows.placement import splits_for
 
 log = logging.getLogger(__name__)
-
-_AT_ONCE = 128
 
 
 class Split(NamedTuple):
     times: int
-    rows: list[int]
-    """In each new partition."""
-    homes: list[Homes]
-    placed_on: str
+    """0 if the partitions were only counted, for their checksums."""
+    counted: list[Tablet]
+    """The tablets from before, with their new partitions."""
+    placed: Layout
 
-    def apply(self, layout: Layout, epoch: int) -> Layout:
-        shared = [tuple(replace(s, shared=True) for s in parent.segments) for parent in layout.partitions]
-        parts = (
-            Partition(homes, shared[index >> self.times], rows, changed=epoch)
-            for index, (rows, homes) in enumerate(zip(self.rows, self.homes, strict=True))
-        )
-        return Layout(tuple(parts), self.placed_on)
+    def apply(self, layout: Layout) -> Layout | None:
+        """To one of the same rows, whose files upkeep may have changed. None if it has cut a tablet."""
+        if [each.span.doubled(self.times) for each in layout.tablets] != [each.span for each in self.counted]:
+            return None
+        tablets = [
+            replace(now, span=new.span, counts=new.counts, checksums=new.checksums, changed=new.changed)
+            for now, new in zip(layout.tablets, self.counted, strict=True)
+        ]
+        return Layout(_storable(tablets)).with_homes(self.placed.partition_homes(), self.placed.placed_on)
 
 
 class Splits:
     def __init__(self, context: Context, replicas: Replicas) -> None:
-        self._peers = context.peers
+        self._context = context
         self._replicas = replicas
 
     async def plan(self, collection: Collection, layout: Layout, epoch: int) -> Split | None:
         """The split that the epoch's rows call for. If it cannot be made now, the next seal tries again."""
-        parents = layout.partitions
-        times = splits_for(sum(parent.rows for parent in parents), len(parents), collection.split_at)
-        if not times:
+        times = splits_for(sum(each.rows for each in layout.tablets), layout.partitions, collection.split_at)
+        if not times and (layout.has_checksums or not is_known_finished(self._context)):
             return None
-        turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
-
-        async def count(index: int, parent: Partition) -> list[int]:
-            if not parent.rows:
-                return [0] * (1 << times)
-            files = tuple(self._replicas.ref(segment.file) for segment in parent.segments)
-            order = Count(
-                Piece(files, Span(index << times, index + 1 << times, len(parents) << times)), epoch
-            )
-            async with turns:
-                rows, _ = await ask_holders(self._peers, files, COUNT, order, hedges, f"partition {index}")
-            if sum(rows) != parent.rows:
-                raise Unavailable(f"partition {index} has {parent.rows:,} rows, and its parts {sum(rows):,}")
-            return rows
-
         try:
-            await self._replicas.know(segment.file for parent in parents for segment in parent.segments)
-            counts = await all_of(count(index, parent) for index, parent in enumerate(parents))
+            counted = await self.count(layout, epoch, times)
+            placed = await homed(self._replicas, collection.uid, counted) if times else layout
         except Unavailable as error:
-            log.warning("%s is not split yet: %s", collection.name, error)
+            log.warning("the partitions of %s cannot be counted yet: %s", collection.name, error)
             return None
-        # The first part stays where its parent was, and the others go where there is room.
-        old = [() if part else parent.homes for parent in parents for part in range(1 << times)]
-        nodes = self._replicas.open_nodes()
-        homes = await asyncio.to_thread(deal, old, nodes, collection.uid)
-        return Split(times, [rows for parts in counts for rows in parts], homes, fingerprint(nodes))
+        return Split(times, counted, placed)
+
+    async def count(self, layout: Layout, epoch: int, times: int = 0) -> list[Tablet]:
+        """The tablets once the partitions have doubled so often, with checksums if those may be stored."""
+        recounter = Recounter(self._context.peers, self._replicas)
+        with_checksums = layout.has_checksums or is_known_finished(self._context)
+
+        async def count(old: Tablet) -> Tablet:
+            new = replace(old, span=old.span.doubled(times), changed=epoch if times else old.changed)
+            if with_checksums:
+                new = new.with_tally(tally_at(await recounter.totals(new, [epoch])))
+            else:
+                new = replace(new, counts=await recounter.counts(new, epoch))
+            if new.rows != old.rows:
+                raise Unavailable(f"{new.rows:,} rows were found in {old.span.named}, and not {old.rows:,}")
+            return new
+
+        await self._replicas.know(segment.file for segment, _ in layout.stored())
+        return await all_of(map(count, layout.tablets))
+
+
+def _storable(tablets: list[Tablet]) -> tuple[Tablet, ...]:
+    return tuple(part for each in tablets for part in each.cut([1] * each.span.width))

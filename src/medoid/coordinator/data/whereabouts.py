@@ -59,11 +59,7 @@ class Whereabouts(dict[str, tuple[str, ...]]):
         return replace(file, holders=self.get(file.name, file.holders))
 
     def moved_layout(self, layout: Layout) -> Layout:
-        partitions = (
-            replace(p, segments=tuple(replace(s, file=self.moved(s.file)) for s in p.segments))
-            for p in layout.partitions
-        )
-        return replace(layout, partitions=tuple(partitions))
+        return layout.with_files({each.file: self.moved(each.file) for each, _ in layout.stored()})
 
 
 async def whereabouts(context: Context) -> Whereabouts:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, Collection, Head
-from medoid.catalog.layout import Layout, Partition, Pruned, Segment
+from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.builds import Builds
@@ -23,7 +23,6 @@ from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.files import COMPACT, COMPACT_SPAN, Compact, Target
-from medoid.rows.placement import Span
 
 log = logging.getLogger(__name__)
 
@@ -33,7 +32,7 @@ _REST_AFTER_FAILURE = 30.0
 
 
 class Merged(NamedTuple):
-    partition: int
+    tablet: int
     inputs: tuple[Segment, ...]
     output: tuple[Segment, ...]
     pruned: Pruned | None
@@ -85,7 +84,7 @@ class Compaction:
         uid = collection.uid
         layout = await self._layouts.load(uid, head)
         epochs: list[int] = []
-        if any(partition.dead for partition in layout.partitions):
+        if any(tablet.dead for tablet in layout.tablets):
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
             epochs = sorted({stored.record.epoch for stored in await self._snapshots.stored(uid)})
         failures = self._failures.get(uid, 0)
@@ -93,15 +92,15 @@ class Compaction:
         merged: list[Merged] = []
         rpc = COMPACT_SPAN if head.splits else COMPACT
 
-        async def merge(index: int, partition: Partition, run: range, size: int) -> None:
-            inputs = partition.segments[run.start : run.stop]
+        async def merge(index: int, tablet: Tablet, run: range, size: int) -> None:
+            inputs = tablet.segments[run.start : run.stop]
             refs = [self._replicas.ref(segment.file) for segment in inputs]
             prune = run.start == 0 and not importing  # old versions tell which parts of it are outranked
 
             def order(name: str, targets: list[Target]) -> Compact:
                 return Compact(
                     segments=refs,
-                    span=Span.of(index, len(layout.partitions)),
+                    span=tablet.span,
                     epochs=epochs if prune else None,
                     name=name,
                     stamp=stamp,
@@ -109,26 +108,24 @@ class Compaction:
                 )
 
             try:
-                file, built = await builds.run(
-                    index, partition, rpc, order, size, holders=_holders_if_shared(partition)
-                )
+                file, built = await builds.run(tablet, rpc, order, size, holders=_holders_if_shared(tablet))
             except Error as error:
                 log.warning("%s: %s", collection.name, error)
                 self._resting[uid, index] = time.monotonic() + _REST_AFTER_FAILURE
                 self._failures[uid] = failures + 1
                 return
             dropped = sum(segment.versions for segment in inputs) - built.versions
-            dead = max(dead_before(partition, run.stop) - dropped, 0)
+            dead = max(dead_before(tablet, run.stop) - dropped, 0)
             pruned = Pruned(head.epoch, dead, bisect_left(epochs, head.epoch)) if prune else None
             output = Segment(file, built.versions, inputs[0].first_epoch, tombstones=built.tombstones)
             merged.append(Merged(index, inputs, (output,) if built.versions else (), pruned))
 
         work = []
-        async for index, partition in breathing(enumerate(layout.partitions)):
-            if (run := to_merge(partition, epochs, quiet, importing)) and (uid, index) not in self._resting:
-                size = sum(partition.segments[at].file.size for at in run)
-                box = home_box(self._context.members, partition)
-                work.append((box, size, partial(merge, index, partition, run, size)))
+        async for index, tablet in breathing(enumerate(layout.tablets)):
+            if (run := to_merge(tablet, epochs, quiet, importing)) and (uid, index) not in self._resting:
+                size = sum(tablet.segments[at].file.size for at in run)
+                box = home_box(self._context.members, tablet)
+                work.append((box, size, partial(merge, index, tablet, run, size)))
 
         def publish(now: Head, current: Layout) -> tuple[Head, Layout] | None:
             return _with_merged(merged, now, current) if now.splits == head.splits else None
@@ -140,25 +137,25 @@ class Compaction:
         return bool(merged) and await self._layouts.update(collection, publish, stamp)
 
 
-def _holders_if_shared(partition: Partition) -> tuple[str, ...]:
+def _holders_if_shared(tablet: Tablet) -> tuple[str, ...]:
     """A part is cut out where its parent's files are, so that only its own rows cross the network."""
-    shared = [segment.file for segment in partition.segments if segment.shared]
+    shared = [segment.file for segment in tablet.segments if segment.shared]
     return max(shared, key=lambda file: file.size).holders if shared else ()
 
 
-def home_box(members: Members, partition: Partition) -> str:
-    names = _holders_if_shared(partition) or partition.homes
+def home_box(members: Members, tablet: Tablet) -> str:
+    names = _holders_if_shared(tablet) or tablet.homes
     return next((members.nodes[name].box for name in names if name in members.nodes), "")
 
 
 def _with_merged(merged: list[Merged], head: Head, layout: Layout) -> tuple[Head, Layout]:
     """A merge whose inputs are no longer all there, or are shared now, is left out: its file is garbage."""
-    partitions = list(layout.partitions)
+    tablets = list(layout.tablets)
     for index, inputs, output, pruned in merged:
-        old = partitions[index]
+        old = tablets[index]
         names, wanted = ([(s.file.name, s.shared) for s in run] for run in (old.segments, inputs))
         start = names.index(wanted[0]) if wanted[0] in names else len(names)
         if names[start : start + len(wanted)] == wanted:
             segments = (*old.segments[:start], *output, *old.segments[start + len(wanted) :])
-            partitions[index] = replace(old, segments=segments, pruned=pruned or old.pruned)
-    return head, replace(layout, partitions=tuple(partitions))
+            tablets[index] = replace(old, segments=segments, pruned=pruned or old.pruned)
+    return head, replace(layout, tablets=tuple(tablets))

@@ -19,7 +19,7 @@ from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS, HEADS, LAST_JOBS, RETIRED, RETIRED_BY_PURGE, SNAPSHOTS, File
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.jobs import JobCatalog
-from medoid.catalog.layout import Layout, Manifest, Partition, Segment
+from medoid.catalog.layout import Layout, Manifest, Segment, Tablet, encode_layout
 from medoid.catalog.mends import mend_kind, mend_name
 from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored
@@ -109,7 +109,7 @@ class Erasure:
                 await self._etcd.txn([BLOBS.unchanged(blob), *in_time], named)
 
     async def _rewrite(self, stamp: int) -> Rewritten:
-        """A wave of whole partitions. A file is written once, however many layouts list it."""
+        """A wave of whole tablets. A file is written once, however many layouts list it."""
         data, rewritten, turns = self._data, Rewritten(), defaultdict[str, asyncio.Lock](asyncio.Lock)
         builds = Builds(data.context.peers, data.clock, data.replicas, self._stored.record.uid)
 
@@ -117,10 +117,8 @@ class Erasure:
             def order(name: str, targets: list[Target]) -> Erase:
                 return Erase(found.through, data.replicas.ref(old.file), name, stamp, targets)
 
-            partition, bulk = found.layout.partitions[index], [encode_table(found.files[old.file.name])]
-            file, built = await builds.run(
-                index, partition, ERASE, order, old.file.size, bulk, old.file.holders
-            )
+            tablet, bulk = found.layout.tablets[index], [encode_table(found.files[old.file.name])]
+            file, built = await builds.run(tablet, ERASE, order, old.file.size, bulk, old.file.holders)
             new = Segment(file, built.versions, 0, tombstones=built.tombstones)
             rewritten[old.file.name] = new if built.versions else None
 
@@ -137,13 +135,13 @@ class Erasure:
 
         by_first_hash = defaultdict(list)
         for found in self._reach.segments, *(each.segments for each in self._reach.backups):
-            for index, partition in enumerate(found.layout.partitions):
-                for old in found.to_rewrite(partition):
-                    by_first_hash[index / len(found.layout.partitions)].append((found, index, old))
+            for index, tablet in enumerate(found.layout.tablets):
+                for old in found.to_rewrite(tablet):
+                    by_first_hash[tablet.span.first / tablet.span.partitions].append((found, index, old))
         work = []
         for files in by_first_hash.values():
             found, index, _ = files[0]
-            box = home_box(data.context.members, found.layout.partitions[index])
+            box = home_box(data.context.members, found.layout.tablets[index])
             size = sum({old.file.name: old.file.size for *_, old in files}.values())
             work.append((box, size, partial(rewrite_all, files)))
         await in_waves(work, RATE, lanes=1)
@@ -155,18 +153,16 @@ class Erasure:
         mend, files = held.mend, dict[str, File | None]()
         for name, rest in backup.blobs.items():
             files[name] = None if rest is None else await write("blob", rest)
-        # The rows are live here, so a partition's versions go all at once, and its counts change with them.
-        partitions, changes, checksum = list(found.layout.partitions), Counter(mend.changes), mend.checksum
-        for index, old in enumerate(partitions):
+        # The rows are live here, so a tablet's versions go all at once, and its counts change with them.
+        tablets, changes, checksum = list(found.layout.tablets), Counter(mend.changes), mend.checksum
+        for index, old in enumerate(tablets):
             if {each.file.name for each in found.to_rewrite(old)} <= rewritten.keys():
-                partitions[index] = _without(found, rewritten, old)
+                tablets[index] = _without(found, rewritten, old)
                 if traces := found.traces.get(index):
-                    partitions[index] = replace(
-                        partitions[index], rows=old.rows - sum(traces.changes.values())
-                    )
+                    tablets[index] = tablets[index].plus(traces.live, -1)
                     changes.update(traces.changes)
                     checksum = (checksum + traces.checksum) % MODULUS
-        if (layout := replace(found.layout, partitions=tuple(partitions))) != found.layout:
+        if (layout := replace(found.layout, tablets=tuple(tablets))) != found.layout:
             # A file from before a split is listed in both forms, until each of its parts has had its turn.
             listed = {each.file.name for each, _ in layout.stored()}
             files |= {
@@ -175,7 +171,7 @@ class Erasure:
             files |= {
                 each.file.name: each.file for each, _ in layout.stored() if each.file.name not in held.files
             }
-            files[backup.layout] = await write("layout", records.encode(layout))
+            files[backup.layout] = await write("layout", encode_layout(layout))
             manifest = await write("manifest", records.encode(Manifest.of(layout)))
             mend = replace(mend, manifest=manifest, changes=dict(changes), checksum=checksum)
         if not files:
@@ -207,14 +203,14 @@ class Erasure:
 
 def without(found: Findings, rewritten: Rewritten, layout: Layout) -> Layout:
     """A later layout than the one that was searched, with as many of the rewritten segments as is safe."""
-    return replace(layout, partitions=tuple(_without(found, rewritten, each) for each in layout.partitions))
+    return replace(layout, tablets=tuple(_without(found, rewritten, each) for each in layout.tablets))
 
 
-def _without(found: Findings, rewritten: Rewritten, partition: Partition) -> Partition:
+def _without(found: Findings, rewritten: Rewritten, tablet: Tablet) -> Tablet:
     """From the oldest segment, up to one that may still hold the rows: a tombstone outlasts what it hides."""
-    segments, rest = [], list(partition.segments)
+    segments, rest = [], list(tablet.segments)
     while rest and (rest[0].file.name in rewritten or rest[0].file.name in found.clean):
         old = rest.pop(0)
         if new := rewritten.get(old.file.name, old):
             segments.append(replace(old, file=new.file, versions=new.versions, tombstones=new.tombstones))
-    return replace(partition, segments=(*segments, *rest))
+    return replace(tablet, segments=(*segments, *rest))

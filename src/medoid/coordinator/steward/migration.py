@@ -1,18 +1,23 @@
 """Bringing what earlier releases stored up to date: once for a catalog, and again after a restore."""
 
 import copy
+from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from medoid.api.collections import hide_credentials
 from medoid.catalog import etcd
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import TIME
-from medoid.catalog.data import HEADS, IMPORTS
+from medoid.catalog.data import COLLECTIONS, HEADS, IMPORTS, Collection, Head
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.layout import Layout, Tablet
 from medoid.catalog.segment_names import OLD_SEGMENTS, is_old_segment, tail_of
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator import upgrade
 from medoid.coordinator.data.plane import Data
-from medoid.errors import TooLarge, Unavailable
+from medoid.coordinator.data.splits import Splits
+from medoid.errors import Error, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.protocol.release import LEAST_BESIDE, RELEASE
 
@@ -32,7 +37,8 @@ async def migrate(data: Data) -> None:
         return
     is_last = upgrade.is_known_finished(data.context)  # until then an earlier release may store more
     await _erase_credentials(store)
-    if await _note_old_segments(data) and is_last:
+    is_noted = await _note_old_segments(data)
+    if is_last and await _add_checksums(data) and is_noted:
         await store.txn([etcd.at_revision(RESTORE.prefix, restored_at)], [MIGRATED.put("", mark)])
 
 
@@ -44,6 +50,38 @@ async def _erase_credentials(store: Etcd) -> None:
             if record == stored.record:
                 break
             await store.txn([IMPORTS.unchanged(stored)], [IMPORTS.put(key, record)])
+
+
+async def _add_checksums(data: Data) -> bool:
+    """To the layouts and heads that lack them, unless a seal does so first. Returns whether all have them."""
+    store, is_whole = data.context.etcd, True
+    lacking = {h.key for h in await HEADS.scan(store) if h.record.layout and not h.record.range_checksums}
+
+    async def add(collection: Collection) -> bool:
+        head = (await data.layouts.head(collection)).record
+        counted: Sequence[Tablet] = (layout := await data.layouts.load(collection.uid, head)).tablets
+        if not layout.has_checksums:
+            counted = await Splits(data.context, data.replicas).count(layout, head.epoch)
+
+        def change(now: Head, old: Layout) -> tuple[Head, Layout] | None:
+            if old.has_checksums:
+                return now, old
+            if now.epoch != head.epoch:
+                return None
+            pairs = zip(old.tablets, counted, strict=True)
+            return now, replace(
+                old, tablets=tuple(replace(own, checksums=new.checksums) for own, new in pairs)
+            )
+
+        async with data.clock.stamp() as stamp:
+            return await data.layouts.update(collection, change, stamp)
+
+    for stored in await COLLECTIONS.scan(store) if lacking else ():
+        try:
+            is_whole &= stored.record.uid not in lacking or await add(stored.record)
+        except Error:
+            is_whole = False
+    return is_whole
 
 
 async def _note_old_segments(data: Data) -> bool:

@@ -21,12 +21,11 @@ from medoid.api.collections import AUTOMATIC
 from medoid.api.jobs import RESULT_KEY, Result
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.api.results import picks_alone
-from medoid.catalog import records
 from medoid.catalog.backups import Saved
 from medoid.catalog.data import COLLECTIONS, Collection, File, SnapshotRecord
 from medoid.catalog.holds import UNKNOWN, Since
 from medoid.catalog.jobs import ERASED, REASON, REQUEST, job_blob
-from medoid.catalog.layout import FRAMES, Layout, frame_name
+from medoid.catalog.layout import FRAMES, Layout, decode_layout, frame_name
 from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.plane import Data
@@ -285,7 +284,7 @@ class Look:
 
 
 def _layout_of(held: Held, content: memoryview) -> Layout:
-    layout = records.decode(bytes(content), Layout)
+    layout = decode_layout(bytes(content))
     if {each.file.name for each, _ in layout.stored()} != {
         name for name in held.files if "-segment-" in name
     }:

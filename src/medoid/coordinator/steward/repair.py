@@ -111,7 +111,9 @@ class Repair:
             await in_waves(work, _RATE, _LANES)
             for collection, _ in listing.layouts:
                 if collection.uid in moved:
-                    await self._update(collection, partial(_with_files, moved[collection.uid]), stamp)
+                    await self._update(
+                        collection, partial(Layout.with_files, moved=moved[collection.uid]), stamp
+                    )
         return progress
 
     def _gone(self) -> set[str]:
@@ -123,15 +125,15 @@ class Repair:
         rehomed = []
         for collection, layout in listing.layouts:
             # A silent node keeps its partitions for a while, but is given none.
-            left_out = silent and gone | silent.difference(*(p.homes for p in layout.partitions))
+            left_out = silent and gone | silent.difference(*(p.homes for p in layout.tablets))
             nodes = [node for node in self._replicas.open_nodes() if node.name not in left_out]
             placed_on = fingerprint(nodes)
             if layout.placed_on != placed_on and len({node.machine for node in nodes}) >= COPIES:
-                homes = await asyncio.to_thread(
-                    deal, [p.homes for p in layout.partitions], nodes, collection.uid
-                )
+                homes = await asyncio.to_thread(deal, layout.partition_homes(), nodes, collection.uid)
                 async with self._clock.stamp() as stamp:
-                    if await self._update(collection, partial(_with_homes, homes, placed_on), stamp):
+                    if await self._update(
+                        collection, partial(Layout.with_homes, homes=homes, placed_on=placed_on), stamp
+                    ):
                         rehomed.append(collection)
         return rehomed
 
@@ -261,20 +263,3 @@ class Repair:
         except Error as error:
             log.warning("the layout of %s stays as it is: %s", collection.name, error)
             return False
-
-
-def _with_homes(homes: Sequence[tuple[str, ...]], placed_on: str, layout: Layout) -> Layout:
-    if len(homes) != len(layout.partitions):  # it has been split meanwhile
-        return layout
-    return Layout(
-        tuple(replace(p, homes=h) for p, h in zip(layout.partitions, homes, strict=True)), placed_on
-    )
-
-
-def _with_files(moved: dict[File, File], layout: Layout) -> Layout:
-    """A file whose holders have changed since it was surveyed is no key of `moved`, and is left alone."""
-    partitions = (
-        replace(p, segments=tuple(replace(s, file=moved.get(s.file, s.file)) for s in p.segments))
-        for p in layout.partitions
-    )
-    return replace(layout, partitions=tuple(partitions))

@@ -40,10 +40,10 @@ from medoid.catalog.purges import PURGES, ids_name
 from medoid.catalog.tables import Stored
 from medoid.catalog.turns import Turns
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.recounts import Recounter
 from medoid.coordinator.steward.losses.finding import Missing
-from medoid.coordinator.steward.losses.relisting import bare_layout, relist
-from medoid.coordinator.steward.losses.segments import remainder
-from medoid.coordinator.steward.losses.survivors import Survivors
+from medoid.coordinator.steward.losses.relisting import relist
+from medoid.coordinator.steward.losses.segments import remainder, without_doubtful
 from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.coordinator.upgrade import require_finished
@@ -128,17 +128,23 @@ class _Steps:
 
     async def layout(self, missing: Missing, survey: Survey, listing: Listing) -> None:
         data, collection, old = self._data, self._collection, missing.head
-        if found := await relist(data, survey, listing, collection, old.record):
-            head, (layout, whole), partitions = old.record, found, []
-            for purge in await PURGES.scan(self._etcd, self._under):
-                if purge.record.info.state != "erasing":  # it would miss a replaced file that is listed again
-                    await self._end_purge(purge.key, [HEADS.unchanged(old)], files=0)
-        else:
+        found = await relist(data, survey, listing, collection, old.record)
+        if found.unproven:
             await asyncio.sleep(_LAYOUT_GRACE)
-            layout = await asyncio.to_thread(bare_layout, data, collection, head := _emptied(old.record))
-            whole, partitions = {0}, list(range(len(layout.partitions)))
+        for purge in (purges := await PURGES.scan(self._etcd, self._under)):
+            if purge.record.info.state != "erasing":  # it would miss a replaced file that is listed again
+                await self._end_purge(purge.key, [HEADS.unchanged(old)], files=0)
+        head, layout, whole = old.record, found.layout, found.whole
         async with data.clock.stamp() as stamp:
-            await self._publish(old, head, layout, whole.__contains__, stamp, files=1, partitions=partitions)
+            if found.unproven:
+                doubts = dict.fromkeys(found.unproven, head.epoch + 1)
+                left = await without_doubtful(
+                    data, collection, head, layout, list(layout.tablets), doubts, bool(purges), stamp
+                )
+                head, layout, whole = left.head, left.layout, set(filter(left.is_whole, whole))
+            await self._publish(
+                old, head, layout, whole.__contains__, stamp, files=1, partitions=found.unproven
+            )
 
     async def segments(self, missing: Missing) -> None:
         data, collection, surveyed = self._data, self._collection, missing.layout
@@ -272,14 +278,17 @@ class _Steps:
 
     async def _touched(self, head: Head, fingerprints: bytes) -> pa.ChunkedArray:
         layout = await self._data.layouts.load(self._collection.uid, head, self._collection.partitions)
-        survivors, least = Survivors(self._data, layout), least_hashes(fingerprints)
+        recounter, least = (
+            Recounter(self._data.context.peers, self._data.replicas),
+            least_hashes(fingerprints),
+        )
         # A partition may end among the hashes that have one fingerprint.
         ends = np.concatenate([least, least | np.uint64((1 << 32) - 1)])
-        indexes = np.unique(partition_of(ends, len(layout.partitions))).tolist()
+        indexes = np.unique(np.take(layout.by_partition(), partition_of(ends, layout.partitions))).tolist()
         found = await all_of(
-            survivors.live_ids(at, head.epoch + 1, fingerprints)
+            recounter.live_ids(layout.tablets[at], head.epoch + 1, fingerprints)
             for at in indexes
-            if layout.partitions[at].segments
+            if layout.tablets[at].segments
         )
         return pa.chunked_array(
             [chunk for each in found for chunk in each[ID].chunks], head.schema.arrow().field(ID).type
@@ -329,13 +338,6 @@ class _Steps:
             raise _Overtaken
         self._known = Stored(self._under, new, outcome.revision, 0)
         return new
-
-
-def _emptied(head: Head) -> Head:
-    weights = head.weights and replace(head.weights, live=0, died=head.weights.died + head.weights.live)
-    return replace(
-        head, epoch=head.epoch + 1, rows=0, checksum=0, died=head.died + head.rows, weights=weights
-    )
 
 
 def _name(unfinished: Stored) -> str:

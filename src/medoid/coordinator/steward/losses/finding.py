@@ -55,10 +55,10 @@ class Missing:
         if self.layout is None:
             return self.head.record.rows * self.has_layout_file
         total = 0
-        for partition in self.layout.partitions:
-            at = [n for n, each in enumerate(partition.segments) if each.file.name in self.segments]
+        for tablet in self.layout.tablets:
+            at = [n for n, each in enumerate(tablet.segments) if each.file.name in self.segments]
             if at:
-                total += min(partition.rows, sum(each.versions for each in partition.segments[: at[-1] + 1]))
+                total += min(tablet.rows, sum(each.versions for each in tablet.segments[: at[-1] + 1]))
         return total
 
 

@@ -1,13 +1,13 @@
 """Finding a lost layout again, from the segments that are on the disks.
 
 Those include files that were replaced, which backups keep for long, and files of seals that were never
-published. So what is found is only a guess until its rows have the head's count and checksum.
+published. So what is found of a partition is only a guess until its rows have the checksum in the head.
 """
 
 import asyncio
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
@@ -15,19 +15,20 @@ from msgspec.structs import replace
 
 from medoid.catalog import records
 from medoid.catalog.data import Collection, File, Head, SnapshotRecord
-from medoid.catalog.layout import Layout, Manifest, Partition, Segment, manifest_name
+from medoid.catalog.layout import Layout, Manifest, Segment, Tablet, manifest_name, range_checksums, ranges_of
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.homes import deal, fingerprint
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.recounts import Recounter, tally_at
+from medoid.coordinator.data.tablets import homed
 from medoid.coordinator.data.whereabouts import identify
-from medoid.coordinator.steward.losses.survivors import Survivors
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import ask_holders
-from medoid.protocol.recounts import EXTENT, Extent
+from medoid.protocol.files import Piece
+from medoid.protocol.recounts import EXTENTS, Extent
 from medoid.rows.digest import MODULUS, rows_digest
-from medoid.rows.placement import partition_of
+from medoid.rows.placement import Span
 
 _AT_ONCE = 64
 
@@ -35,55 +36,70 @@ _AT_ONCE = 64
 class _Found(NamedTuple):
     segment: Segment
     last_epoch: int
+    versions: int
+    """In one partition, as its epochs are."""
 
 
-def bare_layout(data: Data, collection: Collection, head: Head) -> Layout:
-    nodes = data.replicas.open_nodes()
-    homes = deal([()] * collection.partitions_of(head), nodes, collection.uid)
-    return Layout(tuple(Partition(each, changed=head.epoch) for each in homes), fingerprint(nodes))
+class Relisted(NamedTuple):
+    layout: Layout
+    """With a tablet for each partition."""
+    whole: set[int]
+    """The epochs at which it has exactly the rows of the head, or of a snapshot."""
+    unproven: list[int]
+    """The partitions whose rows may not be the head's."""
 
 
 async def relist(
     data: Data, survey: Survey, listing: Listing, collection: Collection, head: Head
-) -> tuple[Layout, set[int]] | None:
-    """A layout with exactly the head's rows, and the epochs of the snapshots that it has whole too."""
-    bare = await asyncio.to_thread(bare_layout, data, collection, head)
-    files = _by_partition(await _extents(data, survey, listing, collection), len(bare.partitions))
-    manifest, survivors = await _manifest(data, survey, listing, collection, head), Survivors(data, bare)
+) -> Relisted:
+    count, recounter = collection.partitions_of(head), Recounter(data.context.peers, data.replicas)
+    files = _by_partition(await _extents(data, survey, listing, collection, count), count)
+    manifest = await _manifest(data, survey, listing, collection, head)
+    proofs, ranges = np.frombuffer(head.range_checksums, "<u4"), ranges_of(count)
+    has_own_proof = (np.bincount(ranges)[ranges] == 1) & bool(len(proofs))
 
-    async def fitting(index: int) -> Partition:
-        homes, rows = bare.partitions[index].homes, manifest and [manifest.rows[index]]
-        for chain in map(_as_segments, _chains(files[index], head.epoch)):
-            if not rows or (await survivors.count(index, chain, [head.epoch])).rows == rows:
-                return Partition(homes, chain)
-        return Partition(homes)
+    async def fits(guess: Tablet) -> bool:
+        (totals,), index = await recounter.totals(guess, [head.epoch]), guess.span.first
+        if has_own_proof[index]:
+            return range_checksums(totals.checksums)[0] == proofs[ranges[index]]
+        return not manifest or totals.rows[0] == manifest.rows[index]
 
-    guess = await all_of(map(fitting, range(len(files))))
+    async def best_guess(index: int) -> Tablet:
+        bare = Tablet(Span.of(index, count), (0,), changed=head.epoch)
+        guesses = (replace(bare, segments=_as_segments(chain)) for chain in _chains(files[index], head.epoch))
+        for guess in itertools.chain([likeliest := next(guesses)], guesses):
+            if await fits(guess):
+                return guess
+        return likeliest
+
+    guesses = await all_of(map(best_guess, range(count)))
     snapshots = {each.record.epoch: each.record for each in await data.snapshots.stored(collection.uid)}
     epochs = sorted({*snapshots, head.epoch})
-    totals = await Survivors(data, Layout(tuple(guess))).recount(epochs)
+    totals, now = [each for (each,) in await recounter.recount(guesses, epochs)], epochs.index(head.epoch)
     found = {
         epoch: (sum(each.rows[at] for each in totals), sum(each.checksums[at] for each in totals) % MODULUS)
         for at, epoch in enumerate(epochs)
     }
-    if found[head.epoch] != (head.rows, head.checksum):
-        return None
 
     async def is_whole(record: SnapshotRecord) -> bool:
         schema = await data.snapshots.schema(collection, record)
         return record.digest == rows_digest(schema, collection.partitions_of(record), *found[record.epoch])
 
-    partitions = (
-        Partition(each.homes, each.segments, counted.rows[epochs.index(head.epoch)], head.epoch)
-        for each, counted in zip(guess, totals, strict=True)
-    )
+    tablets = [each.with_tally(tally_at([own], now)) for each, own in zip(guesses, totals, strict=True)]
+    layout = await homed(data.replicas, collection.uid, tablets)
     whole = {epoch for epoch, record in snapshots.items() if await is_whole(record)}
-    return Layout(tuple(partitions), bare.placed_on), whole | {head.epoch}
+    if found[head.epoch] == (head.rows, head.checksum):
+        return Relisted(layout, whole | {head.epoch}, [])
+    unproven = []
+    if len(proofs):
+        differs = range_checksums([each.checksums[now] for each in totals]) != proofs
+        unproven = np.flatnonzero(differs[ranges]).tolist()
+    return Relisted(layout, whole, unproven or list(range(count)))
 
 
 async def _extents(
-    data: Data, survey: Survey, listing: Listing, collection: Collection
-) -> dict[File, Extent]:
+    data: Data, survey: Survey, listing: Listing, collection: Collection, partitions: int
+) -> dict[File, dict[int, Extent]]:
     listed, holders = {each.file.name for each in listing.files}, defaultdict(list)
     for node, held in survey.holdings.items():
         for name in held.names - listed:
@@ -92,12 +108,12 @@ async def _extents(
         await asyncio.sleep(0)
     turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
 
-    async def measure(name: str) -> tuple[File, Extent]:
+    async def measure(name: str) -> tuple[File, dict[int, Extent]]:
         async with turns:
             ref = data.replicas.ref(file := await identify(data.context, name, holders[name]))
-            return file, (await ask_holders(data.context.peers, [ref], EXTENT, ref, hedges, f"file {name}"))[
-                0
-            ]
+            asked = Piece((ref,), Span(0, partitions, partitions))
+            extents, _ = await ask_holders(data.context.peers, [ref], EXTENTS, asked, hedges, f"file {name}")
+            return file, extents
 
     return dict(await all_of(map(measure, holders)))
 
@@ -113,16 +129,16 @@ async def _manifest(
     return None
 
 
-def _by_partition(extents: dict[File, Extent], partitions: int) -> list[list[_Found]]:
+def _by_partition(extents: dict[File, dict[int, Extent]], partitions: int) -> list[list[_Found]]:
     """The newest first, and of those the one that reaches furthest back."""
     found: list[list[_Found]] = [[] for _ in range(partitions)]
-    newest_first = sorted(extents.items(), key=lambda e: (-e[1].epochs[1], e[1].epochs[0], -e[1].versions))
-    for file, extent in newest_first:
-        first, last = partition_of(np.array(extent.hashes, np.uint64), partitions).tolist()
-        segment = Segment(file, extent.versions, extent.epochs[0], first != last, extent.tombstones)
-        for own in found[first : last + 1]:
-            own.append(_Found(segment, extent.epochs[1]))
-    return found
+    for file, parts in extents.items():
+        versions = sum(each.versions for each in parts.values())
+        tombstones = sum(each.tombstones for each in parts.values())
+        for index, own in parts.items():
+            segment = Segment(file, versions, own.first_epoch, len(parts) > 1, tombstones)
+            found[index].append(_Found(segment, own.last_epoch, own.versions))
+    return [sorted(own, key=lambda f: (-f.last_epoch, f.segment.first_epoch, -f.versions)) for own in found]
 
 
 def _chains(files: list[_Found], epoch: int) -> Iterator[list[Segment]]:
@@ -144,5 +160,5 @@ def _chains(files: list[_Found], epoch: int) -> Iterator[list[Segment]]:
 
 def _as_segments(chain: list[Segment]) -> tuple[Segment, ...]:
     """Oldest first. Compaction expects the shared ones to be the oldest."""
-    shared = accumulate((each.shared for each in chain), max)
+    shared = itertools.accumulate((each.shared for each in chain), max)
     return tuple(replace(each, shared=flag) for each, flag in zip(chain, shared, strict=True))[::-1]

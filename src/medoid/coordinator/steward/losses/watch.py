@@ -1,6 +1,7 @@
 """What follows from missing files without anyone's say: writes are refused, and derived files made again."""
 
 import logging
+from itertools import chain
 
 import numpy as np
 
@@ -13,8 +14,8 @@ from medoid.catalog.data import BATCHES, BLOBS, HEADS, Head, SnapshotRecord
 from medoid.catalog.layout import Manifest, manifest_name
 from medoid.catalog.losses import ACCEPTED, BLOCKED, Blocked
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.recounts import Recounter
 from medoid.coordinator.steward.losses.finding import Missing, explain, find_missing, report
-from medoid.coordinator.steward.losses.survivors import Survivors
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.coordinator.upgrade import is_finished
 from medoid.errors import Error
@@ -77,7 +78,8 @@ class LossWatch:
         named[head.epoch] = head
         wanted = {epoch: named[epoch] for epoch in sorted(named) if manifest_name(uid, epoch) in blobs}
         if wanted and missing.layout:
-            totals = await Survivors(data, missing.layout).recount(list(wanted))
+            recounter = Recounter(data.context.peers, data.replicas)
+            totals = list(chain(*await recounter.recount(missing.layout.tablets, list(wanted))))
             for at, (epoch, record) in enumerate(wanted.items()):
                 blob, count = blobs[manifest_name(uid, epoch)], missing.collection.partitions_of(record)
                 rows = np.reshape([each.rows[at] for each in totals], (count, -1)).sum(axis=1).tolist()
