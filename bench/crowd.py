@@ -15,12 +15,12 @@ import socket
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import msgspec
 import pyarrow as pa
 import uvloop
 import xxhash
 
 from medoid.cli.launcher.box import prepare_process
+from medoid.jobs import bundles
 from medoid.jobs.plan import run_task
 from medoid.jobs.tasks import Inputs, Job, Output, by_name
 from medoid.net.peers import Peers
@@ -28,8 +28,8 @@ from medoid.net.security import load_security
 from medoid.node import server
 from medoid.node.box.memory import Heap
 from medoid.node.config import NodeConfig
-from medoid.node.tasks.runner import Runner
-from medoid.protocol.tasks import Copied, Done, Order, Start, output_key
+from medoid.node.tasks.runner import Runner, slices_of
+from medoid.protocol.tasks import Copied, Done, Order, Source, Start, output_key, task_of_key
 from medoid.rows.ipc import decode_table, encode_table
 
 PER_MACHINE = 8
@@ -40,7 +40,7 @@ OTHER_SECONDS = (0.04, 0.15)
 
 class StandIn(Runner):
     async def run(self, order: Order, start: Start, tell: Callable[[Copied], None]) -> Done:
-        job = msgspec.msgpack.decode(order.plan, type=Job)
+        job = order.unpack_job()
         if job.kind != "select":
             return await super().run(order, start, tell)
         path = self._path(order, order.stage, start.task.index)
@@ -60,16 +60,20 @@ class StandIn(Runner):
         task = start.task
         attachments = {name: await self._attachment(order, name) for name in task.attachments}
         async with (
-            self._shares.share(start.partition) if start.partition else contextlib.nullcontext() as share
+            self._opened(start.partition, job) if start.partition else contextlib.nullcontext() as read
         ):
 
             def compute() -> None:
                 pulled = [
-                    [self._output(order, pull.stage, at).slice(pull.buckets) for at in range(*pull.tasks)]
-                    for pull in task.pulls
+                    [
+                        self._output(order, *task_of_key(each.key)).slice(each.buckets, each.members)
+                        for each in slices_of(order, pull, Source.unpacked(source))
+                    ]
+                    for pull, source in zip(task.pulls, start.sources, strict=True)
                 ]
-                output = run_task(
-                    job, order.stage, task, Inputs(share, by_name(task.pulls, pulled), attachments)
+                inputs = Inputs(None, by_name(task.pulls, pulled), attachments)
+                (output,) = bundles.outputs(
+                    functools.partial(run_task, job), job, order.stage, task, inputs, read
                 )
                 files = {".table": encode_table(output.table), ".offsets": pickle.dumps(output.offsets)}
                 for suffix, data in (files | {".report": output.report}).items():

@@ -13,6 +13,9 @@ from tests.faults import late
 THRESHOLDS = {
     "coordinator.jobs.placement._MANY_BOXES": 4,
     "coordinator.jobs.placement._LEAST_GAIN": 0,
+    "coordinator.jobs.bundling._MANY_CREWS": 4,
+    "coordinator.jobs.bundling._BRIEF": 0.2,
+    "coordinator.jobs.bundling.FAN_IN": 4,
     "coordinator.jobs.state._TELLING": 1e-4,
     "coordinator.jobs.driver._TWIN_FROM": 0,
     "coordinator.jobs.driver._RELAY_FROM": 4,

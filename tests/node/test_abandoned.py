@@ -18,7 +18,7 @@ from medoid.kernels.threads import map_in_threads
 from medoid.net.loops import running
 from medoid.node.box.board import Board
 from medoid.node.tasks import runner
-from medoid.protocol.tasks import Done, Order, Start
+from medoid.protocol.tasks import Done, Order, Start, pack_rows
 from medoid.rows.schema import Schema
 
 JOB = Job(kind="select", request=Request(k=1), schema=Schema(dim=2), rows=(1,))
@@ -30,7 +30,8 @@ ORDER = Order(
     plan=msgspec.Raw(msgspec.msgpack.encode(JOB)),
     stage="leaf",
     files={},
-    relays=[],
+    rows=pack_rows(JOB.rows),
+    packed_relays=b"",
     keeper=None,
     quick=False,
     due=0,

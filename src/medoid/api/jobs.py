@@ -88,7 +88,7 @@ class StageTrace(msgspec.Struct, kw_only=True):
     @staticmethod
     def of(stage: Stage) -> "StageTrace":
         planned = {name: getattr(stage, name) for name in ("name", "round", "picks", "demand", "reason")}
-        return StageTrace(tasks=len(stage.tasks), **planned)
+        return StageTrace(tasks=stage.size, **planned)
 
 
 class Failure(msgspec.Struct, frozen=True):

@@ -26,6 +26,7 @@ SPENT = "$spent"
 """A part beside the finalists that were thinned: the last pick of each spent list."""
 _SUMS = ("left", "barred", "spare", "bordering", "enough_alone")
 _FIRST_CHECKS = 256
+_DIGITS = 35  # binary; the other 18 of a float64 are room for the partitions
 
 
 def spent(job: Job, picks: pa.Table, stays: np.ndarray, groups: pa.Table | None = None) -> pa.Table:
@@ -90,6 +91,15 @@ def _screened(job: Job, inputs: Inputs, rows: pa.Table, vectors: np.ndarray) -> 
         terms["bordering"] = terms["spare"] * ~is_far
         terms["left"], terms["barred"] = terms["left"] * passes, terms["left"] * ~passes
     return pa.table({GROUP: rows[GROUP], **terms})
+
+
+def rounded(job: Job, sums: pa.Table) -> pa.Table:
+    """A share's sums, with so few digits that they add up exactly. `is_cut` needs no more."""
+    assert job.request.min_gain
+    unit = math.ldexp(1.0, min(max(math.frexp(job.request.min_gain)[1], -1000), 990) - _DIGITS)
+    most = math.ldexp(unit, _DIGITS)
+    terms = {name: np.ceil(np.minimum(sums[name].to_numpy(), most) / unit) * unit for name in _SUMS}
+    return pa.table({GROUP: sums[GROUP], **terms})
 
 
 def merged(sums: pa.Table) -> pa.Table:

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import group_objectives, strata
+from medoid.jobs import group_objectives, strata, totals
 from medoid.jobs.group_objectives import scores_under
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import Request, allotted_by, has_target, objective_of
 from medoid.kernels.codes import scramble, spread
-from medoid.kernels.exact import cover, gains_over
+from medoid.kernels.exact import cover, gains_over, sums_of
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 
 PROBES = 4096
@@ -28,23 +28,34 @@ def sample_size(picks: int) -> int:
 
 
 def sample_share(
-    points: pa.Table, weights: np.ndarray | None, given: np.ndarray, picks: int, candidates: int
+    points: pa.Table,
+    owners: np.ndarray,
+    weights: np.ndarray | None,
+    given: np.ndarray,
+    picks: int,
+    candidates: int,
 ) -> Parts:
-    """One share's totals, and its part of a uniform sample of the candidates."""
-    weights = np.ones(len(points)) if weights is None else weights
+    """Some shares' totals, and their part of a uniform sample of the candidates. `owners` numbers them."""
     rows = np.flatnonzero(~given)
+    starts = np.flatnonzero(np.diff(owners[rows], prepend=-1))
+    sizes = np.diff(starts, append=len(rows))
     # A share is sorted by a keyed hash, so its first rows are as good as any random ones.
-    sampled = rows[: -(-len(rows) * sample_size(picks) // max(candidates, 1))]
-    totals = {
+    each = np.minimum(-(-sizes * sample_size(picks) // max(candidates, 1)), sizes)
+    sampled = rows[np.arange(each.sum()) + np.repeat(starts + each - each.cumsum(), each)]
+
+    def weight(marks: np.ndarray) -> pa.Array:
+        terms = np.array([np.count_nonzero(marks)]) if weights is None else weights[marks]
+        return totals.column(totals.of_all(sums_of(terms)))
+
+    sums = {
         "points": [len(points)],
         "candidates": [len(rows)],
-        "given_weight": [_total(weights[given])],
-        "open_weight": [_total(weights[rows])],
+        "given": weight(given),
+        "open": weight(~given),
     }
-    sample = (
-        strata.columns(points, HASH, VECTOR).take(sampled).append_column("weight", pa.array(weights[sampled]))
-    )
-    return {"totals": pa.table(totals), "sample": sample}
+    drawn = pa.array(np.ones(len(sampled)) if weights is None else weights[sampled])
+    sample = strata.columns(points, HASH, VECTOR).take(sampled).append_column("weight", drawn)
+    return {"sums.$points": pa.table(sums), "sample": sample}
 
 
 @dataclass(frozen=True)
@@ -63,13 +74,13 @@ class Sample:
 
     @classmethod
     def of(cls, parts: Parts) -> "Sample":
-        totals, sample = parts["totals"], parts["sample"]
+        sums, sample = parts["sums.$points"], parts["sample"]
         order = _shuffled(sample)
         return cls(
-            points=sum(totals["points"].to_pylist()),
-            candidates=sum(totals["candidates"].to_pylist()),
-            given_weight=_total(totals["given_weight"].to_numpy()),
-            open_weight=_total(totals["open_weight"].to_numpy()),
+            points=sums["points"][0].as_py(),
+            candidates=sums["candidates"][0].as_py(),
+            given_weight=totals.values(sums["given"]).item(),
+            open_weight=totals.values(sums["open"]).item(),
             vectors=to_matrix(sample[VECTOR])[order],
             weights=sample["weight"].to_numpy()[order],
         )

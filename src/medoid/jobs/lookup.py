@@ -110,5 +110,5 @@ def _unknown(name: str, ids: pa.Array) -> str:
     return problem + advice if name == "given" else problem
 
 
-SWEEP = Sweep("find", _scan, _finish)
+SWEEP = Sweep("find", _scan, _finish, reducers={}, together=lambda job, task: True)
 OUTPUT = Pull(SWEEP.end, (0, 1), name="found")

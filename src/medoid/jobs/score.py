@@ -7,7 +7,7 @@ A `min_gain` may add a second scoring: see `least_gain`.
 """
 
 import math
-from collections.abc import Sequence
+from dataclasses import replace
 from functools import cache
 
 import msgspec
@@ -26,6 +26,7 @@ from medoid.jobs import (
     parameter,
     rescaling,
     strata,
+    totals,
 )
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.projection import draw_map
@@ -39,11 +40,12 @@ from medoid.jobs.request import (
     objective_of,
 )
 from medoid.jobs.summary import RESULT_COLUMNS, Summary
-from medoid.jobs.sweep import FAN_IN, Sweep, concatenate, share_bytes
+from medoid.jobs.sweep import FAN_IN, Reducer, Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
-from medoid.kernels.exact import Cover, cover_bytes, cover_seconds, has_neighbour
+from medoid.kernels.exact import Cover, cover_bytes, cover_seconds, has_neighbour, sums_of
 from medoid.rows.attributes import as_list
-from medoid.rows.schema import ID, VECTOR, to_matrix
+from medoid.rows.placement import partition_of
+from medoid.rows.schema import HASH, ID, VECTOR, to_matrix
 from medoid.tree import relisting
 
 
@@ -100,11 +102,12 @@ def _next_stage(
 
     share_counted = min((round.counted(job) + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
     dim, lists = job.schema.dim, eligible.id_lists(job)
+    filtered = bool(job.request.where) and is_picking(job.request) and not _tries_default(job, round)
 
     @cache  # partitions are nearly equal, so there are few sizes
     def cost(rows: int) -> tuple[int, float]:
         seconds = round.finalists * cover_seconds(int(rows * share_counted), centres, dim)
-        return _memory(job, rows, centres, others), seconds + rows * 3e-8 + 0.001
+        return _memory(job, rows, centres, others), seconds + rows * 3e-8 + 0.0002
 
     def scan_task(partition: int) -> Task:
         memory, seconds = cost(job.rows[partition])
@@ -116,6 +119,7 @@ def _next_stage(
             params=params,
             memory=memory,
             seconds=seconds,
+            filtered=filtered,
         )
 
     left = 128 * min(sum(job.rows), FAN_IN * round.groups) * bool(job.request.min_gain)  # for `cut_short`
@@ -123,7 +127,7 @@ def _next_stage(
         index=0,
         pulls=pulls,
         params=params,
-        memory=_memory(job, sample, centres, others) + FAN_IN * 16 * centres * round.finalists + left,
+        memory=_memory(job, sample, centres, others) + FAN_IN * 40 * centres * round.finalists + left,
         seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
     )
     return sweep.next_stage(job, reports, round.number, scan_task, last_task)
@@ -183,15 +187,22 @@ def _tries_default(job: Job, round: Round) -> bool:
     return is_picking(job.request) and parameter.is_default(job.request) and not round.is_second
 
 
+def _scans_together(job: Job, task: Task) -> bool:
+    """The other parts of a reply are drawn from each partition by itself."""
+    round = msgspec.msgpack.decode(task.params, type=Round)
+    return estimates.is_plain(job.request) and not (job.request.min_gain or _tries_default(job, round))
+
+
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     share, round = inputs.share, msgspec.msgpack.decode(task.params, type=Round)
     assert share is not None
     keep = eligible.counted(job, inputs)
     points, weights = eligible.points(share, keep), eligible.weights(job, share, keep)
-    given, finalists = _subsets(inputs)
-    spent = finalists.pop(cut_short.SPENT, None)
+    given, finalists = inputs.once("subsets", lambda: _subsets(inputs))
+    spent = (finalists := dict(finalists)).pop(cut_short.SPENT, None)
+    owners = partition_of(points[HASH].to_numpy(), len(job.rows) if task.count > 1 else 1)
     reply = estimates.sample_share(
-        points, weights, eligible.given(inputs)[keep], round.picks, round.counted(job)
+        points, owners, weights, eligible.given(inputs)[keep], round.picks, round.counted(job)
     )
     if not estimates.is_plain(job.request):
         candidates = eligible.allowed(job, inputs) & ~eligible.given(inputs)
@@ -205,18 +216,18 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         reply[f"sums.{name}"] = _sums(whole, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
         if job.request.min_gain:
-            reply[f"left.{name}"] = cut_short.of_share(job, inputs, picks, whole, spent, round.passed_over)
+            left = cut_short.of_share(job, inputs, picks, whole, spent, round.passed_over)
+            reply[f"left.{name}"] = cut_short.rounded(job, left)
         if job.request.min_gain and not round.thinned:
             reply[f"missed.{name}"] = least_gain.missed(job, points, weights, whole)
         if job.request.represent:
             reply[f"sums.$copies.{name}"] = _copies(job, points, picks, whole, inputs.threads)
         if place == 0 and _tries_default(job, round):
             reply |= parameter.sample_share(job, task, inputs)
-            covered = parameter.covered_points(job.request, whole)
-            own, first_gain = eligible.has_id(points, chosen[ID]).sum(), whole.gains[:1].sum()
-            reply["sums.$default"] = pa.table(
-                {"covered": [covered], "own": [own], "first_gain": [first_gain]}
-            )
+            covered = totals.column(sums_of(np.array([parameter.covered_points(job.request, whole)])))
+            own = eligible.has_id(points, chosen[ID]).sum()
+            first_gain = totals.column(totals.of_all(whole.sums[:1]))
+            reply["sums.$default"] = pa.table({"covered": covered, "own": [own], "first_gain": first_gain})
     for column in _grouped(job):
         reply[f"groups.{column}"] = groups.of_share(share[column], keep)
     if columns:
@@ -243,25 +254,8 @@ def _grouped(job: Job) -> list[str]:
 def _sums(result: Cover, given: int) -> pa.Table:
     """One row for all the given points together, then a row for each pick."""
     slots = np.maximum(result.nearest - given + 1, 0)
-    gains = np.concatenate([[math.fsum(result.gains[:given].tolist())], result.gains[given:]])
-    return pa.table({"gain": gains, "represents": np.bincount(slots, minlength=len(gains))})
-
-
-def _combine(replies: Sequence[Parts]) -> Parts:
-    """Adds in partition order, which the plan fixes. No term is negative, so nothing cancels."""
-    parts = concatenate(replies)
-    for name, table in parts.items():
-        if name.startswith("sums."):
-            parts[name] = pa.table(
-                {column: sum(r[name][column].to_numpy() for r in replies) for column in table.column_names}
-            )
-        elif name.startswith("examples."):
-            parts[name] = examples.thinned(table)
-        elif name.startswith("groups."):
-            parts[name] = groups.merged(table)
-        elif name.startswith("left."):
-            parts[name] = cut_short.merged(table)
-    return parts
+    sums = np.concatenate([totals.of_all(result.sums[:given]), result.sums[given:]])
+    return pa.table({"gain": totals.column(sums), "represents": np.bincount(slots, minlength=len(sums))})
 
 
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
@@ -273,19 +267,20 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         rescaling.check_range(job, drawn.vectors)
     unthinned = finalists.pop(least_gain.UNTHINNED, next(iter(finalists.values())))
     if _tries_default(job, round):
-        (tried,) = replies["sums.$default"].to_pylist()
+        tried = replies["sums.$default"]
+        covered, first_gain = (totals.values(tried[name]).item() for name in ("covered", "first_gain"))
         parameter.check_default(
             request,
             replies,
             inputs,
             points=drawn.points,
             chosen=drawn.points - drawn.candidates + len(unthinned),
-            own=tried["own"],
-            covered=tried["covered"],
-            first_share=tried["first_gain"] / (drawn.given_weight + drawn.open_weight or 1),
+            own=tried["own"][0].as_py(),
+            covered=covered,
+            first_share=first_gain / (drawn.given_weight + drawn.open_weight or 1),
         )
 
-    gains = {name: replies[f"sums.{name}"]["gain"].to_numpy() for name in finalists}
+    gains = {name: totals.values(replies[f"sums.{name}"]["gain"]) for name in finalists}
     values = {name: math.fsum(each.tolist()) for name, each in gains.items()}
     winner = relisting.winner({name: each[1:] for name, each in gains.items()}, request.min_gain or 0)
     picks, sums = finalists[winner], replies[f"sums.{winner}"]
@@ -309,7 +304,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     (matched,) = replies["sums.$lists"].to_pylist()
     eligible.check_exclude_matched(job, excluded := matched.pop("exclude"), picks[ID])
     given_vectors, pick_vectors = to_matrix(given[VECTOR]), to_matrix(picks[VECTOR])
-    value, given_value = values[winner], sums["gain"][0].as_py()
+    value, given_value = values[winner], float(gains[winner][0])
     share = estimates.certified_share(request, drawn, value, given_vectors, pick_vectors, inputs.threads)
     random_value = estimates.random_value(
         request, drawn, replies, given, given_value, len(picks), inputs.threads
@@ -345,5 +340,11 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     return Output(table.combine_chunks(), msgspec.msgpack.encode(summary))
 
 
-SWEEP = Sweep("score", _scan, _finish, _combine)
-AGAIN = Sweep("rescore", _scan, _finish, _combine)
+_REDUCERS: dict[str, Reducer] = {
+    "sums.": totals.added,
+    "examples.": lambda tables: examples.thinned(pa.concat_tables(tables)),
+    "groups.": lambda tables: groups.merged(pa.concat_tables(tables)),
+    "left.": lambda tables: cut_short.merged(pa.concat_tables(tables)),
+}
+SWEEP = Sweep("score", _scan, _finish, reducers=_REDUCERS, together=_scans_together)
+AGAIN = replace(SWEEP, name="rescore")

@@ -4,8 +4,8 @@ The stages are NAME, then NAME.1, NAME.2 and so on while there are many replies,
 lists the partitions that it stands for, and the last task refuses to answer unless all are there, once.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
@@ -13,11 +13,16 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.jobs.parts import Parts, pack, unpack
+from medoid.jobs.slicing import sorted_by
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.rows.placement import partition_of
+from medoid.rows.schema import HASH
 
 FAN_IN = 32
 PIECE_BYTES = 1 << 26
-_SCANNED = "$scanned"
+_SCANNED, _FROM = "$scanned", "$from"
+
+Reducer = Callable[[Sequence[pa.Table]], pa.Table]
 
 
 def concatenate(replies: Sequence[Parts]) -> Parts:
@@ -42,6 +47,22 @@ def pieces(job: Job, pull: Sequence[pa.Table], largest: int) -> Iterator[pa.Tabl
     return (pa.concat_tables(pull[start : start + step]) for start in range(0, len(pull), step))
 
 
+def apart(job: Job, task: Task, inputs: Inputs) -> Iterator[tuple[Task, Inputs]]:
+    """For each partition of a task that may stand for several."""
+    assert inputs.share is not None
+    if task.count == 1:
+        yield task, inputs
+        return
+    owners = partition_of(inputs.share[HASH].to_numpy(), len(job.rows))
+    starts = [*owners.searchsorted(task.partitions).tolist(), len(owners)]
+    for place, partition in enumerate(task.partitions):
+        share = inputs.share.slice(starts[place], rows := starts[place + 1] - starts[place])
+        yield (
+            msgspec.structs.replace(task, index=task.index + place, partition=partition, count=1),
+            replace(inputs, share=share, left_out=job.rows[partition] - rows if task.filtered else 0),
+        )
+
+
 @dataclass(frozen=True)
 class Sweep:
     name: str
@@ -50,6 +71,11 @@ class Sweep:
     combine: Callable[[Sequence[Parts]], Parts] = concatenate
     counted: str | None = None
     """A part whose rows each scan reports, for the plan to size the later tasks by."""
+    reducers: Mapping[str, Reducer] | None = None
+    """In place of those two, and cheaper on a cluster: how the parts add up whose names start so, with the
+    same bits in any order and grouping. Other parts are concatenated in partition order."""
+    together: Callable[[Job, Task], bool] = lambda job, task: False
+    """With `reducers`: whether one scan of several neighbouring shares comes to the same as one of each."""
 
     @property
     def end(self) -> str:
@@ -61,7 +87,8 @@ class Sweep:
         """The first stage that has not reported. `last_task` also gets the pull "replies"."""
         name, count, level = self.name, len(job.rows), 0
         if name not in reports:
-            return Stage(name=name, round=round, tasks=tuple(map(scan_task, range(count))))
+            scans, adds = tuple(map(scan_task, range(count))), self.reducers is not None
+            return Stage(name=name, round=round, tasks=scans, joins=not adds, adds=adds)
         while count > FAN_IN:
             level += 1
             starts = range(0, count, FAN_IN)
@@ -82,17 +109,47 @@ class Sweep:
 
     def run_task(self, job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
         if stage_name == self.name:
-            assert inputs.share is not None
-            scanned = pa.table({"partition": [task.partition], "rows": [len(inputs.share)]})
-            parts = self.scan(job, task, inputs)
-            report = msgspec.msgpack.encode(len(parts[self.counted])) if self.counted else b""
-            return Output(pack({**parts, _SCANNED: scanned}), report)
-        replies = [unpack(table) for table in inputs.tables("replies")]
-        scanned = pa.concat_tables([reply.pop(_SCANNED) for reply in replies])
+            some = [(task, inputs)] if self.together(job, task) else apart(job, task, inputs)
+            replies = [self._reply(job, *each) for each in some]
+            parts = replies[0] if len(replies) == 1 else self._combined(replies)
+            return Output(
+                pack(parts), msgspec.msgpack.encode(len(parts[self.counted])) if self.counted else b""
+            )
+        tables = inputs.tables("replies")
+        parts = self._combined([unpack(table.slice(row, 1)) for table in tables for row in range(len(table))])
         if stage_name != self.end:
-            return Output(pack({**self.combine(replies), _SCANNED: scanned}))
-        check_whole(job, scanned)
-        return self.finish(job, task, inputs, self.combine(replies))
+            return Output(pack(parts))
+        check_whole(job, parts.pop(_SCANNED))
+        return self.finish(job, task, inputs, {name: _in_order(part) for name, part in parts.items()})
+
+    def _reply(self, job: Job, task: Task, inputs: Inputs) -> Parts:
+        parts, (first, *others) = self.scan(job, task, inputs), task.partitions
+        for name, part in parts.items() if self.reducers is not None else ():
+            if not self._reducer(name):
+                parts[name] = part.append_column(_FROM, pa.array(np.full(len(part), first, np.int32)))
+        rows = [job.rows[partition] for partition in others]  # any shortfall shows in the first
+        return {
+            **parts,
+            _SCANNED: pa.table({"partition": [first, *others], "rows": [inputs.scanned - sum(rows), *rows]}),
+        }
+
+    def _reducer(self, name: str) -> Reducer | None:
+        return next((each for start, each in (self.reducers or {}).items() if name.startswith(start)), None)
+
+    def _combined(self, replies: Sequence[Parts]) -> Parts:
+        if self.reducers is None:
+            scanned = pa.concat_tables([reply.pop(_SCANNED) for reply in replies])
+            return {**self.combine(replies), _SCANNED: scanned}
+        return {
+            name: (self._reducer(name) or pa.concat_tables)([reply[name] for reply in replies])
+            for name in replies[0]
+        }
+
+
+def _in_order(part: pa.Table) -> pa.Table:
+    if _FROM not in part.column_names:
+        return part
+    return sorted_by(part, _FROM).drop_columns(_FROM)
 
 
 def sweep_of(stage_name: str, sweeps: Iterable[Sweep]) -> Sweep | None:

@@ -21,6 +21,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.jobs.request import Request
+from medoid.jobs.slicing import Members, cut
 from medoid.rows.schema import Schema
 
 T = TypeVar("T")
@@ -54,6 +55,13 @@ class Pull(msgspec.Struct, frozen=True, array_like=True):
     """Its tables are fetched only as the task takes slices of their list. It must name buckets."""
     name: str = ""
     """What the task calls it. Several pulls may share a name."""
+    # No plan sets the rest: see `bundles`.
+    among: tuple[int, ...] = ()
+    """Only these sources of the range, in this order."""
+    labelled: bool = False
+    """Each row comes with its source and its bucket."""
+    regrouped: bool = False
+    """The rows have yet to be put in the order of their sources."""
 
     def named(self, name: str) -> "Pull":
         return msgspec.structs.replace(self, name=name)
@@ -84,6 +92,16 @@ class Task(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     """Rough time on one core. It only guides scheduling."""
     filtered: bool = False
     """Its share may lack the rows that fail the request's `where` and are in none of its lists of IDs."""
+    # No plan sets the rest: see `bundles`.
+    count: int = 1
+    """It stands for so many tasks, from its index and its partition on."""
+    adds: bool = False
+    near: int | None = None
+    """It is best run where this source of its first pull is."""
+
+    @property
+    def partitions(self) -> range:
+        return range(0) if self.partition is None else range(self.partition, self.partition + self.count)
 
 
 class Stage(msgspec.Struct, frozen=True, kw_only=True):
@@ -99,6 +117,13 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     joins: bool = False
     """Its outputs have the same columns and buckets, and their pullers only put them end to end. So a pull
     may give fewer tables than it has sources. Slices of a pull `in_pieces` still count sources."""
+    adds: bool = False
+    """It is the first of a sweep whose replies add up in any order."""
+
+    @property
+    def size(self) -> int:
+        """The number of the plan's tasks."""
+        return self.tasks[-1].index + self.tasks[-1].count
 
 
 class Once:
@@ -176,9 +201,8 @@ class Output:
     offsets: np.ndarray | None = None
     """Bucket b is the rows from offsets[b] up to offsets[b + 1]."""
 
-    def slice(self, buckets: tuple[int, int] | None) -> pa.Table:
-        if buckets is None:
+    def slice(self, buckets: tuple[int, int] | None, members: Members | None = None) -> pa.Table:
+        if buckets is None and members is None:
             return self.table
         assert self.offsets is not None
-        start, stop = (int(self.offsets[bucket]) for bucket in buckets)
-        return self.table.slice(start, stop - start)
+        return cut(self.table.slice, self.offsets, buckets, members)

@@ -14,10 +14,11 @@ from medoid.errors import Error, Unavailable
 from medoid.net.lines import BEAT, Line
 from medoid.net.peers import PING_AFTER, Peers
 from medoid.protocol.files import PartitionRef
-from medoid.protocol.tasks import LINE, Cancel, Copied, Failed, Move, News, Order, Release, Run, Start
+from medoid.protocol.tasks import LINE, LONG, Cancel, Copied, Failed, Move, News, Order, Release, Run, Start
 
 log = logging.getLogger(__name__)
 _numbers = itertools.count()
+_PLACES = 32  # for long fields, at the other end of each line
 
 
 @dataclass(eq=False, slots=True)
@@ -51,7 +52,9 @@ class Dispatcher:
         """Start tasks of one order and one beat, through a node of their crew."""
         link, first = self.connect(via), slips[0]
         link.add(slips)
-        link.line.send(Run(first.order, {slip.number: slip.start for slip in slips}, first.beat))
+        long = {name: link.shortened(getattr(first.order, name)) for name in LONG}
+        order = replace(first.order, **dict.fromkeys(LONG, b""))
+        link.line.send(Run(order, {slip.number: slip.start for slip in slips}, first.beat, long))
 
     def cancel(self, slip: Slip) -> None:
         if link := slip.link:
@@ -91,7 +94,19 @@ class _Link:
         self._peers = peers
         self._broken = broken
         self._deadline: asyncio.Timeout | None = None
+        self._places: dict[bytes, int] = {}
+        """The last used last."""
         self.task = asyncio.create_task(self._run())
+
+    def shortened(self, long: bytes) -> tuple[int, bytes | None]:
+        if (place := self._places.pop(long, None)) is not None:
+            self._places[long] = place
+            return place, None
+        is_full = len(self._places) == _PLACES
+        place = self._places[long] = (
+            self._places.pop(next(iter(self._places))) if is_full else len(self._places)
+        )
+        return place, long
 
     def add(self, slips: list[Slip]) -> None:
         for slip in slips:

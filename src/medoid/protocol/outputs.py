@@ -1,10 +1,12 @@
 """The calls by which tasks' outputs, and other tables, pass between nodes."""
 
 import logging
+from collections.abc import Hashable
 
 import msgspec
 
 from medoid.errors import Unavailable
+from medoid.jobs.slicing import Members
 from medoid.net.peers import Peers
 from medoid.net.wire import Rpc
 from medoid.protocol.fetching import cut
@@ -18,6 +20,12 @@ class Slice(msgspec.Struct, frozen=True, array_like=True, gc=False):
     key: str
     holder: str
     buckets: tuple[int, int] | None = None
+    members: Members | None = None
+
+    @property
+    def content(self) -> Hashable:
+        """The same whoever holds it."""
+        return self.key, self.buckets, self.members
 
 
 class Slices(msgspec.Struct, frozen=True):

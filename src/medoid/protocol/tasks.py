@@ -4,13 +4,16 @@ A driver sends one order to each crew, to any of its nodes, which passes the tas
 """
 
 import zlib
+from functools import lru_cache
 
 import msgspec
+import numpy as np
 
-from medoid.jobs.tasks import Task
+from medoid.jobs.tasks import Job, Task
 from medoid.protocol.files import FileRef, PartitionRef
 
 LINE = "/rpc/tasks.line"
+LONG = "rows", "packed_relays"
 
 Place = tuple[str, int, str]
 """An output and a node: stage, task, URL."""
@@ -28,8 +31,10 @@ class Source(msgspec.Struct, frozen=True):
 
     holders: list[str]
     """For each source task, the URL of the node that holds its output."""
-    crews: list[int] = msgspec.field(name="sites")
-    """The crew of each of those, under the name that 0.4.0 reads during an upgrade."""
+    crews: list[int]
+    """The crew of each of those."""
+    bundles: list[tuple[int, int]] = []
+    """Each source's index, and how many outputs it has joined; unless they are just the pull's range."""
     shared: bool = False
     """Many tasks need this one output whole, so it comes by way of the order's relays."""
     encoded: Bytes | None = None
@@ -54,17 +59,51 @@ class Order(msgspec.Struct, frozen=True, kw_only=True):
     digest: str
     """Of all that the job's outputs depend on."""
     plan: msgspec.Raw
-    """The contract's Job, encoded once for all tasks."""
+    """The contract's Job without its rows, encoded once for all tasks."""
+    rows: bytes
+    """From `pack_rows`."""
     stage: str
     files: dict[str, FileRef]
     """The job's attachments."""
-    relays: list[str]
-    """One node of each box that takes part in the stage."""
+    packed_relays: bytes
     keeper: str | None
     """The relay on this box, which fetches shared tables for it."""
     quick: bool
     due: float
     """Seconds from now, perhaps negative. A box takes a team's tasks in this order."""
+
+    @property
+    def relays(self) -> list[str]:
+        """One node of each box that takes part in the stage."""
+        return _unpack_relays(self.packed_relays)
+
+    def unpack_job(self) -> Job:
+        return _unpack_job(bytes(self.plan), self.rows)
+
+
+def pack_rows(rows: tuple[int, ...]) -> bytes:
+    """The counts are nearly alike, so their high bytes go together and all but vanish."""
+    return zlib.compress(np.array(rows, "<u8").view(np.uint8).reshape(-1, 8).T.tobytes(), 1)
+
+
+def pack_relays(relays: list[str]) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(relays), 1)
+
+
+@lru_cache(16)
+def _unpack_job(plan: bytes, rows: bytes) -> Job:
+    return msgspec.structs.replace(msgspec.msgpack.decode(plan, type=Job), rows=_unpack_rows(rows))
+
+
+@lru_cache(4)
+def _unpack_rows(packed: bytes) -> tuple[int, ...]:
+    digits = np.frombuffer(zlib.decompress(packed), np.uint8).reshape(8, -1)
+    return tuple(np.frombuffer(digits.T.tobytes(), "<u8").tolist())
+
+
+@lru_cache(4)
+def _unpack_relays(packed: bytes) -> list[str]:
+    return msgspec.msgpack.decode(zlib.decompress(packed), type=list[str])
 
 
 class Start(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -84,10 +123,13 @@ class Run(msgspec.Struct, frozen=True, tag=True):
     """By slip: a number that the sender uses once."""
     beat: float
     """The longest silence while any of them is open."""
+    long: dict[str, tuple[int, bytes | None]] = {}
+    """The order's LONG fields, which it then lacks: the place in which the other end of the line keeps each,
+    and its bytes unless they are there already."""
 
 
 class Cancel(msgspec.Struct, frozen=True, tag=True):
-    slip: int = msgspec.field(name="ticket")
+    slip: int
 
 
 class Move(msgspec.Struct, frozen=True, tag=True):
@@ -141,3 +183,9 @@ News = Done | Lost | Failed | Copied
 def output_key(digest: str, stage: str, index: int) -> str:
     """The plan is a pure function, so a task's place in it names its inputs."""
     return f"{digest}/{stage}/{index}"
+
+
+def task_of_key(key: str) -> tuple[str, int]:
+    """Its stage and index."""
+    stage, _, index = key.partition("/")[2].rpartition("/")
+    return stage, int(index)

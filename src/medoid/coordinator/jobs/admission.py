@@ -2,35 +2,54 @@
 
 import asyncio
 import contextlib
-from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Hashable
+from weakref import WeakValueDictionary
 
-BUDGET = 48_000
+BUDGET = 240_000
 """The partitions that all jobs together may read."""
-_BIG_BUDGET = 6_000  # their outputs fill the nodes' memory
-_SMALLEST_JOB = 100
+_SMALLEST_JOB = 500
+_BIG_BUDGET, _BIG_FOR_A_CORE = 6_000, 16  # their outputs fill the nodes' memory
+_SMALLEST_BIG_JOB = 100
+
+
+class _Room:
+    """First come, first served, so that small jobs cannot keep a large one out for ever."""
+
+    def __init__(self) -> None:
+        self._used = 0
+        self._door = asyncio.Lock()
+        self._freed = asyncio.Event()
+
+    @contextlib.asynccontextmanager
+    async def place(self, weight: int, limit: int) -> AsyncIterator[None]:
+        """What is over the limit by itself gets the room alone."""
+        async with self._door:
+            while self._used and self._used + weight > limit:
+                self._freed.clear()
+                await self._freed.wait()
+            self._used += weight
+        try:
+            yield
+        finally:
+            self._used -= weight
+            self._freed.set()
 
 
 class Admission:
     """No team takes over a third of a budget, and big jobs leave most of it to small ones."""
 
     def __init__(self) -> None:
-        self._used = Counter[object]()
-        self._freed = asyncio.Event()
+        self._rooms = WeakValueDictionary[Hashable, _Room]()
 
     @contextlib.asynccontextmanager
-    async def place(self, team: str, partitions: int, big: bool) -> AsyncIterator[None]:
-        limits: dict[object, int] = {"all": BUDGET, ("team", team): BUDGET // 3}
-        if big:
-            limits |= {"big": _BIG_BUDGET, ("big", team): _BIG_BUDGET // 3}
-        weight = min(max(partitions, _SMALLEST_JOB), _BIG_BUDGET // 3)
-        while any(self._used[name] + weight > limit for name, limit in limits.items()):
-            await self._freed.wait()
-        taken = Counter(dict.fromkeys(limits, weight))
-        self._used += taken
-        try:
+    async def place(self, team: str, partitions: int, big: bool, cores: int) -> AsyncIterator[None]:
+        """`cores` are the cluster's."""
+        budgets = [
+            ("big", _SMALLEST_BIG_JOB, min(max(_BIG_BUDGET, _BIG_FOR_A_CORE * cores), BUDGET // 4))
+        ] * big
+        async with contextlib.AsyncExitStack() as stack:
+            for name, smallest, budget in *budgets, ("all", _SMALLEST_JOB, BUDGET):
+                for key, limit in ((name, team), budget // 3), (name, budget):
+                    room = self._rooms.setdefault(key, _Room())
+                    await stack.enter_async_context(room.place(max(partitions, smallest), limit))
             yield
-        finally:
-            self._used -= taken
-            self._freed.set()  # wakes the waiters oldest first
-            self._freed = asyncio.Event()

@@ -2,6 +2,7 @@
 
 import asyncio
 import heapq
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
@@ -13,6 +14,8 @@ from medoid.protocol.dispatch import Dispatcher, Slip
 from medoid.protocol.nodes import NodeInfo
 
 _MOST_PACES = 40  # each job's record holds them
+_FEW = 0.1  # of the machines
+_LATELY = 60.0  # seconds
 
 
 class Crews:
@@ -24,6 +27,8 @@ class Crews:
         self._known: dict[str, NodeInfo] | None = None
         self._fleet = Fleet({})
         self._by_crew: dict[int, list[str]] = {}
+        self._few = 1
+        self._down_since: dict[str, float] = {}
         self.paces: dict[str, float] = {}
         """The slowest boxes of the last job that showed any difference."""
         self.cancel = self._dispatcher.cancel
@@ -38,6 +43,7 @@ class Crews:
             self._known = self._members.nodes
             nodes = {name: n for name, n in self._known.items() if n.algorithm == ALGORITHM_VERSION}
             self._fleet = Fleet(nodes)
+            self._few = max(1, int(_FEW * len({node.machine for node in self._known.values()})))
             self._by_crew = defaultdict(list)
             # Each coordinator goes through another node of a crew.
             for node in sorted(nodes.values(), key=lambda node: hash((self._own, node.url))):
@@ -45,17 +51,20 @@ class Crews:
         return self._fleet
 
     def silent(self) -> set[str]:
-        """The nodes that have just gone quiet, if all are on one machine. More than that looks like load."""
+        """The nodes that have just gone quiet, if they are on few machines. More looks like load."""
         nodes = [node for url in self._peers.silent if (node := self._fleet.by_url.get(url))]
-        return {node.name for node in nodes} if len({node.machine for node in nodes}) == 1 else set()
+        return {node.name for node in nodes} if len({node.machine for node in nodes}) <= self._few else set()
 
     def is_cut_off(self) -> bool:
-        """Whether more machines are silent than one failure would explain."""
-        return len(self.machines_down()) > 1
+        """Whether more machines are silent than one new failure, and those that are always down, explain."""
+        down, now = self.machines_down(), time.monotonic()
+        return len(down) > self._few or sum(now - self._down_since[each] < _LATELY for each in down) > 1
 
     def machines_down(self) -> set[str]:
-        members = self._members
-        return {node.machine for node in members.nodes.values() if not members.is_up(node.name)}
+        members, now = self._members, time.monotonic()
+        down = {node.machine for node in members.nodes.values() if not members.is_up(node.name)}
+        self._down_since = {machine: self._down_since.get(machine, now) for machine in down}
+        return down
 
     def answers(self, name: str) -> bool:
         if not (node := self._members.nodes.get(name)) or not self._peers.is_up(node.url):
@@ -82,5 +91,6 @@ class Crews:
     async def _connect(self) -> None:
         """Before any job needs it."""
         self.fleet()
+        self.machines_down()  # notes since when
         for url in filter(None, map(self._gateway, self._by_crew)):
             self._dispatcher.connect(url)

@@ -32,7 +32,7 @@ _TWIN_FROM = 0.5  # seconds that a stage's only task takes
 _REVIEW_EVERY = 0.05
 _RELAY_FROM = 5  # tasks that pull one whole output
 
-_Inputs = dict[tuple[str, tuple[int, int]], Source | None]
+_Inputs = dict[tuple[str, tuple[int, int], tuple[int, ...]], Source | None]
 """One step's memo of where each span of outputs is."""
 
 
@@ -87,7 +87,7 @@ class Driver:
 
     def result(self, index: int) -> tuple[str, str, bytes]:
         """Of a finished job's last stage: its name, and one task's holder and report."""
-        slot = self._current.slots[index]
+        slot = self._current.slot(index)
         return self._current.trace.name, slot.holders[0], slot.report or b""
 
     def close(self) -> None:
@@ -99,7 +99,7 @@ class Driver:
 
     def ended(self, attempt: Attempt, outcome: Done | Lost | Error, now: float) -> None:
         """An attempt has ended. Raises the error that refuses the job, if this is one."""
-        slot = self._stages[attempt.stage].slots[attempt.task.index]
+        slot = self._stages[attempt.stage].slot(attempt.task.index)
         if attempt not in slot.attempts:
             return
         self._forget(slot, attempt)
@@ -119,12 +119,12 @@ class Driver:
 
     def copied(self, stage: str, index: int, url: str) -> None:
         """One more node can give an output."""
-        if url not in (holders := self._stages[stage].slots[index].holders):
+        if url not in (holders := self._stages[stage].slot(index).holders):
             holders.append(url)
 
     def lose(self, stage: str, index: int, url: str, now: float) -> None:
         """A node cannot give an output that it was thought to hold."""
-        slot = self._stages[stage].slots[index]
+        slot = self._stages[stage].slot(index)
         if url in slot.holders:
             slot.holders.remove(url)
             # It may be cut off from its readers alone, and would gladly answer the driver again.
@@ -195,7 +195,9 @@ class Driver:
         salt, paces = (
             (planned.name, {}) if is_adding_up(planned) else (self._salt, self.paces or self._first_paces)
         )
-        placement = Placement(fleet, self._world.is_up, salt, len(planned.tasks), paces)
+        placement = Placement(
+            fleet, self._world.is_up, self._world.is_ailing, salt, len(planned.tasks), paces
+        )
         if paces and planned.tasks[0].partition is not None:
             placement.relieve_slow_boxes(planned.tasks, self._world.holders)
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
@@ -212,14 +214,18 @@ class Driver:
         stage.slots = [Slot(stage, task) for task in planned.tasks]
         for slot in sorted(stage.slots, key=lambda slot: -slot.task.seconds):
             self._want(slot)
+            if slot.task.near is not None:
+                source = self._stages[slot.task.pulls[0].stage].slot(slot.task.near)
+                holders = filter(None, map(self._locations.live, source.holders))
+                slot.node = placement.take(slot.task, next(holders, None))
 
     def _want(self, slot: Slot) -> None:
         if slot.state is State.IDLE:
             self._wanted.move(slot, State.UNPLACED)
 
-    def _holders(self, stage: str, span: tuple[int, int]) -> Source | None:
+    def _holders(self, pull: Pull) -> Source | None:
         """A live holder of each of these outputs, or None: those without one are then wanted again."""
-        source, lost = self._locations.find(self._stages[stage].slots[slice(*span)])
+        source, lost = self._locations.find(self._stages[pull.stage], pull)
         for slot in lost:
             self._want(slot)
         return None if lost else source
@@ -228,8 +234,8 @@ class Driver:
         """The holders for each of a task's pulls, or None if it must wait."""
         found = []
         for pull in slot.task.pulls:
-            if (span := (pull.stage, pull.tasks)) not in inputs:
-                inputs[span] = self._holders(*span)
+            if (span := (pull.stage, pull.tasks, pull.among)) not in inputs:
+                inputs[span] = self._holders(pull)
             if source := inputs[span]:
                 found.append(source)
         return found if len(found) == len(slot.task.pulls) else None
@@ -320,7 +326,9 @@ class Driver:
         """A whole output comes by relay if many need it, and else from a copy on the node's crew, if any."""
         if pull.buckets is not None or len(source.holders) != 1:
             return source
-        slot = self._stages[pull.stage].slots[pull.tasks[0]]
+        (slot,) = self._stages[pull.stage].sources(pull)
+        if slot.task.count > 1 or pull.among:
+            return source
         if pull in stage.shared:
             return Source(source.holders, source.crews, shared=True, encoded=slot.encoded)
         return self._locations.on_crew(slot, node.crew) or source
@@ -381,7 +389,7 @@ class Driver:
 
     def _missed_by(self, place: Place) -> set[str]:
         stage, index, url = place
-        return self._stages[stage].slots[index].missed_by.setdefault(url, set())
+        return self._stages[stage].slot(index).missed_by.setdefault(url, set())
 
     def _blame(self, slot: Slot, attempt: Attempt, lost: Lost, now: float) -> None:
         """Either end may be cut off. If it could be the reader, that moves before any output is given up."""

@@ -7,28 +7,43 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, Self
 
 import msgspec
+from msgspec.structs import replace
 
+from medoid.catalog.layout import digest_of
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.jobs.bundling import Bundler, Runs, as_one
 from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import BadRequest, Busy, Error, NotFound, Unavailable, from_status
 from medoid.jobs.kinds import kind_named
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
-from medoid.jobs.tasks import Job, Output
+from medoid.jobs.tasks import Job, Output, Task
 from medoid.net.lines import BEAT
 from medoid.net.loops import every, running
 from medoid.protocol.dispatch import Slip
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.outputs import Slice, Slices, pull_slices
-from medoid.protocol.tasks import Copied, Done, Failed, Lost, News, Order, Source, Start, output_key
+from medoid.protocol.tasks import (
+    Copied,
+    Done,
+    Failed,
+    Lost,
+    News,
+    Order,
+    Source,
+    Start,
+    output_key,
+    pack_relays,
+    pack_rows,
+)
 from medoid.rows.ipc import decode_table
 
 log = logging.getLogger(__name__)
@@ -66,7 +81,7 @@ class Work:
     is_query: bool = False
     """It has no record, so only its caller can take it to another coordinator."""
 
-    @property
+    @cached_property
     def pairs(self) -> int:
         return sum(self.job.rows) * (self.job.request.k or self.job.attachments.get("ids", 0))
 
@@ -89,7 +104,8 @@ class Execution:
         self._data = data
         self._crews = crews
         self._work = work
-        self._plan = msgspec.Raw(msgspec.msgpack.encode(work.job))
+        self._plan = msgspec.Raw(msgspec.msgpack.encode(replace(work.job, rows=())))
+        self._rows = pack_rows(work.job.rows)
         self._kind = kind_named(work.job.kind)
         self._began = time.monotonic() - _FRAMES_HEAD_START * self._kind.makes_frame
         self._partitions: list[PartitionRef] = []
@@ -102,10 +118,15 @@ class Execution:
         self._used: dict[str, NodeInfo] = {}
         self.keep_outputs = False
         world = World(crews.fleet, crews.answers, lambda index: self._partitions[index].holders)
-        self.driver = Driver(partial(next_stage, work.job), world, work.digest, work.paces)
+        self.driver = Driver(
+            lambda reports: self._bundler.next_stage(reports), world, work.digest, work.paces
+        )
 
     async def __aenter__(self) -> Self:
         await self._locate()
+        runs = Runs.of(self._partitions, self._crews.fleet())
+        self._bundler: Bundler = Bundler(partial(next_stage, self._work.job), runs)
+        self._digest = digest_of(self._work.digest, runs)  # other runs would make other tasks
         return self
 
     async def __aexit__(self, *_: Any) -> None:
@@ -131,7 +152,7 @@ class Execution:
 
     async def _fetch(self, index: int) -> Output | None:
         stage, url, report = self.driver.result(index)
-        wanted = Slice(output_key(self._work.digest, stage, index), url)
+        wanted = Slice(output_key(self._digest, stage, index), url)
         if found := await pull_slices(self._peers, url, Slices(self._work.id, [wanted])):
             return Output(decode_table(found[wanted]), report)
         self.driver.lose(stage, index, url, time.monotonic())
@@ -176,7 +197,7 @@ class Execution:
             self._peers.doubt(slip.link.url)
 
     def _start(self, attempts: list[Attempt], beat: float, packed: dict[int, bytes]) -> None:
-        """They are of one stage, and on one crew. `packed` has the long sources that they may share."""
+        """They are of one stage, and on one crew. `packed` has the long lists that they may share."""
 
         def pack(source: Source) -> Source | bytes:
             if len(source.holders) >= _PACKED_FROM and id(source) not in packed:
@@ -188,28 +209,34 @@ class Execution:
         quick = first.box_seconds <= work.quick_seconds(cores, spent)
         # In a burst of small jobs the oldest finishes first. A long job is owed half of the cores.
         due = self._began + (first.box_seconds if quick else 2 * (first.box_seconds + spent / cores))
+        if id(first.relays) not in packed:
+            packed[id(first.relays)] = pack_relays(first.relays)
         order = Order(
             job=work.id,
             team=work.team,
             algorithm=ALGORITHM_VERSION,
-            digest=work.digest,
+            digest=self._digest,
+            rows=self._rows,
             plan=self._plan,
             stage=first.stage,
             files=self._files,
-            relays=first.relays,
+            packed_relays=packed[id(first.relays)],
             keeper=first.keeper,
             quick=quick,
             due=due - first.started,
         )
         for attempt in attempts:
             task, node = attempt.task, attempt.node
-            partition = None if task.partition is None else self._partitions[task.partition]
+            partition = None if task.partition is None else self._share_of(task)
             start = Start(
                 node.url, task, partition, list(map(pack, attempt.sources)), attempt.threads, attempt.spare
             )
             self._slips[attempt] = Slip(order, start, partial(self._hear, attempt), beat)
             self._used[node.url] = node
         self._crews.start(first.node.crew, [self._slips[attempt] for attempt in attempts])
+
+    def _share_of(self, task: Task) -> PartitionRef:
+        return as_one(self._partitions[task.partitions.start : task.partitions.stop])
 
     def _hear(self, attempt: Attempt, news: News) -> None:
         if isinstance(news, Copied):
@@ -264,7 +291,9 @@ class Execution:
             await self._data.snapshots.partitions(self._work.snapshot),
         )
         for slip in self._slips.values() if self._partitions is not before else ():
-            if (old := slip.start.partition) and (new := self._partitions[old.index]).pieces != old.pieces:
+            if (old := slip.start.partition) and (
+                new := self._share_of(slip.start.task)
+            ).pieces != old.pieces:
                 self._crews.move(slip, new)
         for name, blob in self._work.attachments.items():
             if (file := await self._data.blobs.find(blob)) is None:

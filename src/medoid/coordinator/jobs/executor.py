@@ -39,7 +39,7 @@ class Executor:
     async def execute(self, work: Work) -> AsyncIterator[Execution]:
         """Wait for this coordinator to have room, then set the work up."""
         async with (
-            self._admission.place(work.team, len(work.job.rows), work.big),
+            self._admission.place(work.team, len(work.job.rows), work.big, self.crews.fleet().cores),
             Execution(self._context, self._data, self.crews, work) as execution,
         ):
             if kind_named(work.job.kind).makes_frame:

@@ -1,8 +1,7 @@
 """Where a job's outputs can be had now."""
 
-from collections.abc import Sequence
-
-from medoid.coordinator.jobs.state import Slot, World
+from medoid.coordinator.jobs.state import Slot, StageRun, World
+from medoid.jobs.tasks import Pull
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Source
 
@@ -18,15 +17,18 @@ class Locations:
         node = self.node_at(url)
         return node if node and self._world.is_up(node.name) else None
 
-    def find(self, slots: Sequence[Slot]) -> tuple[Source, list[Slot]]:
+    def find(self, stage: StageRun, pull: Pull) -> tuple[Source, list[Slot]]:
         """A live holder of each output that has one, and the tasks of those that have none."""
-        nodes, lost = [], []
+        nodes, lost, slots = [], [], stage.sources(pull)
         for slot in slots:
             if node := next(filter(None, map(self.live, slot.holders)), None):
                 nodes.append(node)
             else:
                 lost.append(slot)
-        return Source([node.url for node in nodes], [node.crew for node in nodes]), lost
+        is_plain = not pull.among and len(stage.slots) == stage.trace.tasks
+        tasks = [] if is_plain else [slot.task for slot in slots]
+        bundles = [(task.index, 1 if task.adds else task.count) for task in tasks]
+        return Source([node.url for node in nodes], [node.crew for node in nodes], bundles), lost
 
     def on_crew(self, slot: Slot, crew: int) -> Source | None:
         """A copy of the whole output that a node of this crew can read from memory."""

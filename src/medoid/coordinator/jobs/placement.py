@@ -1,10 +1,12 @@
 """Which node runs a task, and which nodes relay to it. None of this can change a result."""
 
+import heapq
 import itertools
 import math
 import random
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 
 from medoid.jobs.tasks import Stage, Task
 from medoid.protocol.memory import fits, never_fits
@@ -44,13 +46,22 @@ class Placement:
     coordinator that adopts a job asks the nodes that already hold its outputs."""
 
     def __init__(
-        self, fleet: Fleet, is_up: Callable[[str], bool], salt: str, tasks: int, paces: Mapping[str, float]
+        self,
+        fleet: Fleet,
+        is_up: Callable[[str], bool],
+        is_ailing: Callable[[str], bool],
+        salt: str,
+        tasks: int,
+        paces: Mapping[str, float],
     ) -> None:
         """`paces` says how many times slower than usual some boxes have been in this job."""
         self._paces = defaultdict(lambda: 1.0, paces)
         self._moved: dict[int, NodeInfo] = {}
         self._nodes = fleet.nodes
         self._is_up = is_up
+        self._is_ailing = is_ailing
+        self._least_busy: list[tuple[float, int, str]] = []
+        """A heap of the preferred boxes, by when each would end as last seen."""
         self._crews = defaultdict[str, list[list[NodeInfo]]](list)
         for crew in random.Random(salt).sample(fleet.crews, len(fleet.crews)):
             self._crews[crew[0].box].append(crew)
@@ -109,18 +120,50 @@ class Placement:
         """A node for the task, if there is one now. `holders` have its partition, first choice first.
         `avoid` names nodes, and `full` boxes."""
         first = self._moved.get(task.index) or (self._nodes.get(holders[0]) if holders else None)
-        if first and not (again or avoid or full) and self._is_up(first.name):
-            self.assign(task, first)
-            return first
-        added = _seconds(task) / self._usual_cores
-
-        def end_with(box: str) -> float:
-            return (self._loads[box] + added) * self._paces[box]
+        if not (again or avoid or full) and (
+            chosen := self.take(task, first if holders else self._idlest(task))
+        ):
+            return chosen
 
         def usable(node: NodeInfo) -> bool:
             return node.name not in avoid and node.box not in full and self._is_up(node.name)
 
-        chosen = None
+        well = self._best(task, holders, again, lambda node: usable(node) and not self._is_ailing(node.name))
+        if chosen := well or self._best(task, holders, again, usable):
+            self.assign(task, chosen)
+        return chosen
+
+    def take(self, task: Task, node: NodeInfo | None) -> NodeInfo | None:
+        """That node, if it will do."""
+        if not (node and node.name in self._nodes and self._is_well(node)):
+            return None
+        self.assign(task, node)
+        return node
+
+    def _is_well(self, node: NodeInfo) -> bool:
+        return self._is_up(node.name) and not self._is_ailing(node.name)
+
+    def _end_with(self, task: Task, box: str) -> float:
+        return (self._loads[box] + _seconds(task) / self._usual_cores) * self._paces[box]
+
+    def _idlest(self, task: Task) -> NodeInfo | None:
+        """Without sorting hundreds of boxes for each task."""
+        if not (heap := self._least_busy):
+            heap += sorted((self._end_with(task, box), rank, box) for rank, box in enumerate(self._preferred))
+        while heap:
+            end, rank, box = heap[0]
+            if (now := self._end_with(task, box)) > end:
+                heapq.heapreplace(heap, (now, rank, box))
+            elif node := self._next_on(box, self._is_well):
+                heapq.heapreplace(heap, (now + _seconds(task) / node.cores * self._paces[box], rank, box))
+                return node
+            else:
+                heapq.heappop(heap)
+        return None
+
+    def _best(
+        self, task: Task, holders: Sequence[str], again: bool, usable: Callable[[NodeInfo], bool]
+    ) -> NodeInfo | None:
         candidates = (node for name in holders if (node := self._nodes.get(name)) and usable(node))
         if again:
             chosen = min(candidates, key=lambda node: self._loads[node.box], default=None)
@@ -130,16 +173,16 @@ class Placement:
         if not chosen and (
             not holders or any(name not in self._nodes and self._is_up(name) for name in holders)
         ):
-            by_load = (sorted(each, key=end_with) for each in (self._preferred, self._loads))
+            by_load = (
+                sorted(each, key=partial(self._end_with, task)) for each in (self._preferred, self._loads)
+            )
             boxes = itertools.chain.from_iterable(by_load)
             chosen = next(filter(None, (self._next_on(box, usable) for box in boxes)), None)
-        if chosen:
-            self.assign(task, chosen)
         return chosen
 
     def idle_holder(self, holders: Sequence[str], is_idle: Callable[[NodeInfo], bool]) -> NodeInfo | None:
         nodes = (self._nodes[name] for name in holders if name in self._nodes)
-        return next((node for node in nodes if is_idle(node) and self._is_up(node.name)), None)
+        return next((node for node in nodes if is_idle(node) and self._is_well(node)), None)
 
     def assign(self, task: Task, node: NodeInfo) -> None:
         self._loads[node.box] += _seconds(task) / node.cores

@@ -1,10 +1,12 @@
 """What a job's driver knows: of the cluster, and of each stage, task and attempt."""
 
+import bisect
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
+from functools import cached_property
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.placement import Fleet, Placement
@@ -24,6 +26,8 @@ class World:
     is_up: Callable[[str], bool]
     holders: Callable[[int], Sequence[str]]
     """The nodes that have a partition, first choice first."""
+    is_ailing: Callable[[str], bool] = lambda name: False
+    """It is up, but lossy or slow."""
 
 
 class State(IntEnum):
@@ -130,6 +134,24 @@ class StageRun:
     """Of the tasks that read a partition, by box."""
     wanted: int = 0
 
+    @cached_property
+    def _indexes(self) -> list[int]:
+        return [slot.task.index for slot in self.slots]
+
+    def slot(self, index: int) -> Slot:
+        """The one that stands for this task of the plan."""
+        return self.slots[bisect.bisect(self._indexes, index) - 1]
+
+    def sources(self, pull: Pull) -> list[Slot]:
+        if pull.among:
+            return list(map(self.slot, pull.among))
+        first, stop = pull.tasks
+        return (
+            self.slots[bisect.bisect(self._indexes, first) - 1 : bisect.bisect_left(self._indexes, stop)]
+            if first < stop
+            else []
+        )
+
     def paces(self) -> dict[str, float]:
         """How many times slower than the usual box each slow one was. CPU time leaves out other jobs."""
         means = {box: statistics.fmean(each) for box, each in self.cpu_seconds.items()}
@@ -145,13 +167,13 @@ class StageRun:
 
     def record(self, slot: Slot, attempt: Attempt, done: Done, now: float) -> None:
         trace = self.trace
-        trace.done += slot.report is None
+        trace.done += slot.task.count * (slot.report is None)
         trace.cached += done.cached
         trace.cpu_seconds += 0 if done.cached else done.cpu_seconds
         trace.bytes_moved += done.bytes_moved
         trace.peak_memory = max(trace.peak_memory, done.peak_memory)
         if attempt.task.partition is not None and slot.report is None:
-            self.cpu_seconds[attempt.node.box].append(done.cpu_seconds)
+            self.cpu_seconds[attempt.node.box].append(done.cpu_seconds / slot.task.count)
         if not done.cached and slot.report is None:
             self.durations.append(now - attempt.started)
             dispatch = max(0, now - self.started - done.pull - done.wait - done.run)

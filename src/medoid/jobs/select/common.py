@@ -113,12 +113,14 @@ def on_partitions(
     pulls: tuple[Pull, ...] = (),
     order: object = None,
     attachments: tuple[str, ...] = (),
+    filtered: bool = False,
 ) -> tuple[Task, ...]:
     """A task for each partition's cost."""
     pulls, attachments = (*pulls, *given_pulls(job)), (*attachments, *eligible.id_lists(job))
-    params = msgspec.msgpack.encode(order)
+    params, filtered = msgspec.msgpack.encode(order), filtered and bool(job.request.where)
+    task = Task(index=0, pulls=pulls, attachments=attachments, params=params, filtered=filtered)
     return tuple(
-        Task(index=p, partition=p, pulls=pulls, attachments=attachments, params=params, memory=m, seconds=s)
+        msgspec.structs.replace(task, index=p, partition=p, memory=m, seconds=s)
         for p, (m, s) in enumerate(costs)
     )
 

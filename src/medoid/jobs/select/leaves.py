@@ -203,8 +203,8 @@ def stage(job: Job, name: str = NAME) -> Stage:
             f"for k = {sizes.k:,}, each leaf sends {budget.picks:,} greedy picks and {budget.rows:,} "
             "sampled rows, or more if hubs may hide"
         )
-    tasks = on_partitions(job, map(cost, job.rows), (), order, ("frame",) if buckets else ())
-    return Stage(name=name, round=1, tasks=tasks, reason=reason)
+    tasks = on_partitions(job, map(cost, job.rows), (), order, ("frame",) if buckets else (), filtered=True)
+    return Stage(name=name, round=1, tasks=tasks, reason=reason, joins=True)
 
 
 def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
@@ -217,7 +217,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     leaves = len(job.rows)
     has_rows = not order.buckets or len(share) * leaves <= 1.1 * order.whole + 100 * leaves
     report, keeps_rows = (
-        LeafReport(task.partition, len(inputs.share), len(share), has_rows),
+        LeafReport(task.partition, inputs.scanned, len(share), has_rows),
         must_keep_rows(job),
     )
     screen = avoid.screen(job, inputs, keep)

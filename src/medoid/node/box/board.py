@@ -99,8 +99,6 @@ class Board:
         self._memory = memory - _SHARED
         self._most_kept = memory * KEPT_SHARE
         self._heap = Heap()
-        self.before_shrinking: Callable[[], None] = lambda: None
-        """Lets go of what only saves time."""
         folder.mkdir(parents=True, exist_ok=True)
         self._file = os.open(folder / "board-2", os.O_RDWR | os.O_CREAT, 0o600)
         size = _ROWS * (ROW.itemsize + _NODE.itemsize)
@@ -267,7 +265,6 @@ class Board:
         self._nodes[self._seat] = held, self._kept, self._port, held - self._kept > self._needed + _SPARE
 
     def _shrink(self) -> None:
-        self.before_shrinking()
         self._heap.shrink()
         self._needed = self._held() - self._kept
         self._declare()

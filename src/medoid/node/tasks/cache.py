@@ -5,15 +5,17 @@ import logging
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import pyarrow as pa
 
+from medoid.jobs.slicing import Members
 from medoid.jobs.tasks import Output
 from medoid.node.box.board import Board
 from medoid.node.tasks.encoded import Encoded
+from medoid.node.tasks.several import Several
 from medoid.node.tasks.spill import Spilled
 
 log = logging.getLogger(__name__)
@@ -25,7 +27,7 @@ COPY = "copy/"
 _FOR_BUCKETS = 0.8
 """Of the room. The rest is for tables that are pulled whole: from a disk the picks would not go in pieces."""
 
-Kept = Encoded | Spilled
+Kept = Encoded | Spilled | Several
 
 
 @dataclass
@@ -56,18 +58,28 @@ class Cache:
         return self.get(key, job, keep) or self.get(COPY + key, job, keep)
 
     def rows(
-        self, key: str, job: str, buckets: tuple[int, int] | None = None, keep: float = KEEP_SECONDS
+        self,
+        key: str,
+        job: str,
+        buckets: tuple[int, int] | None = None,
+        members: Members | None = None,
+        keep: float = KEEP_SECONDS,
     ) -> pa.Table | None:
         key = key if buckets or key in self._entries else COPY + key
         table = self.get(key, job, keep)
         try:
-            return table.slice(buckets) if table else None
+            return table.slice(buckets, members) if table else None
         except OSError as error:
             log.warning("%s", error, extra={"job": job})
             del self._entries[key]
             return None
 
-    def copy(self, output: Output) -> Kept:
+    def copy_all(self, outputs: Iterable[Output]) -> Kept:
+        """Of the parts of one task's output."""
+        parts = list(map(self.copy, outputs))
+        return parts[0] if len(parts) == 1 else Several(parts)
+
+    def copy(self, output: Output) -> Encoded | Spilled:
         """For `put`: in memory if there is room, else on disk. Any thread may call this."""
         size = output.table.nbytes
         if self._board.may_keep(size, 1.0 if output.offsets is None else _FOR_BUCKETS):

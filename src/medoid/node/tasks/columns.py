@@ -1,10 +1,8 @@
 """The attributes that a task loads with its share. Its plan counts only IDs and vectors."""
 
-import msgspec
 from msgspec.structs import replace
 
 from medoid.jobs.kinds import kind_named
-from medoid.jobs.tasks import Job
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.tasks import Order, Start
 from medoid.rows.schema import ARROW_TYPES
@@ -13,7 +11,7 @@ from medoid.rows.schema import ARROW_TYPES
 def with_needed_columns(order: Order, start: Start) -> Start:
     if not (start.partition and (schema := start.partition.schema).attributes):
         return start
-    job = msgspec.msgpack.decode(order.plan, type=Job)
+    job = order.unpack_job()
     named = kind_named(job.kind).attributes(job)
     attributes = {name: kind for name, kind in schema.attributes.items() if name in named}
     return replace(start, partition=replace(start.partition, schema=replace(schema, attributes=attributes)))

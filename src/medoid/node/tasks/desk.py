@@ -7,6 +7,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from medoid.errors import Error, Unavailable
 from medoid.net.lines import Line, Socket
 from medoid.node.tasks.runner import Runner
@@ -46,6 +48,7 @@ class Desk:
         self._runner = runner
         self._dispatcher = dispatcher
         self._open: dict[int, _Open] = {}
+        self._long: dict[int, bytes] = {}
         self._line = Line(Command, lambda: min((each.beat for each in self._open.values()), default=None))
 
     async def serve(self, socket: Socket) -> None:
@@ -58,7 +61,9 @@ class Desk:
     def _take(self, commands: list[Command]) -> None:
         for command in commands:
             match command:
-                case Run(order, starts, beat):
+                case Run(order, starts, beat, long):
+                    self._long |= {place: new for place, new in long.values() if new is not None}
+                    order = replace(order, **{name: self._long[place] for name, (place, _) in long.items()})
                     for number, start in starts.items():
                         tell = partial(self._tell, command, time.monotonic(), number)
                         self._open[number] = self._start(order, start, tell, beat)

@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import xxhash
 
+from medoid.jobs.slicing import Members
 from medoid.jobs.tasks import Output
 from medoid.net.wire import Bytes, WithBulk
 from medoid.protocol.outputs import Loan
@@ -72,8 +73,8 @@ class Encoded:
     def digest(self) -> int:
         return xxhash.xxh3_64_intdigest(self.data)
 
-    def slice(self, buckets: tuple[int, int] | None) -> pa.Table:
-        return Output(self.table, offsets=self._offsets).slice(buckets)
+    def slice(self, buckets: tuple[int, int] | None, members: Members | None = None) -> pa.Table:
+        return Output(self.table, offsets=self._offsets).slice(buckets, members)
 
     def has(self, buckets: tuple[int, int] | None) -> bool:
         """A relayed copy does not know its buckets."""

@@ -47,13 +47,13 @@ class Exchange:
             if each.holder != self._url:
                 borrow = partial(self._borrow, slices.job, each)
                 loans[each] = self._loans.start((each.key, each.holder), borrow)
-            elif (table := self._cache.rows(each.key, slices.job, each.buckets)) is not None:
+            elif (table := self._cache.rows(each.key, slices.job, each.buckets, each.members)) is not None:
                 found[each] = table
         unlent = defaultdict[str, list[Slice]](list)
         for each, loan in loans.items():
             with contextlib.suppress(Unavailable):
                 if (lent := await asyncio.shield(loan)) and lent.has(each.buckets):
-                    found[each] = lent.slice(each.buckets)
+                    found[each] = lent.slice(each.buckets, each.members)
                 else:
                     unlent[each.holder].append(each)
         for holder, wanted in unlent.items():

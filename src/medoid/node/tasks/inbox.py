@@ -4,7 +4,7 @@ import asyncio
 import random
 import zlib
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 
 import pyarrow as pa
 
@@ -30,10 +30,10 @@ class Inbox:
         self._pulls: dict[Slice, tuple[str, asyncio.Task[None]]] = {}
         """The last call for each slice, and whom it asked."""
         self._reported: set[asyncio.Task[None]] = set()
-        self._tables: dict[tuple[str, tuple[int, int] | None], pa.Table] = {}
+        self._tables: dict[Hashable, pa.Table] = {}
 
     def __getitem__(self, wanted: Slice) -> pa.Table:
-        return self._tables[wanted.key, wanted.buckets]
+        return self._tables[wanted.content]
 
     def close(self) -> None:
         for _, pull in self._pulls.values():
@@ -72,7 +72,7 @@ class Inbox:
         return self._lacking(lacking)
 
     def _lacking(self, wanted: list[Slice]) -> list[Slice]:
-        return [each for each in wanted if (each.key, each.buckets) not in self._tables]
+        return [each for each in wanted if each.content not in self._tables]
 
     def _gateway(self, wanted: list[Slice]) -> str:
         """The same one each time, so that its connection is used again, but others for other nodes."""
@@ -86,4 +86,4 @@ class Inbox:
                 found = await self._exchange.of_crew(slices)
             else:
                 found = await self._exchange.through(asked, slices)
-        self._tables.update({(each.key, each.buckets): table for each, table in found.items()})
+        self._tables.update({each.content: table for each, table in found.items()})

@@ -1,11 +1,14 @@
 """A pull that a task makes itself while it runs, a few sources at a time."""
 
 import asyncio
+import itertools
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import pyarrow as pa
+from msgspec.structs import replace
 
+from medoid.jobs.slicing import Members
 from medoid.node.tasks.inbox import Inbox
 from medoid.protocol.outputs import Slice
 
@@ -23,17 +26,26 @@ class Pieces(Sequence[pa.Table]):
     def __init__(
         self, job: str, slices: list[Slice], crews: Sequence[int], inbox: Callable[[], Inbox]
     ) -> None:
-        self._job, self._crews, self._inbox = job, list(zip(slices, crews, strict=True)), inbox
+        self._job, self._inbox = job, inbox
+        self._sources = [
+            (each, crew, member)
+            for each, crew in zip(slices, crews, strict=True)
+            for member in (range(*each.members[:2]) if each.members else [0])
+        ]
         self._loop = asyncio.get_running_loop()
         self.nbytes = 0
 
     def __len__(self) -> int:
-        return len(self._crews)
+        return len(self._sources)
 
     def __getitem__(self, part: Any) -> Any:
         if not isinstance(part, slice):
             return self[part : part + 1 or None][0]
-        return asyncio.run_coroutine_threadsafe(self._pull(dict(self._crews[part])), self._loop).result()
+        crews = {}
+        for (each, crew), group in itertools.groupby(self._sources[part], lambda source: source[:2]):
+            members = [member for *_, member in group]
+            crews[replace(each, members=each.members and Members(members[0], members[-1] + 1))] = crew
+        return asyncio.run_coroutine_threadsafe(self._pull(crews), self._loop).result()
 
     async def _pull(self, crews: dict[Slice, int]) -> list[pa.Table]:
         inbox = self._inbox()

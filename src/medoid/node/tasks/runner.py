@@ -9,8 +9,8 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from functools import partial
+from weakref import WeakValueDictionary
 
 import msgspec
 import psutil
@@ -18,8 +18,10 @@ import pyarrow as pa
 from aiohttp import web
 
 from medoid.errors import Busy, NotFound, Unavailable
+from medoid.jobs import bundles
 from medoid.jobs.plan import ALGORITHM_VERSION, run_task
-from medoid.jobs.tasks import Inputs, Job, Outgrown, Task, by_name
+from medoid.jobs.slicing import Members
+from medoid.jobs.tasks import Inputs, Once, Outgrown, Pull, Task, by_name
 from medoid.kernels.stopping import STOP
 from medoid.net.loops import SingleFlight, all_of, every
 from medoid.net.peers import Peers
@@ -32,8 +34,8 @@ from medoid.node.tasks.cache import Cache, Kept
 from medoid.node.tasks.columns import attribute_bytes, with_needed_columns
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
-from medoid.node.tasks.gathered import Gathered
 from medoid.node.tasks.inbox import Inbox
+from medoid.node.tasks.loading import opened
 from medoid.node.tasks.meter import Account, Meter
 from medoid.node.tasks.pieces import Pieces, Unpulled
 from medoid.protocol import outputs
@@ -50,6 +52,7 @@ from medoid.protocol.tasks import (
     Source,
     Start,
     output_key,
+    task_of_key,
 )
 
 log = logging.getLogger(__name__)
@@ -66,10 +69,10 @@ class Runner:
         self._config = config
         self._crew = crew_of(config.box, config.machine)
         self._peers = peers
-        self._shares = Gathered(files.share)
+        self._opened = partial(opened, files)
+        self._once = WeakValueDictionary[tuple[str, str], Once]()
         self._partitions: dict[str, PartitionRef | None] = {}
         """Where the rows of each task that has begun are now."""
-        board.before_shrinking = self._shares.forget
         self._board = board
         self._cache = Cache(board, config.data_dir)
         self._exchange = Exchange(config.url, peers, self._cache)
@@ -155,11 +158,11 @@ class Runner:
         task, began = start.task, time.monotonic()
         if order.stage == "root":  # all other machines wait for it
             log.info("%s root task starts", "a spare" if start.spare else "the", extra={"job": order.job})
+        once = self._once.setdefault((order.digest, order.stage), Once())
         attachments = await all_of(self._attachment(order, name) for name in task.attachments)
         slices, crews, shared, later = [], dict[Slice, int](), {}, {}
         for pull, source in zip(task.pulls, map(Source.unpacked, start.sources), strict=True):
-            keys = (output_key(order.digest, pull.stage, index) for index in range(*pull.tasks))
-            slices.append([Slice(*pair, pull.buckets) for pair in zip(keys, source.holders, strict=True)])
+            slices.append(slices_of(order, pull, source))
             if pull.in_pieces:
                 later[pull] = Pieces(
                     order.job, slices[-1], source.crews, partial(self._new_inbox, start.threads)
@@ -183,7 +186,8 @@ class Runner:
             threads = min(2 * threads, self._config.cores)
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
-            memory = task.memory + attribute_bytes(start.partition)
+            memory = task.memory + bundles.extra_memory(order.unpack_job(), task)
+            memory += attribute_bytes(start.partition)
             need = Need(memory, 0 if crews else threads, order.team, order.quick, order.due)
             turn = await stack.enter_async_context(self._board.turn(need))
             if crews:
@@ -191,7 +195,7 @@ class Runner:
                 try:
                     inbox = await self._pulled(key, order.job, crews, start.threads)
                 except Unpulled as lacking:
-                    return _lost(task, slices, lacking.slices)
+                    return _lost(lacking.slices)
                 shared |= {each: inbox[each] for each in crews}
                 pulling += time.monotonic()
                 await turn.take_cores(threads)
@@ -208,7 +212,7 @@ class Runner:
             def grow(memory: int) -> bool:
                 return asyncio.run_coroutine_threadsafe(self._board.grow(turn, memory), loop).result()
 
-            inputs = Inputs(None, by_name(task.pulls, pulled), named, threads, task.memory, grow=grow)
+            inputs = Inputs(None, by_name(task.pulls, pulled), named, threads, task.memory, grow, once)
             # From here on the task keeps its memory until its thread ends, even if its caller leaves.
             is_quick = partial(self._is_quick, order, task, turn, account)
             work = asyncio.create_task(
@@ -219,7 +223,7 @@ class Runner:
         try:
             peak = await _unless_abandoned(work, turn)
         except Unpulled as lacking_piece:
-            return _lost(task, slices, lacking_piece.slices)
+            return _lost(lacking_piece.slices)
         if not (output := self._cache.get(key, order.job, _UNCLAIMED_SECONDS)):
             raise Unavailable("the task's job has ended")
         return _done(
@@ -280,15 +284,14 @@ class Runner:
         turn: contextlib.AsyncExitStack,
     ) -> int:
         async with turn:
-            job = msgspec.msgpack.decode(order.plan, type=Job)
-            partition = self._partitions.get(key, start.partition)
-            loading = self._shares.share(partition) if partition else contextlib.nullcontext()
-            async with loading as share:
+            job, partition = order.unpack_job(), self._partitions.get(key, start.partition)
+            loading = self._opened(partition, job) if partition else contextlib.nullcontext()
+            async with loading as read:
                 # A copy: the table may point into a share's file, which is checked only while the task runs,
                 # or keep alive inputs that are far larger than itself.
                 output, peak = await _in_thread(
-                    lambda: self._cache.copy(
-                        run_task(job, order.stage, start.task, replace(inputs, share=share))
+                    lambda: self._cache.copy_all(
+                        bundles.outputs(partial(run_task, job), job, order.stage, start.task, inputs, read)
                     ),
                     is_quick,
                     lambda: key in self._callers,
@@ -299,16 +302,23 @@ class Runner:
         return peak
 
 
-def _lost(task: Task, slices: list[list[Slice]], lacking: list[Slice]) -> Lost:
-    missing = set(lacking)
-    return Lost(
-        [
-            (pull.stage, index, each.holder)
-            for pull, of_pull in zip(task.pulls, slices, strict=True)
-            for index, each in enumerate(of_pull, pull.tasks[0])
-            if each in missing
-        ]
-    )
+def slices_of(order: Order, pull: Pull, source: Source) -> list[Slice]:
+    first, stop = pull.tasks
+
+    def one(holder: str, bundle: tuple[int, int]) -> Slice:
+        index, count = bundle
+        key, members = output_key(order.digest, pull.stage, index), None
+        if count > 1 or pull.labelled:
+            members = Members(
+                max(first - index, 0), min(stop - index, count), index if pull.labelled else None
+            )
+        return Slice(key, holder, pull.buckets, members)
+
+    return list(map(one, source.holders, source.bundles or ((index, 1) for index in range(first, stop))))
+
+
+def _lost(lacking: list[Slice]) -> Lost:
+    return Lost([(*task_of_key(each.key), each.holder) for each in lacking])
 
 
 def _done(output: Kept, **figures: float) -> Done:

@@ -8,6 +8,7 @@ import pyarrow as pa
 import xxhash
 
 from medoid.errors import Unavailable
+from medoid.jobs.slicing import Members, cut
 from medoid.jobs.tasks import Output
 from medoid.rows.ipc import decode_table, encode_table
 
@@ -34,13 +35,15 @@ class Spilled:
         except OSError as error:
             raise Unavailable(f"no room in memory or on disk for a task's output: {error.strerror}") from None
 
-    def slice(self, buckets: tuple[int, int] | None) -> pa.Table:
+    def slice(self, buckets: tuple[int, int] | None, members: Members | None = None) -> pa.Table:
         """As `Output.slice`. Raises OSError if the disk does not return what it was given."""
-        start, stop = 0, self._rows
-        if buckets is not None:
-            assert self._offsets is not None
-            start, stop = (int(self._offsets[bucket]) for bucket in buckets)
-        tables = []
+        if buckets is None and members is None:
+            return self._read(0, self._rows)
+        assert self._offsets is not None
+        return cut(self._read, self._offsets, buckets, members)
+
+    def _read(self, start: int, count: int) -> pa.Table:
+        tables, stop = [], start + count
         for size, position, digest in self._blocks[start // self._step : stop // self._step + 1]:
             block = os.pread(self._file.fileno(), size, position)
             if xxhash.xxh3_64_intdigest(block) != digest:

@@ -1,0 +1,151 @@
+"""Running the tasks that a cluster makes out of a plan's, so that costs follow machines and not partitions.
+
+A *bundle* is the tasks of neighbouring partitions, as one. If their stage `joins`, its output is theirs end
+to end. If it `adds`, its output is their sum. A *regrouping* sorts some outputs' rows by bucket, so that a
+puller finds them in one place. None of this changes a result.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs import eligible
+from medoid.jobs.request import ID_LISTS
+from medoid.jobs.slicing import BUCKET, SOURCE, sorted_by
+from medoid.jobs.sweep import apart, share_bytes
+from medoid.jobs.tasks import Inputs, Job, Output, Task, by_name
+from medoid.rows.filters import columns_in, filter_mask
+from medoid.rows.schema import ID
+
+AT_ONCE = 8 << 20
+"""Bytes of small shares that are read together, and of outputs that are joined."""
+
+Run = Callable[[str, Task, Inputs], Output]
+
+
+class Sieve(NamedTuple):
+    """Which rows a task needs."""
+
+    columns: list[str]
+    marks: Callable[[pa.Table], np.ndarray]
+    """From those columns."""
+
+
+Read = Callable[[range, Sieve | None], pa.Table]
+"""The shares of some neighbouring partitions, as one."""
+
+
+def extra_memory(job: Job, task: Task) -> int:
+    """What a bundle needs beyond its largest task."""
+    return 6 * min(share_bytes(job, sum(job.rows[p] for p in task.partitions[1:])), AT_ONCE)
+
+
+def outputs(
+    run: Run, job: Job, stage: str, task: Task, inputs: Inputs, read: Read | None
+) -> Iterator[Output]:
+    """A task's output. That of a bundle comes a few members at a time, if it is large."""
+    inputs = _in_order(task, inputs)
+    if read is None:
+        is_regrouping = bool(task.pulls) and task.pulls[0].labelled
+        yield _regrouped(task, inputs) if is_regrouping else run(stage, task, inputs)
+        return
+    loaded = _loaded(job, task, inputs, read)
+    if task.count == 1:
+        yield run(stage, *next(loaded))
+    elif task.adds:
+        total: list[Output] = []
+        for more in _by_size(run(stage, *some) for some in loaded):
+            if len(total := total + more) > 1:
+                replies = {"replies": [[each.table for each in total]]}
+                total = [run(f"{stage}.0", Task(index=0), replace(inputs, pulled=replies))]
+        yield from total
+    else:
+        members = (run(stage, *member) for some in loaded for member in apart(job, *some))
+        yield from map(_joined, _by_size(members))
+
+
+def _loaded(job: Job, task: Task, inputs: Inputs, read: Read) -> Iterator[tuple[Task, Inputs]]:
+    """The task in parts, each with its share."""
+    sieve, shares, first = _sieve(job, task, inputs), list[pa.Table](), task.partitions.start
+    step = max(AT_ONCE // share_bytes(job, max(1, *(job.rows[p] for p in task.partitions))), 1)
+    for start in range(0, task.count, step):
+        shares.append(read(some := task.partitions[start : start + step], sieve))
+        # The next is likely as large as this one.
+        if (
+            some.stop == task.partitions.stop
+            or share_bytes(job, sum(map(len, shares + shares[-1:]))) > AT_ONCE
+        ):
+            share = shares[0] if len(shares) == 1 else pa.concat_tables(shares).combine_chunks()
+            shares.clear()
+            index = task.index + first - task.partitions.start
+            yield (
+                msgspec.structs.replace(task, index=index, partition=first, count=some.stop - first),
+                replace(inputs, share=share, left_out=sum(job.rows[first : some.stop]) - len(share)),
+            )
+            del share
+            first = some.stop
+
+
+def _sieve(job: Job, task: Task, inputs: Inputs) -> Sieve | None:
+    if not (task.filtered and (where := job.request.where)):
+        return None
+    lists = [inputs.attachments[name].column(0) for name in ID_LISTS if name in task.attachments]
+    named = columns_in(where)
+    columns = [name for name in job.schema.attributes if name in named]
+    passes = partial(filter_mask, where, schema=job.schema)
+    return Sieve(
+        [ID] * bool(lists or "id" in named or not columns) + columns,
+        lambda rows: np.logical_or.reduce([passes(rows), *(eligible.has_id(rows, ids) for ids in lists)]),
+    )
+
+
+def _by_size(outputs: Iterable[Output]) -> Iterator[list[Output]]:
+    """Counts all that they keep alive, which may be a whole share."""
+    some, size = list[Output](), 0
+    for output in outputs:
+        some.append(output)
+        if (size := size + output.table.get_total_buffer_size()) >= AT_ONCE:
+            # Neighbours often keep the same share alive.
+            size = pa.concat_tables(each.table for each in some).get_total_buffer_size()
+            if size >= AT_ONCE // 2:
+                yield some
+                some, size = [], 0
+    if some:
+        yield some
+
+
+def _joined(outputs: Sequence[Output]) -> Output:
+    """With a row of offsets for each member, and the list of their reports."""
+    offsets = np.array([(0, len(each.table)) if each.offsets is None else each.offsets for each in outputs])
+    before = np.cumsum([0, *(len(each.table) for each in outputs[:-1])])
+    table = pa.concat_tables(each.table for each in outputs)
+    return Output(
+        table.combine_chunks() if len(outputs) > 1 else table,
+        msgspec.msgpack.encode([each.report for each in outputs]),
+        offsets.astype(np.int64) + before[:, None],
+    )
+
+
+def _regrouped(task: Task, inputs: Inputs) -> Output:
+    (pull,) = task.pulls
+    assert pull.buckets
+    table = sorted_by(inputs.joined(pull.name), BUCKET)
+    offsets = table[BUCKET].to_numpy().searchsorted(np.arange(pull.buckets[0], pull.buckets[1] + 1))
+    return Output(table.drop_columns(BUCKET), offsets=offsets)
+
+
+def _in_order(task: Task, inputs: Inputs) -> Inputs:
+    """Regrouped rows, as if they had come from their sources."""
+    if not any(pull.regrouped for pull in task.pulls):
+        return inputs
+    left = {name: iter(pulls) for name, pulls in inputs.pulled.items()}
+    pulled = [next(left[pull.name]) for pull in task.pulls]
+    for place, pull in enumerate(task.pulls):
+        if pull.regrouped:
+            pulled[place] = [sorted_by(pa.concat_tables(pulled[place]), SOURCE).drop_columns(SOURCE)]
+    return replace(inputs, pulled=by_name(task.pulls, pulled))

@@ -1,0 +1,110 @@
+"""However a job's tasks are bundled, added up and regrouped, it gives the bytes of the in-process mode."""
+
+import contextlib
+import random
+from functools import partial
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from medoid.coordinator.jobs import bundling
+from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.placement import Fleet
+from medoid.coordinator.jobs.state import Attempt, World
+from medoid.jobs import bundles, local, plan
+from medoid.net.loops import running
+from medoid.node.box.board import Board
+from medoid.node.tasks import cache, runner
+from medoid.protocol.files import PartitionRef
+from medoid.protocol.tasks import Order, Start, output_key, pack_relays, pack_rows
+from tests.support.room import with_little_room
+from tests.support.simulation import make_nodes
+from tests.support.snapshot import Snapshot
+
+PARTITIONS = 48
+DATA = Snapshot(3000, PARTITIONS, id_type="string")
+LISTS = {"given": range(0, 40), "exclude": range(30, 300)}
+JOBS = {
+    "direct": ("select", {"k": 5, "where": "row < 60", "columns": ("label",)}, {}),
+    "region": ("select", {"k": 20, "merge_capacity": 600, "weight": "w"}, {}),
+    "hash": ("select", {"k": 10, "merge_capacity": 600, "routing": "hash", "where": "id > 'é/2'"}, {}),
+    "lists": ("select", {"k": 10, "where": "label = 'label 1'", "objective": "rbf", "gamma": 0.1}, LISTS),
+    "default": ("select", {"k": 20, "objective": "rbf", "where": "row > 9"}, {}),
+    "least gain": ("select", {"k": 40, "min_gain": 3.0, "merge_capacity": 600}, {}),
+    "pieces": ("select", {"k": 9, "objective": "coverage", "threshold": 0.9, "merge_capacity": 1500}, {}),
+    "avoid": ("select", {"k": 5, "avoid": "row < 9", "avoid_threshold": 0.9, "where": "row > 900"}, {}),
+    "target": ("select", {"k": 5, "represent": "row < 500", "where": "row > 90"}, {}),
+    "groups": ("select", {"k": 9, "balance": "label", "where": "row > 900"}, {}),
+    "score": ("score", {"where": "row > 900", "columns": ("row",)}, {"ids": range(20)}),
+    "describe": ("describe", {}, {}),
+}
+
+
+async def on_one_node(job, tables, runs, folder, draw):
+    """With the real driver and runner. Now and then an output is lost."""
+    (node,) = make_nodes(1, per_box=1).values()
+    config = SimpleNamespace(**msgspec.structs.asdict(node) | {"memory": 1 << 34, "data_dir": folder})
+    board = Board(folder, 1, config.memory)
+    tasks = runner.Runner(config, SimpleNamespace(answers=lambda _: True), None, board)
+
+    def read(some, sieve):
+        share = DATA.table[DATA.offsets[some.start] : DATA.offsets[some.stop]]
+        return share.filter(sieve.marks(share.select(sieve.columns))) if sieve else share
+
+    async def attachment(_, name):
+        return tables[name]
+
+    tasks._opened, tasks._attachment = lambda *_: contextlib.nullcontext(read), attachment
+    world = World(partial(Fleet, {node.name: node}), lambda _: True, lambda _: [node.name])
+    driver = Driver(bundling.Bundler(partial(plan.next_stage, job), runs).next_stage, world, "")
+    ref = PartitionRef(index=0, rows=0, size=0, holders=(), epoch=0, schema=job.schema, pieces=())
+    order = partial(
+        Order,
+        **dict.fromkeys(("job", "team", "digest"), "j"),
+        algorithm=plan.ALGORITHM_VERSION,
+        plan=msgspec.Raw(msgspec.msgpack.encode(job)),
+        rows=pack_rows(job.rows),
+        packed_relays=pack_relays([]),
+        **{"files": {}, "keeper": None, "quick": True, "due": 0},
+    )
+    async with running(board.run()):
+        for now in range(100_000):
+            for each in driver.step(now / 10):
+                if isinstance(each, Attempt):
+                    share = None if each.task.partition is None else ref
+                    start = Start(node.url, each.task, share, each.sources, 1, False)
+                    start = msgspec.msgpack.decode(msgspec.msgpack.encode(start), type=Start)
+                    driver.ended(each, await tasks.run(order(stage=each.stage), start, id), now / 10)
+                    if not each.stage.endswith((".end", "root")) and draw.random() < 0.05:
+                        tasks._cache._entries.pop(output_key("j", each.stage, each.task.index), None)
+            if driver.finished:
+                stage, _, report = driver.result(0)
+                return tasks._cache.rows(output_key("j", stage, 0), "j"), report, driver.trace
+
+
+@pytest.mark.parametrize("large", [False, True])
+@pytest.mark.parametrize("name", JOBS)
+async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, monkeypatch):
+    monkeypatch.setattr(bundling, "_MANY_CREWS", 4)
+    monkeypatch.setattr(bundling, "FAN_IN", 3)
+    monkeypatch.setattr(bundling, "_LONGEST", 100)
+    monkeypatch.setattr(bundling, "_BRIEF", 0)
+    if large:  # a bundle is then read, and its output kept, in parts
+        monkeypatch.setattr(bundles, "AT_ONCE", 2_000)
+        monkeypatch.setattr(cache, "_FOR_BUCKETS", 0)
+    if name == "pieces":
+        with_little_room(monkeypatch.setattr, 1500, is_routed=False)
+    (kind, request, lists), draw = JOBS[name], random.Random(f"{name} {large}")
+    job = msgspec.structs.replace(DATA.job(kind, **request), attachments={n: len(lists[n]) for n in lists})
+    tables = {each: DATA.id_list([DATA.ids[row] for row in rows]) for each, rows in lists.items()}
+    tables["frame"] = local.frame_of(job, DATA.share, 1, None)
+    right = local.run(job, DATA.share, tables, 1)
+
+    runs = bundling.Runs(draw.sample([1, 2, 3, 5, 7, 11, 19], 7), [3, 1, 0, 2, 1, 3, 0], 16 if large else 1)
+    table, report, trace = await on_one_node(job, tables, runs, tmp_path, draw)
+    assert (table, report) == (right.table, right.report)
+    assert all(stage.done == stage.tasks for stage in trace)
+    assert max(stage.tasks for stage in trace) >= PARTITIONS
+    if name in ("direct", "region"):
+        assert {"leaf.1", "score.1"} <= {stage.name for stage in trace}
