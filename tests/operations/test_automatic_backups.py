@@ -85,6 +85,7 @@ def test_an_empty_catalog_leaves_the_lost_ones_backups_and_any_of_them_restores(
     assert "no automatic backup" in cluster.run("catalog", "restore", "--latest", code=2).stderr
     for choice, rows in (["--id", made[0]], 1), (["--latest"], 2):
         lose_catalog(cluster)
+        Stepper(cluster).take_over()  # its claim was lost too
         assert "another catalog" in let_pass(cluster, 0, HOUR, HOUR, HOUR)
         assert stored(cluster) == [each["id"] for each in cluster.json("catalog", "list")["lost"]] == made
         cluster.run("catalog", "restore", "--id", "unknown", code=2)
