@@ -18,6 +18,8 @@ import itertools
 import signal
 import sys
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -35,7 +37,7 @@ from bench.planted import POINTS_PER_PICK, plant
 from medoid.api.jobs import JobInfo, Submit
 from medoid.client.discovery import connect
 
-FILE_BYTES = 128 << 20
+FILE_BYTES, GROUP_BYTES = 128 << 20, 16 << 20
 
 
 def data_of(options: argparse.Namespace) -> Stream:
@@ -53,12 +55,21 @@ def report(**figures: object) -> None:
     print(msgspec.json.encode(figures).decode(), flush=True)
 
 
+def file_name(start: int) -> str:
+    return f"rows-{start:012}.parquet"
+
+
 def write_file(folder: Path, data: Stream, start: int, stop: int) -> None:
-    ((ids, vectors, attributes),) = data.batches(stop - start, start, stop)
-    column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), data.dim)
-    table = pa.table({"id": ids, "vector": column, **attributes})
-    path, group = folder / f"rows-{start:012}.parquet", (16 << 20) // vectors[0].nbytes
-    pq.write_table(table, path, compression="none", use_dictionary=list(attributes), row_group_size=group)
+    def tables() -> Iterator[pa.Table]:
+        for ids, vectors, attributes in data.batches(GROUP_BYTES // data[:1].nbytes, start, stop):
+            column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), data.dim)
+            yield pa.table({"id": ids, "vector": column, **attributes})
+
+    first = next(groups := tables())
+    options = {"compression": "none", "use_dictionary": first.column_names[2:]}
+    with pq.ParquetWriter(folder / file_name(start), first.schema, **options) as writer:
+        for table in itertools.chain([first], groups):
+            writer.write_table(table)
 
 
 def files(options: argparse.Namespace) -> None:
@@ -102,7 +113,8 @@ def job(options: argparse.Namespace) -> None:
     name, _, snapshot = options.arguments[0].partition("@")
     collection, data = medoid.Client().collection(name), data_of(options)
     asked = dict(getattr(data, "objective", {}), routing=options.routing, where=options.where)
-    for k, named in itertools.product(options.k, options.ids or [None] * options.repeats):
+
+    def run(k: int, named: str | None) -> None:
         started, cpu = time.perf_counter(), cpu_of(options.coordinator)
         result = select(collection, named, k=k, snapshot=snapshot or None, **asked)
         seconds = round(time.perf_counter() - started, 2)
@@ -137,14 +149,21 @@ def job(options: argparse.Namespace) -> None:
             + f"\n    {brief(result)}"
         )
 
+    jobs = itertools.product(options.k, options.ids or [None] * options.repeats)
+    with ThreadPoolExecutor(options.at_once) as pool:
+        list(pool.map(lambda each: run(*each), jobs))
+
 
 def snapshot(options: argparse.Namespace) -> None:
-    """With --rewrite, so many rows first get each other's vectors, so that the last frame will not do."""
+    """With --rewrite, so many rows first get each other's vectors, so that the last frame will not do.
+
+    With --touch they are written as they were, so that the collection stays the corpus.
+    """
     name, _, label = options.arguments[0].partition("@")
     collection, data = medoid.Client().collection(name), data_of(options)
-    if options.rewrite:
-        ids = np.random.default_rng().choice(len(data), options.rewrite, replace=False)
-        collection.insert(ids, data[ids[::-1]], **data.attributes(ids))
+    if count := options.rewrite or options.touch:
+        ids = np.random.default_rng().choice(len(data), count, replace=False)
+        collection.insert(ids, data[ids[::-1] if options.rewrite else ids], **data.attributes(ids))
     started = time.perf_counter()
     collection.snapshot(label)
     report(snapshot=label, rewritten=options.rewrite, seconds=round(time.perf_counter() - started, 2))
@@ -232,6 +251,8 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--where")
     parser.add_argument("--rewrite", type=int, default=0)
+    parser.add_argument("--touch", type=int, default=0)
+    parser.add_argument("--at-once", type=int, default=1, help="jobs that run together")
     parser.add_argument("--ids", nargs="+", help="one job under each of these, in place of --repeats")
     parser.add_argument(
         "--coordinator", type=int, metavar="PID", help="count its CPU time; list only its URL"

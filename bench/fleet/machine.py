@@ -1,0 +1,109 @@
+"""What runs on each machine: medoid's processes, a web server with its share of the files, and a meter."""
+
+import asyncio
+import json
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+from aiohttp import web
+from joblib import Parallel, delayed
+
+import medoid
+from bench import check
+from bench.fleet.plan import CLIENT, Plan
+from bench.scale import write_file
+
+ROWS_A_FILE = 1_250_000  # about as in the public sets of image embeddings
+_METER_EVERY = 2
+
+
+def commands(plan: Plan, number: int, kit: Path, data: Path) -> dict[str, list]:
+    def own(service: str) -> list:
+        host, port = plan.host(number), plan.port(number, service)
+        return ["--credentials", kit / "certs" / host, "--host", host, "--port", port]
+
+    etcd, label = plan.addresses("etcd"), ["--tls", "--machine", f"m{number}"]
+    if number < CLIENT:
+        return {
+            "etcd": [*own("etcd"), "--members", etcd, "--data-dir", data],
+            "coordinator": [*own("coordinator"), *label, "--etcd", etcd],
+        }
+    node = [*own("node"), *label, "--rack", f"r{plan.rack_of(number)}", "--count", plan.nodes]
+    node += ["--coordinators", plan.addresses("coordinator"), "--data-dir", data]
+    return {} if number == CLIENT else {"node": node}
+
+
+def generate(plan: Plan, number: int, folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    rows = plan.rows_of(number)
+    if not (done := folder.with_suffix(".done")).exists():
+        Parallel(-1, prefer="threads")(
+            delayed(write_file)(folder, plan.data, at, min(at + ROWS_A_FILE, rows.stop))
+            for at in rows[::ROWS_A_FILE]
+        )
+        done.touch()
+
+
+async def serve_files(folder: Path, host: str, port: int) -> None:
+    app = web.Application()
+    app.router.add_static("/rows/", folder, show_index=True)
+    await (runner := web.AppRunner(app, access_log=None)).setup()
+    await web.TCPSite(runner, host, port).start()
+
+
+async def meter(log: Path, data: Path) -> None:
+    """Running totals for the machine, and for each kind of process, so that any step can be looked up."""
+    me = psutil.Process()
+    with log.open("a", buffering=1) as lines:
+        while True:
+            cpu, net = psutil.cpu_times(), psutil.net_io_counters()
+            now = {"at": time.time(), "busy": sum(cpu) - cpu.idle - cpu.iowait, "iowait": cpu.iowait}
+            now |= {"sent_mb": net.bytes_sent / 1e6, "disk_mb": shutil.disk_usage(data).used / 1e6}
+            now["free_mb"] = psutil.virtual_memory().available / 1e6
+            for child in me.children():
+                try:
+                    family = child, *child.children(recursive=True)
+                    now[child.cmdline()[3]] = sum(sum(each.cpu_times()[:2]) for each in family)
+                except (psutil.Error, IndexError):  # it has ended
+                    continue
+            print(json.dumps({name: round(value, 1) for name, value in now.items()}), file=lines)
+            await asyncio.sleep(_METER_EVERY)
+
+
+def start(plan: Plan, number: int, kit: Path, data: Path, files: Path, logs: Path) -> None:
+    """Run until SIGTERM. Started again, it keeps its data and its files."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    data, files, children = data / f"m{number}", files / f"files-{number}", []
+    data.mkdir(parents=True, exist_ok=True)
+
+    async def stay() -> None:
+        if number > CLIENT:
+            await serve_files(files, plan.host(number), plan.port(number, "files"))
+        await meter(logs / f"meter-{number}.jsonl", data)
+
+    try:
+        for name, options in commands(plan, number, kit, data).items():
+            with (logs / f"{name}-{number}.log").open("a") as log:
+                words = [sys.executable, "-Pm", "medoid", name, *map(str, options)]
+                children.append(subprocess.Popen(words, stdout=log, stderr=log))
+        if number > CLIENT:
+            generate(plan, number, files)
+        asyncio.run(stay())
+    finally:
+        for child in children:
+            child.terminate()
+        for child in children:
+            child.wait()
+
+
+def check_share(plan: Plan, number: int, job: str, logs: Path) -> None:
+    """This worker's part of a job's value, from rows that are generated again, with none of medoid's code."""
+    result, rows = medoid.Client().job(job).wait(), plan.rows_of(number)
+    part = check.value(plan.data, plan.data[result.ids], start=rows.start, stop=rows.stop)
+    found = {"job": job, "rows": len(rows), "part": part, "points": result.points, "value": result.value}
+    (logs / f"check-{job}-{number}.json").write_text(json.dumps(found))
