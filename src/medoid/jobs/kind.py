@@ -1,10 +1,17 @@
 """What a kind of job says about itself. `kinds` lists them all."""
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
+from typing import Any, Protocol
 
 from medoid.jobs.request import Request, columns_read, without_picking
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.rows.schema import Schema
+
+
+class Options(Protocol):
+    def check(self, schema: Schema) -> None:
+        """Raises BadRequest."""
 
 
 @dataclass(frozen=True)
@@ -26,3 +33,8 @@ class Kind:
     """Other jobs wait for it, so it goes before them."""
     shows_paces: bool = False
     """It works all boxes alike, so its times tell the next job which are slow."""
+    options: type[Options] | None = None
+    """A struct with the fields that `Job.options` may have."""
+    figures: Callable[[Job, Sequence[bytes]], dict[str, Any]] | None = None
+    """For a kind that gives *verdicts*: its last stage's outputs are rows, too many for one process to hold.
+    From that stage's reports, this gives the fields of `Verdicts` that tell of them."""

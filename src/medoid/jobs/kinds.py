@@ -1,10 +1,16 @@
 """Every kind of job, by the name that job records and orders to nodes carry."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from typing import Any
+
+import msgspec
 
 from medoid.errors import BadRequest
 from medoid.jobs import describe, framing, on_ids, spacing
+from medoid.jobs.dedup import plan as dedup
 from medoid.jobs.kind import Kind
+from medoid.jobs.match import against
+from medoid.jobs.match import plan as match
 from medoid.jobs.request import Request, checked, with_roles
 from medoid.jobs.select import plan as select
 from medoid.rows.schema import Schema
@@ -17,6 +23,9 @@ KINDS: dict[str, Kind] = {
     "spacing": spacing.KIND,
     "frame": framing.KIND,
     "frame-input": framing.INPUT,
+    "dedup": dedup.KIND,
+    "match": match.KIND,
+    "vectors": against.KIND,
 }
 
 
@@ -38,3 +47,15 @@ def resolve(request: Request, kind: str, schema: Schema) -> Request:
 def accept(request: Request, kind: str, schema: Schema, lists: Collection[str]) -> Request:
     """A new job's request, resolved."""
     return with_roles(resolve(request, kind, schema), lists)
+
+
+def accept_options(options: Mapping[str, Any], kind: str, schema: Schema) -> dict[str, Any]:
+    """A new job's own options, checked, and without those that are not used."""
+    struct = kind_named(kind).options
+    assert struct is not None
+    try:
+        parsed = msgspec.convert(options, struct)
+    except msgspec.ValidationError as error:
+        raise BadRequest(f"an option of {kind} is not valid: {error}") from None
+    parsed.check(schema)
+    return msgspec.to_builtins(parsed)

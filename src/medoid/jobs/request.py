@@ -131,9 +131,9 @@ def checked(request: Request, schema: Schema) -> Request:
         check_filter(expression, schema)
     _check_groups(request, schema)
     for column in attribute_columns(request, schema):
-        _check_attribute(column, schema)
+        check_attribute(column, schema)
     if request.weight is not None:
-        _check_attribute(request.weight, schema)
+        check_attribute(request.weight, schema)
         if (found := schema.attributes[request.weight]) not in ("int64", "float64"):
             raise BadRequest(
                 f"the weight column {request.weight!r} must hold numbers, but its type is {found}"
@@ -209,7 +209,7 @@ def _check_types(request: Request) -> Request:
     return Request(**fields)
 
 
-def _check_attribute(name: str, schema: Schema) -> None:
+def check_attribute(name: str, schema: Schema) -> None:
     if name not in schema.attributes:
         known = ", ".join(map(repr, sorted(schema.attributes))) or "none"
         raise BadRequest(f"unknown column {name!r}; the columns are: {known}")
@@ -220,7 +220,7 @@ def _check_groups(request: Request, schema: Schema) -> None:
     if len(columns) > 1:
         raise BadRequest("balance and stratify each share out all of k, so give only one of them")
     for column in columns:
-        _check_attribute(column, schema)
+        check_attribute(column, schema)
         if not can_group(found := schema.attributes[column]):
             raise BadRequest(
                 f"groups need a column of text, numbers, dates or booleans, but {column!r} is {found}"
@@ -270,12 +270,17 @@ def _resolve_avoid(request: Request) -> Request:
     return request
 
 
+def with_seed(request: Request) -> Request:
+    if not 0 <= request.seed < 2**63:
+        raise BadRequest(f"seed must be from 0 to 2**63 - 1, not {request.seed}")
+    return request
+
+
 def for_picking(request: Request) -> Request:
     if not 1 <= request.k <= MAX_K:
         refusal = BadRequest if request.k < 1 else TooLarge
         raise refusal(f"k must be from 1 to {MAX_K:,}, not {request.k:,}")
-    if not 0 <= request.seed < 2**63:
-        raise BadRequest(f"seed must be from 0 to 2**63 - 1, not {request.seed}")
+    request = with_seed(request)
     capacity = DEFAULT_CAPACITY if request.merge_capacity is None else request.merge_capacity
     if not 1 <= capacity < 2**63:
         raise BadRequest(f"merge capacity must be from 1 to 2**63 - 1, not {capacity}")

@@ -1,0 +1,1 @@
+"""The "dedup" job: journal/dedup.md has the method."""

@@ -1,0 +1,81 @@
+"""Finding the pairs of rows that reach a cosine. Codes find them, and the stored vectors decide."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from medoid.kernels import search
+from medoid.kernels.codes import Codes, Space
+from medoid.kernels.exact import cosines
+
+_SLACK = 1e-5  # of a squared length: float32's rounding
+
+
+@dataclass(frozen=True)
+class Rows:
+    """Some rows of a matrix, with their codes."""
+
+    vectors: np.ndarray
+    places: np.ndarray
+    codes: Codes
+
+    @staticmethod
+    def of(vectors: np.ndarray, space: Space, threads: int) -> "Rows":
+        return Rows(vectors, np.arange(len(vectors)), space.encode(vectors, threads))
+
+    def __len__(self) -> int:
+        return len(self.places)
+
+    def __getitem__(self, rows: np.ndarray | slice) -> "Rows":
+        return Rows(self.vectors, self.places[rows], self.codes[rows])
+
+
+@dataclass(frozen=True)
+class Finder:
+    threshold: float
+    threads: int
+
+    @property
+    def reach(self) -> float:
+        """The threshold, as a distance between vectors of length 1."""
+        return math.sqrt(2 - 2 * self.threshold)
+
+    def cosines(self, points: Rows, point: np.ndarray, sites: Rows, site: np.ndarray) -> np.ndarray:
+        return cosines(points.vectors, points.places[point], sites.vectors, sites.places[site], self.threads)
+
+    def nearest(self, points: Rows, sites: Rows, count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """The point, site and exact cosine of the copies among each point's nearest sites, nearest first."""
+        if not (len(points) and len(sites)):
+            return np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0)
+        index, distance = search.top(points.codes, sites.codes, count, self.threads)
+        point, rank = np.nonzero(distance < (self.reach**2 + self._error(points.codes))[:, None])
+        site = index[point, rank]
+        cosine = self.cosines(points, point, sites, site)
+        passes = cosine >= self.threshold
+        return point[passes], site[passes], cosine[passes]
+
+    def pairs(self, points: Rows, sites: Rows, room: int) -> tuple[np.ndarray, np.ndarray] | None:
+        """The point and site of every pair of copies, by site, or None if they are too many.
+
+        Only the doubtful ones are measured exactly.
+        """
+        error = self._error(points.codes)
+        found = search.pairs(points.codes, sites.codes, self.reach**2 + error, room, None, self.threads)
+        if found is None:
+            return None
+        begin, end, point, distance, _ = found
+        order = search.places_of_runs(begin, end)
+        point, site = point[order], np.arange(len(sites)).repeat(end - begin)
+        passes = distance[order] < (self.reach**2 - error)[point]
+        doubtful = np.flatnonzero(~passes)
+        passes[doubtful] = self.cosines(points, point[doubtful], sites, site[doubtful]) >= self.threshold
+        return point[passes], site[passes]
+
+    def _error(self, codes: Codes) -> np.ndarray:
+        """What rounding hardly ever adds to the squared distance from each row to a copy: five deviations."""
+        width = codes.values.shape[1]
+        # The copy may lie further from the centre, and so be rounded more coarsely.
+        length = np.sqrt(codes.norm) + np.float32(self.reach)
+        step = np.maximum(codes.scale, length * np.float32(min(4 / math.sqrt(width), 1) / 63))
+        return step * (4.1 * self.reach + (width / 4 + 4) * step) + _SLACK * length * length + 1e-12

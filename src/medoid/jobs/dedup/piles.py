@@ -1,0 +1,104 @@
+"""*Piles* are copies of one row, their *head*, that would fill a region. They never leave their partitions.
+
+The same pass over the partitions finds all copies of a few random rows, the *probes*. They show how many
+copies the regions missed.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs.dedup.copies import Rows
+from medoid.jobs.dedup.covering import cover
+from medoid.jobs.dedup.offers import offers
+from medoid.jobs.dedup.options import RANK, finder_of, own_rows, prefers
+from medoid.jobs.parts import Parts, unpack
+from medoid.jobs.regions import numbering, sampling
+from medoid.jobs.regions.numbering import ROW
+from medoid.jobs.sweep import Sweep, concatenate
+from medoid.jobs.tasks import Inputs, Job, Output, Task
+from medoid.kernels.codes import Space
+from medoid.rows.schema import VECTOR, to_matrix
+
+PROBES = 2_048
+LEAST_SAMPLE = 8_192
+_SAMPLED_A_REGION = 8
+_LEAST_CANDIDATES = 1_024
+_LEAST_PILE = 2  # regions
+_NEAREST = 4
+_HEAD = "$head"
+
+
+def find_heads(job: Job, task: Task, inputs: Inputs) -> Output:
+    regions = msgspec.msgpack.decode(task.params)
+    rows = sampling.shuffled(job, inputs)[: max(_SAMPLED_A_REGION * regions, LEAST_SAMPLE)]
+    vectors, least = to_matrix(rows[VECTOR]), _LEAST_PILE * len(rows) // regions + 1
+    gain = np.zeros(0)
+    if least <= len(rows):
+        sample = Rows.of(vectors, Space.around(vectors, True), inputs.threads)
+        _, gain = cover(sample, finder_of(job, inputs.threads), False, least, max(regions, _LEAST_CANDIDATES))
+    heads = rows.take(np.flatnonzero(gain))
+    heads = heads.append_column(RANK, pa.array(np.zeros(len(heads), np.int64)))
+    return Output(heads, msgspec.msgpack.encode(len(heads)))
+
+
+def members(job: Job, rows: pa.Table, heads: pa.Table, threads: int) -> tuple[np.ndarray, ...]:
+    """The rows that are in a pile, each with its head and its cosine to that."""
+    row, head, cosine = _copies(job, rows, heads, _NEAREST if prefers(job) else 1, threads)
+    suits = np.flatnonzero(rows[RANK].to_numpy()[row] <= heads[RANK].to_numpy()[head])
+    first = suits[np.diff(row[suits], prepend=-1) != 0]
+    return row[first], head[first], cosine[first]
+
+
+def probe(job: Job, task: Task, inputs: Inputs) -> Output:
+    """A bucket for each range, with the offers to its rows in piles; then one with its copies of probes."""
+    ranges, parts = msgspec.msgpack.decode(task.params), unpack(inputs.table("map"))
+    rows, heads, probes = own_rows(job, task, inputs), parts["heads"], parts["probes"]
+    _, own, itself = np.intersect1d(rows[ROW].to_numpy(), probes[ROW].to_numpy(), True, True)
+    found = [
+        (heads, members(job, rows, heads, inputs.threads)),
+        (probes, _copies(job, rows, probes, _NEAREST, inputs.threads)),
+        (probes, (own, itself, np.ones(len(own)))),
+    ]
+    tables = [
+        offers(rows, row, others, other, cosine, np.zeros(len(row), np.int64))
+        for others, (row, other, cosine) in found
+    ]
+    table = pa.concat_tables(tables)
+    bucket = numbering.range_of(job, table[ROW].to_numpy(), ranges)
+    bucket[len(tables[0]) :] += ranges
+    return numbering.in_buckets(table, bucket, 2 * ranges)
+
+
+def _copies(job: Job, rows: pa.Table, others: pa.Table, count: int, threads: int) -> tuple[np.ndarray, ...]:
+    space = Space(True, np.zeros(job.schema.dim, np.float32))
+    tables = rows if len(others) else rows[:0], others
+    points, sites = (Rows.of(to_matrix(each[VECTOR]), space, threads) for each in tables)
+    return finder_of(job, threads).nearest(points, sites, count)
+
+
+def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
+    rows = own_rows(job, task, inputs)
+    row, head, _ = _copies(job, rows, inputs.table("heads"), 1, inputs.threads)
+    best = _best(head, rows[RANK].to_numpy()[row])
+    return {"heads": rows.take(row[best]).append_column(_HEAD, pa.array(head[best], pa.int64()))}
+
+
+def _combine(replies: Sequence[Parts]) -> Parts:
+    rows = concatenate(replies)["heads"]
+    return {"heads": rows.take(_best(rows[_HEAD].to_numpy(), rows[RANK].to_numpy()))}
+
+
+def _best(head: np.ndarray, rank: np.ndarray) -> np.ndarray:
+    order = np.lexsort((~rank, head))
+    return order[np.diff(head[order], prepend=-1) != 0]
+
+
+def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
+    return Output(replies["heads"].drop_columns(_HEAD))
+
+
+PREFERRED = Sweep("prefer", _scan, _finish, _combine)
+"""Puts the best row of each pile in the place of its head."""

@@ -1,0 +1,105 @@
+"""Each partition finds its rows' nearest, exactly. Only the rows that pass leave it."""
+
+import itertools
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs import eligible
+from medoid.jobs.kind import Kind
+from medoid.jobs.match.options import Options
+from medoid.jobs.regions.sampling import on_shares
+from medoid.jobs.request import with_seed
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.kernels import exact
+from medoid.rows.schema import ID, VECTOR, to_matrix
+
+_BLOCK_BYTES = 64 << 20  # of the vectors that one pass takes, as float32
+_JOINED_ROWS = 1_000_000
+_JOINED_TASKS = 128
+_ROW_BYTES = 512
+
+Counts = tuple[int, int]
+"""Every task's report: the rows that were compared, and those that are in its output."""
+
+
+def next_stage(job: Job, reports: Reports) -> Stage | None:
+    if "match" not in reports:
+        dim, others = job.schema.dim, sum(job.attachments.values()) // (2 * job.schema.dim)
+        memory = exact.cover_bytes(max(job.rows), min(others, _block_rows(job)), dim) + 3 * _BLOCK_BYTES
+        task = Task(index=0, attachments=tuple(sorted(job.attachments)), memory=memory)
+        return on_shares(job, "match", 1, task, 5, (others + 1_000) * dim / 3.6e11)
+    level = sum(name.startswith("gather") for name in reports)
+    last = f"gather-{level}" if level else "match"
+    counts = [msgspec.msgpack.decode(report, type=Counts) for report in reports[last]]
+    eligible.check_matched(job, sum(points for points, _ in counts))
+    if len(counts) == 1 or (level and "top" not in job.options):
+        return None
+    # Any two lists fit one task, so the best of them end up in one.
+    before = np.cumsum([0, *(rows for _, rows in counts)])
+    room = max(_JOINED_ROWS, 3 * job.options.get("top", 0))
+    group = before[:-1] // room + np.arange(len(counts)) // _JOINED_TASKS
+    bounds = [*np.flatnonzero(np.diff(group, prepend=-1)).tolist(), len(counts)]
+
+    def gathering(index: int, run: tuple[int, int]) -> Task:
+        rows = int(before[run[1]] - before[run[0]])
+        return Task(
+            index=index,
+            pulls=(Pull(last, run, (0, 1), name="rows"),),
+            params=msgspec.msgpack.encode(sum(points for points, _ in counts[slice(*run)])),
+            memory=_ROW_BYTES * rows + 2**24,
+            seconds=2e-7 * rows,
+        )
+
+    tasks = itertools.starmap(gathering, enumerate(itertools.pairwise(bounds)))
+    return Stage(name=f"gather-{level + 1}", round=1, tasks=tuple(tasks))
+
+
+def run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:
+    if inputs.share is None:
+        rows, points = inputs.joined("rows").combine_chunks(), msgspec.msgpack.decode(task.params)
+    else:
+        own = eligible.points(inputs.share, eligible.counted(job, inputs))
+        others = pa.concat_tables(inputs.attachments[name] for name in task.attachments)
+        rows, points = _passing(job, own, others, inputs.threads), len(own)
+    if "top" in job.options:
+        rows = rows.take(np.argsort(-rows["similarity"].to_numpy(), kind="stable")[: job.options["top"]])
+    return Output(rows, msgspec.msgpack.encode((points, len(rows))), np.array([0, len(rows)]))
+
+
+def _passing(job: Job, own: pa.Table, others: pa.Table, threads: int) -> pa.Table:
+    vectors, below = to_matrix(own[VECTOR]), job.options.get("below", np.inf)
+    best = np.full(len(own), np.nextafter(job.options.get("above", -np.inf), -np.inf))
+    places, nearest, step = np.arange(len(own)), np.full(len(own), -1), _block_rows(job)
+    for start in range(0, len(others), step):
+        found = exact.nearest_above(vectors, to_matrix(others[VECTOR][start : start + step]), best, threads)
+        is_nearer = found.nearest >= 0
+        nearest[is_nearer], best[is_nearer] = start + found.nearest[is_nearer], found.similarity[is_nearer]
+        if not (stays := best < below).all():
+            vectors, places, nearest, best = (each[stays] for each in (vectors, places, nearest, best))
+    passes = nearest >= 0
+    names = own[ID].take(places[passes]), others[ID].take(nearest[passes])
+    return pa.table([*names, best[passes]], ["id", "nearest", "similarity"])
+
+
+def _block_rows(job: Job) -> int:
+    return _BLOCK_BYTES // (4 * job.schema.dim)
+
+
+def _sure_stages(job: Job) -> list[Stage]:
+    """A box needs room for the rows to match against, though its tasks share them."""
+    stage = next_stage(job, {})
+    assert stage is not None
+    memory = max(task.memory for task in stage.tasks) + sum(job.attachments.values())
+    return [msgspec.structs.replace(stage, tasks=(Task(index=0, memory=memory),))]
+
+
+def _figures(job: Job, reports: Sequence[bytes]) -> dict[str, Any]:
+    points, rows = map(sum, zip(*map(msgspec.msgpack.decode, reports), strict=True))
+    return {"rounds": 1, "points": points, "rows": rows}
+
+
+KIND = Kind(next_stage, run_task, with_seed, sure_stages=_sure_stages, options=Options, figures=_figures)

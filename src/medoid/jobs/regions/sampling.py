@@ -1,0 +1,73 @@
+"""The stages "count" and "sample". A filter's rows are counted first, since they size the sample."""
+
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs import eligible
+from medoid.jobs.regions import numbering
+from medoid.jobs.regions.numbering import ROW
+from medoid.jobs.sweep import share_bytes
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.rows.placement import gather
+from medoid.rows.schema import ID, VECTOR
+
+
+def on_shares(job: Job, name: str, round: int, task: Task, copies: float, seconds_a_row: float) -> Stage:
+    """That task on each partition, with more memory for so many copies of its share."""
+    tasks = (
+        msgspec.structs.replace(
+            task,
+            index=partition,
+            partition=partition,
+            memory=task.memory + int(copies * share_bytes(job, rows)) + 256 * rows,
+            seconds=rows * seconds_a_row,
+        )
+        for partition, rows in enumerate(job.rows)
+    )
+    return Stage(name=name, round=round, tasks=tuple(tasks))
+
+
+def next_stage(job: Job, reports: Reports, size_for: Callable[[int], int]) -> Stage | None:
+    if job.request.where and "count" not in reports:
+        return on_shares(job, "count", 0, Task(index=0), 2, 3e-8)
+    if "sample" in reports:
+        return None
+    eligible.check_matched(job, count := points(job, reports))
+    last_lot = min((size_for(count) << 64) // max(count, 1), 2**64 - 1)
+    return on_shares(job, "sample", 0, Task(index=0, params=msgspec.msgpack.encode(last_lot)), 3, 1e-7)
+
+
+def points(job: Job, reports: Reports) -> int:
+    return numbering.total(reports["count"]) if job.request.where else sum(job.rows)
+
+
+def pull(job: Job) -> Pull:
+    return Pull("sample", (0, len(job.rows)), (0, 1), name="sample")
+
+
+def shuffled(job: Job, inputs: Inputs) -> pa.Table:
+    """The sample. Any run of its rows is a fair sample too."""
+    rows = inputs.joined("sample")
+    return gather(rows, np.argsort(_draws(job, rows[ROW].to_numpy())))
+
+
+def _draws(job: Job, numbers: np.ndarray) -> np.ndarray:
+    """Not the rows' own lots, or the sample would be those that win ties."""
+    return numbering.lots(job, ~numbers)
+
+
+def _count(job: Job, task: Task, inputs: Inputs) -> Output:
+    return Output(pa.table({}), msgspec.msgpack.encode(int(eligible.counted(job, inputs).sum())))
+
+
+def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
+    share, places = numbering.counted(job, task, inputs)
+    lots = _draws(job, share[ROW].to_numpy()[places])
+    rows = share.select([ROW, ID, VECTOR]).take(places[lots <= msgspec.msgpack.decode(task.params)])
+    return Output(rows, offsets=np.array([0, len(rows)]))
+
+
+TASKS = {"count": _count, "sample": _sample}
