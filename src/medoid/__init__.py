@@ -24,8 +24,9 @@ if TYPE_CHECKING:
     from medoid.client.client import Client
     from medoid.client.collection import Collection
     from medoid.client.job import Job
-    from medoid.client.local import Points, select
+    from medoid.client.local import Points, dedup, match, select
     from medoid.client.result import Result
+    from medoid.client.verdicts import Verdicts
 
 __all__ = [
     "BadRequest",
@@ -43,6 +44,9 @@ __all__ = [
     "TooLarge",
     "Unauthorized",
     "Unavailable",
+    "Verdicts",
+    "dedup",
+    "match",
     "select",
 ]
 
@@ -53,6 +57,9 @@ _LAZY = {
     "Job": "job",
     "Points": "local",
     "Result": "result",
+    "Verdicts": "verdicts",
+    "dedup": "local",
+    "match": "local",
     "select": "local",
 }
 

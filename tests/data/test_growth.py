@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from medoid.catalog.data import PINS
 from medoid.catalog import etcd
 from medoid.catalog.data import BLOBS
 from medoid.catalog.layout import FRAMES
@@ -52,11 +53,11 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
         async with coordinator(cluster) as data:
             if change == "unpin":
                 snapshot = await data.snapshots.take(points.name, last)
-                return await data.context.etcd.txn((), data.snapshots.unpin(snapshot.uid, last, "job"))
+                return await data.context.etcd.txn((), [PINS.delete(f"{snapshot.uid}/{last}/job")])
             snapshot = await data.snapshots.take(points.name, None)  # again, in case it has expired
             assert snapshot.name == last
             return (
-                await data.context.etcd.txn(*data.snapshots.pin(snapshot, "job", data.context.etcd.revision))
+                await data.context.etcd.txn(*data.snapshots.pin([snapshot], "job", data.context.etcd.revision))
             ).succeeded
 
     last = points.snapshot()

@@ -41,7 +41,7 @@ async def test_a_job_cannot_pin_a_snapshot_that_was_deleted_since_it_looked(clus
     job.wait()  # its result keeps the deleted snapshot's record
     async with coordinator(cluster) as data:
         snapshot = await data.snapshots.take(rows.name, "v1")
-        pin = data.snapshots.pin(snapshot, "job", data.context.etcd.revision)
+        pin = data.snapshots.pin([snapshot], "job", data.context.etcd.revision)
         rows.call("DELETE", "/snapshots/v1")
         assert not (await data.context.etcd.txn(*pin)).succeeded
 

@@ -27,6 +27,8 @@ PURGED = "this job is no longer repeatable: a purge has retired its snapshot"
 
 Ids = list[int | str]
 JobId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{8,64}\Z")]
+Timeout = Annotated[float, msgspec.Meta(gt=0, le=604_800)]
+Role = Literal["against"]
 State = Literal["running", "done", "refused", "cancelled"]
 
 
@@ -52,7 +54,7 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     list_sizes: dict[str, list[Annotated[int, msgspec.Meta(ge=0)]]] | UnsetType = UNSET
     """For a field that joins several lists, their lengths. Each of them must then name a row."""
     recompute: bool = False
-    timeout: Annotated[float, msgspec.Meta(gt=0, le=604_800)] | None = None
+    timeout: Timeout | None = None
     """Without one a job may take any time, but is refused once its data has been out of reach for 120 s."""
 
     @property
@@ -98,6 +100,16 @@ class Failure(msgspec.Struct, frozen=True):
     status: int
 
 
+class Cited(msgspec.Struct, frozen=True, kw_only=True):
+    """A snapshot that a job reads besides its own."""
+
+    role: Role
+    collection: str
+    uid: str
+    snapshot: str
+    digest: str
+
+
 class JobInfo(msgspec.Struct, kw_only=True):
     job: str
     kind: str
@@ -107,6 +119,10 @@ class JobInfo(msgspec.Struct, kw_only=True):
     request: Request
     lists: dict[str, str] = {}
     """The size and digest of the request's lists of IDs."""
+    options: dict[str, Any] | UnsetType = UNSET
+    """Those of a job that gives verdicts, such as dedup's `threshold`."""
+    reads: list[Cited] | UnsetType = UNSET
+    against_pieces: int | UnsetType = UNSET
     state: State
     submitted: float
     """Unix time."""

@@ -13,12 +13,12 @@ Two coordinators may drive one job for a while. They compute the same answer, an
 """
 
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
 
-from medoid.api.jobs import Failure, JobInfo, State
+from medoid.api.jobs import Cited, Failure, JobInfo, State
 from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
@@ -30,6 +30,7 @@ MAX_JOBS_OF_TEAM = 100
 MAX_JOBS = 2_000
 _END_OF_TIME = 10**13  # milliseconds
 REQUEST, REASON = "request", "reason"  # among a job's files: a long request, and why it was refused
+ROWS = "rows-"  # starts the name of each part of its verdicts
 ERASED = Failure("the job's result was erased by a purge, as its snapshot held purged rows", NotFound.status)
 LOST = Failure("the job's files were lost, and given up by `medoid collection accept-loss`", NotFound.status)
 
@@ -58,7 +59,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def least_format(self) -> int:
         """A release that cannot keep jobs would let a kept one expire."""
-        return 2 if self.info.kept else 1
+        return 5 if self.info.options or self.info.reads else 2 if self.info.kept else 1
+
+    @property
+    def uids(self) -> list[str]:
+        """Of the collections whose rows it reads."""
+        return [key.partition("/")[0] for key in snapshot_keys(self)]
 
     @property
     def snapshot_key(self) -> str:
@@ -74,6 +80,7 @@ class _Brief(msgspec.Struct, frozen=True, gc=False):
     seconds: float
     kept: bool = False
     failure: Failure | None = None
+    reads: tuple[Cited, ...] = ()
 
 
 class Outline(msgspec.Struct, frozen=True, gc=False):
@@ -119,6 +126,10 @@ def job_blob(info: JobInfo | _Brief, part: str) -> str:
     return f"jobs/{_folder(info)}/{part}"
 
 
+def part_name(index: int) -> str:
+    return f"{ROWS}{index:05}"
+
+
 def job_of_blob(name: str) -> str | None:
     return name.split("/")[1].partition("-")[2] if name.startswith("jobs/") else None
 
@@ -134,6 +145,22 @@ def _listing_keys(info: JobInfo | _Brief) -> list[str]:
 
 def _snapshot_key(job: JobRecord | Outline) -> str:
     return f"{job.collection_uid}/{job.info.snapshot}"
+
+
+def snapshot_keys(job: JobRecord | Outline) -> list[str]:
+    """Of all that it reads, each once."""
+    others = (f"{each.uid}/{each.snapshot}" for each in job.info.reads or ())
+    return list(dict.fromkeys([job.snapshot_key, *others]))
+
+
+def unpinning(job: JobRecord) -> list[Op]:
+    """Lets go of the snapshots that it needs while it runs."""
+    return [PINS.delete(f"{key}/{job.info.job}") for key in snapshot_keys(job)]
+
+
+def still_running(info: JobInfo) -> list[Compare]:
+    """The history key tells this job from a later one that was given its ID."""
+    return [etcd.exists(f"{_RUNNING}{info.job}"), etcd.exists(_history_key(info))]
 
 
 def _kept_pin(job: JobRecord | Outline) -> str:
@@ -183,7 +210,8 @@ def refusing(old: JobRecord, failure: Failure) -> list[Op]:
     return [
         JOBS.put(job, new),
         *map(etcd.delete, gone),
-        *map(PINS.delete, (f"{old.snapshot_key}/{job}", _kept_pin(old))),
+        *unpinning(old),
+        PINS.delete(_kept_pin(old)),
         BLOBS.delete_under(job_blob(old.info, "")),
     ]
 
@@ -255,14 +283,14 @@ class JobCatalog:
         ]
         return (await self._etcd.txn([JOBS.unchanged(stored)], ops)).succeeded
 
-    async def erase(self, jobs: Sequence[str], kept: bool, when: Sequence[Compare] = ()) -> None:
-        """Make each job a refused one with no files, if its snapshot is gone and it is `kept` or not."""
+    async def erase(self, jobs: Mapping[str, str], kept: bool, when: Sequence[Compare] = ()) -> None:
+        """Make each job a refused one with no files, if that snapshot is gone and it is `kept` or not."""
 
         def refuse(stored: Stored[JobRecord]) -> Op:
-            still = [JOBS.unchanged(stored), SNAPSHOTS.absent(stored.record.snapshot_key)]
+            still = [JOBS.unchanged(stored), SNAPSHOTS.absent(jobs[stored.key])]
             return etcd.only_if(still, refusing(stored.record, ERASED))
 
-        found = await JOBS.get_many(self._etcd, jobs)
+        found = await JOBS.get_many(self._etcd, list(jobs))
         await self._etcd.in_batches((refuse(each) for each in found if each.record.info.kept == kept), when)
 
     async def mark_unrepeatable(self, job: str, when: Sequence[Compare], also: Sequence[Op]) -> None:
@@ -284,10 +312,7 @@ class JobCatalog:
         ]
         if record.info.state == "done":
             writes.append(etcd.put(f"{_RESULTS}{record.digest}", records.encode(job)))
-        # The history key tells this job from a later one that was given its ID.
-        await self._etcd.txn(
-            [etcd.exists(f"{_RUNNING}{job}"), etcd.exists(_history_key(record.info)), *when], [*writes, *also]
-        )
+        await self._etcd.txn([*still_running(record.info), *when], [*writes, *also])
 
     async def claim(self, job: str, url: str, lease: int) -> bool:
         """Become a running job's driver, if it has none."""

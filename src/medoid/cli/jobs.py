@@ -10,7 +10,7 @@ import msgspec
 
 from medoid.api.jobs import JobInfo
 from medoid.api.results import list_size
-from medoid.cli import options
+from medoid.cli import options, verdicts
 from medoid.cli.display import RoundProgress, clock, harmless, print_json, print_table
 from medoid.cli.results import Destinations, listing
 from medoid.client import writers
@@ -57,10 +57,17 @@ def list_jobs(kept: bool, as_json: bool) -> None:
     )
 
 
+def _spelled(info: JobInfo) -> dict[str, Any]:
+    if info.options:
+        against = {each.role: f"{each.collection}@{each.snapshot}" for each in info.reads or ()}
+        return against | info.options | {"seed": info.request.seed, "where": info.request.where}
+    return spelled(info.request)
+
+
 def _options(info: JobInfo) -> str:
     """Those that are not the defaults. A digest tells long values, and lists of one size, apart."""
     words = []
-    for name, value in spelled(info.request).items():
+    for name, value in _spelled(info).items():
         if name != "k" and value is not None and value != _USUAL.get(name):
             text = ",".join(value) if name == "columns" else str(value)
             text = text if shlex.quote(text) == text else f'"{text}"'  # a filter has single quotes of its own
@@ -93,7 +100,7 @@ def show(job_id: str, as_json: bool) -> None:
         "snapshot": f"{info.collection}@{info.snapshot}",
         "submitted": clock(info.submitted),
         "seconds": f"{info.seconds:.2f}",
-        **spelled(info.request),
+        **_spelled(info),
         "columns": ", ".join(info.request.columns) or None,
         **info.lists,
     }
@@ -143,6 +150,10 @@ def result(job_id: str, columns: list[str] | None, **values: Any) -> None:
     """Wait for a job, then print or write its result as `select` does."""
     destinations = Destinations.take_from(values)
     job = Client().job(job_id)
+    if job.info.options:
+        if columns is not None or destinations.assignments or destinations.report:
+            raise BadRequest(f"the result of a {job.info.kind} job takes only --out and --json")
+        return verdicts.deliver(_wait(job), destinations.out, destinations.as_json)
     own = list(job.info.request.columns)
     wanted = destinations.columns(own if columns is None else columns)
     found = _wait(job, None if wanted == own else wanted)
@@ -171,10 +182,10 @@ def report(source: str, out: str | None, **columns: Any) -> None:
     else:
         job = Client().job(source)
         result = _wait(job)
-        (job if options.chosen(columns) else result).write_report(out, **columns)
+        (job if options.chosen(columns) or job.info.options else result).write_report(out, **columns)
     click.echo(out)
 
 
-def _wait(job: Job, columns: list[str] | None = None) -> Result:
+def _wait(job: Job, columns: list[str] | None = None) -> Any:
     with RoundProgress() as progress:
         return job.wait(progress=progress.show_job if job.info.state == "running" else None, columns=columns)

@@ -20,6 +20,8 @@ USER_COMMANDS = {
     "snapshot": ("collections:snapshot", "Create, list or delete snapshots."),
     "select": ("selecting:select", "Pick the k most representative points."),
     "score": ("selecting:score", "Compute the exact value of any subset."),
+    "dedup": ("verdicts:dedup", "Drop near copies."),
+    "match": ("verdicts:match", "Find the rows that are, or are not, near some others."),
     "report": ("jobs:report", "Write a job's result as one HTML page."),
     "jobs": ("jobs:jobs", "List, show or cancel jobs, or fetch a result."),
     "describe": ("collections:describe", "Show a collection's rows and attributes."),

@@ -62,6 +62,26 @@ placing = together(
     ),
 )
 
+seed = click.option("--seed", type=int, metavar="S", help="Default: 0.")
+where = click.option(
+    "--where",
+    metavar="EXPR",
+    multiple=True,
+    help="Only these rows: \"source in ('a', 'b') and day >= 270\". Repeated: all of them.",
+)
+
+running = together(
+    click.option("--recompute", is_flag=True, help="Use no stored result and no cached task output."),
+    click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished."),
+    click.option(
+        "--timeout",
+        type=click.FloatRange(0, min_open=True),
+        metavar="SECONDS",
+        help="Refuse a job that is not finished by then.",
+    ),
+    click.option("--detach", is_flag=True, help="Print the job's ID and return; see `medoid jobs`."),
+)
+
 request = together(
     click.option("--objective", type=click.Choice(["cosine", "rbf", "coverage"]), help="Default: cosine."),
     click.option(
@@ -73,13 +93,8 @@ request = together(
         metavar="T|auto",
         help="For coverage: the least cosine that covers.",
     ),
-    click.option("--seed", type=int, metavar="S", help="Default: 0."),
-    click.option(
-        "--where",
-        metavar="EXPR",
-        multiple=True,
-        help="Only these rows: \"source in ('a', 'b') and day >= 270\". Repeated: all of them.",
-    ),
+    seed,
+    where,
     click.option(
         "--candidates", metavar="EXPR", help="Only these rows can be picked. @rest: all but the target's."
     ),
@@ -114,15 +129,7 @@ request = together(
     click.option("--columns", metavar="A,B", callback=names, help="Attributes to return, or `vector`."),
     click.option("--routing", type=click.Choice(["hash", "region"]), help="How picks travel to mergers."),
     click.option("--merge-capacity", type=int, metavar="PICKS", help="The most picks for one merger."),
-    click.option("--recompute", is_flag=True, help="Use no stored result and no cached task output."),
-    click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished."),
-    click.option(
-        "--timeout",
-        type=click.FloatRange(0, min_open=True),
-        metavar="SECONDS",
-        help="Refuse a job that is not finished by then.",
-    ),
-    click.option("--detach", is_flag=True, help="Print the job's ID and return; see `medoid jobs`."),
+    running,
 )
 
 report = together(

@@ -2,7 +2,15 @@
 
 import click
 
-_ONE_PATH = ("--ids", "--given", "--exclude", "--candidates-ids", "--represent-ids", "--metadata")
+_ONE_PATH = (
+    "--ids",
+    "--given",
+    "--exclude",
+    "--candidates-ids",
+    "--represent-ids",
+    "--metadata",
+    "--against",
+)
 
 
 class TakesPaths(click.Command):

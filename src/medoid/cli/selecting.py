@@ -1,7 +1,8 @@
 """`medoid select` and `medoid score`."""
 
 import contextlib
-from typing import Any
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -10,6 +11,9 @@ from medoid.cli.display import RoundProgress, list_skipped, note, print_json
 from medoid.cli.paths import TakesPaths
 from medoid.cli.results import Destinations, listing
 from medoid.errors import Error
+
+if TYPE_CHECKING:
+    from medoid.client.job import Job
 
 _FILE_OPTIONS = (
     "id_column",
@@ -26,8 +30,8 @@ _FILE_OPTIONS = (
 )
 _PICKING_OPTIONS = ("seed", "routing", "merge_capacity", "min_gain", "avoid")
 _WITHOUT_MERGERS = ("balance", "stratify", "represent", "represent_ids")
-_TARGET = click.argument("target", nargs=-1, metavar="COLLECTION[@SNAPSHOT]")
-_FROM = options.together(
+TARGET = click.argument("target", nargs=-1, metavar="COLLECTION[@SNAPSHOT]")
+FROM = options.together(
     click.option(
         "--from",
         "paths",
@@ -40,11 +44,11 @@ _FROM = options.together(
 
 
 @click.command(cls=TakesPaths)
-@_TARGET
+@TARGET
 @click.option("-k", type=int, required=True, help="How many points to pick.")
 @options.request
 @options.results
-@_FROM
+@FROM
 @options.reading
 @options.placing
 def select(**values: Any) -> None:
@@ -57,11 +61,11 @@ def select(**values: Any) -> None:
 
 
 @click.command(cls=TakesPaths)
-@_TARGET
+@TARGET
 @click.option("--ids", metavar="FILE", required=True, help="The subset. Any --out file will do.")
 @options.request
 @options.results
-@_FROM
+@FROM
 @options.reading
 @options.placing
 def score(**values: Any) -> None:
@@ -72,8 +76,20 @@ def score(**values: Any) -> None:
     _run(values)
 
 
-def _run(values: dict[str, Any]) -> None:
+def take_files(values: dict[str, Any]) -> tuple[str, list[str], dict[str, Any]]:
+    """From a command's options: the collection, or else the paths and the options for reading them."""
     target, paths = values.pop("target"), values.pop("paths")
+    reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
+    if paths:
+        return "", list(paths), reading
+    if len(target) != 1:
+        raise click.UsageError("name one COLLECTION[@SNAPSHOT], or files with --from")
+    if reading:
+        raise click.UsageError(f"--{next(iter(reading)).replace('_', '-')} applies only with --from")
+    return target[0], [], {}
+
+
+def _run(values: dict[str, Any]) -> None:
     from medoid.client.options import IdFile
     from medoid.jobs.request import ID_LISTS
     from medoid.readers.id_files import list_files
@@ -84,17 +100,13 @@ def _run(values: dict[str, Any]) -> None:
     destinations.spare(file for path in lists for file in list_files(path))
     for name in ID_LISTS:
         values[name] = tuple(map(IdFile, values[name]))
-    reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
+    target, paths, reading = take_files(values)
     request = options.chosen(values)
     _check_applies(request, destinations)
     if paths:
-        _run_here(list(paths), reading, request, destinations)
-    elif len(target) != 1:
-        raise click.UsageError("name one COLLECTION[@SNAPSHOT], or files with --from")
-    elif reading:
-        raise click.UsageError(f"--{next(iter(reading)).replace('_', '-')} applies only with --from")
+        _run_here(paths, reading, request, destinations)
     else:
-        _run_on_cluster(target[0], request, destinations)
+        _run_on_cluster(target, request, destinations)
 
 
 def _check_applies(request: dict[str, Any], destinations: Destinations) -> None:
@@ -157,6 +169,11 @@ def _run_on_cluster(target: str, request: dict[str, Any], destinations: Destinat
         job = submit(**request, snapshot=snapshot)
     if detach:
         return print_json(job.info) if destinations.as_json else click.echo(job.id)
+    wait_or_cancel(job, lambda result: destinations.deliver(result, job.assignments, listed_as))
+
+
+def wait_or_cancel(job: "Job", deliver: Callable[[Any], None]) -> None:
+    """Ctrl-C cancels the job."""
     try:
         with RoundProgress() as progress:
             result = job.wait(progress=progress.show_job)
@@ -165,7 +182,7 @@ def _run_on_cluster(target: str, request: dict[str, Any], destinations: Destinat
             interrupt.add_note(f"job {job.id} is {job.cancel().state}")
         raise
     try:
-        destinations.deliver(result, job.assignments, listed_as)
+        deliver(result)
     except Error as error:
         error.add_note(f"the result is kept: see `medoid jobs result {job.id}`")
         raise

@@ -33,10 +33,12 @@ from medoid.api.headers import COLLECTION, ID_COLUMNS, MAX_ID_COLUMNS
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
+from medoid.api.verdicts import SubmitDedup, SubmitMatch, SubmitVerdicts
 from medoid.client.job import Job
 from medoid.client.options import (
     IdList,
     JobOptions,
+    VerdictJobOptions,
     as_ids,
     check_names,
     is_table,
@@ -45,8 +47,9 @@ from medoid.client.options import (
     with_subject,
 )
 from medoid.client.result import Result
-from medoid.client.streams import download, in_pieces
+from medoid.client.streams import download, in_even_pieces, in_pieces
 from medoid.client.transport import Transport, path_of
+from medoid.client.verdicts import Verdicts, rows_to_match
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, Unavailable
 from medoid.pool import Pool
 from medoid.readers import read_ids
@@ -348,12 +351,74 @@ class Collection:
         """Start `score` without waiting for it."""
         return self._submit(with_subject(options, ids=ids))
 
+    def dedup(
+        self, threshold: float, *, prefer: str | None = None, **options: Unpack[VerdictJobOptions]
+    ) -> Verdicts:
+        """Drop near copies: every row is kept, or has a kept row with a cosine of at least `threshold`."""
+        return self.submit_dedup(threshold, prefer=prefer, **options).wait()
+
+    def match(
+        self,
+        against: Any,
+        *,
+        above: float | None = None,
+        below: float | None = None,
+        top: int | None = None,
+        **options: Unpack[VerdictJobOptions],
+    ) -> Verdicts:
+        """Each row's nearest in "COLLECTION[@SNAPSHOT]", or in files, an array or a table, if it passes."""
+        return self.submit_match(against, above=above, below=below, top=top, **options).wait()
+
+    def submit_dedup(self, threshold: float, **options: Any) -> Job:
+        """Start `dedup` without waiting for it."""
+        return self._submit_verdicts(SubmitDedup, threshold=threshold, **options)
+
+    def submit_match(self, against: Any, **options: Any) -> Job:
+        """Start `match`, and wait only until the cluster has the rows to match against."""
+        against = against.name if isinstance(against, Collection) else against
+        if isinstance(against, str) and self._names_collection(against):
+            return self._submit_verdicts(SubmitMatch, against=against, **options)
+        pieces = list(in_even_pieces([rows_to_match(against, self.schema)]))
+        job = self._submit_verdicts(SubmitMatch, against_pieces=len(pieces), **options)
+
+        def send(index: int, piece: pa.Table) -> None:
+            path, body = path_of("jobs", job.id, "against"), memoryview(encode_table(piece)).cast("B")
+            self._transport.call(
+                "POST", path, query={"piece": index}, body=body, headers={"Content-Type": ARROW}
+            )
+
+        try:
+            with Pool(2 * len(self._transport.urls)) as pool:
+                list(pool.map(send, range(len(pieces)), pieces))
+        except BaseException:
+            with contextlib.suppress(Error):
+                job.cancel()
+            raise
+        return job
+
+    def _names_collection(self, text: str) -> bool:
+        """Rather than files."""
+        if not re.match(NAME_PATTERN, name := text.partition("@")[0]):
+            return False
+        try:
+            self._transport.call("GET", path_of("collections", name))
+        except NotFound:
+            if os.path.exists(text):
+                return False
+            raise NotFound(f"there is no file {text!r}, and no collection {name!r}") from None
+        if os.path.exists(text):
+            raise BadRequest(f"{text!r} is both a path and a collection: write ./{text}, or {name}@SNAPSHOT")
+        return True
+
+    def _submit_verdicts(self, kind: type[SubmitVerdicts], **options: Any) -> Job:
+        check_names(options, [name for name in kind.__struct_fields__ if name not in ("collection", "job")])
+        _check_finite(options)
+        fields = {name: plain(value) for name, value in options.items()}
+        return self._send(kind(collection=self.name, job=new_id(), **fields))
+
     def _submit(self, options: dict[str, Any]) -> Job:
         check_names(options.keys() - {"k", "ids"}, JobOptions.__annotations__)
-        for name in ("gamma", "threshold", "min_gain", "timeout"):
-            # JSON would carry these as null, which stands for the default.
-            if isinstance(value := plain(options.get(name)), float) and not math.isfinite(value):
-                raise BadRequest(f"{name} must be a finite number, not {value}")
+        _check_finite(options)
         settings = {name: plain(options.pop(name)) for name in _CLUSTER_OPTIONS if name in options}
         request, lists = split_options(options, self.schema, self._read_ids)
         message = Submit(
@@ -364,12 +429,14 @@ class Collection:
             **{name: pa.concat_arrays(ids).to_numpy(False).tolist() for name, ids in lists.items()},
             list_sizes={name: list(map(len, ids)) for name, ids in lists.items() if ids[1:]} or msgspec.UNSET,
         )
+        return self._send(message)
+
+    def _send(self, message: Submit | SubmitVerdicts) -> Job:
+        path = "/v1/jobs" if isinstance(message, Submit) else path_of("jobs", message.kind)
         limit = message.timeout + _USUAL_SECONDS if isinstance(message.timeout, int | float) else math.inf
 
         def send(limit: float) -> Job:
-            info = self._transport.call(
-                "POST", "/v1/jobs", JobInfo, message, limit=limit, headers=self._headers
-            )
+            info = self._transport.call("POST", path, JobInfo, message, limit=limit, headers=self._headers)
             return Job(self._transport, info)
 
         try:
@@ -405,6 +472,13 @@ class Collection:
             if in_doubt or time.monotonic() - began > window / 2:
                 raise Unavailable(refusal) from None
         return self._call(method, *parts, **options | {"query": self._once()})
+
+
+def _check_finite(options: Mapping[str, Any]) -> None:
+    for name in ("gamma", "threshold", "min_gain", "timeout", "above", "below"):
+        # JSON would carry these as null, which stands for the default.
+        if isinstance(value := plain(options.get(name)), float) and not math.isfinite(value):
+            raise BadRequest(f"{name} must be a finite number, not {value}")
 
 
 def _last_of_each_id(rows: pa.Table) -> pa.Table:

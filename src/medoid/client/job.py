@@ -4,6 +4,7 @@ import json
 import math
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
 import pyarrow as pa
 
@@ -12,6 +13,7 @@ from medoid.client.pages import write_page
 from medoid.client.result import Result
 from medoid.client.streams import download
 from medoid.client.transport import Transport, path_of
+from medoid.client.verdicts import Verdicts
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import Cancelled, Unavailable, from_status
 from medoid.rows.ipc import decode_table
@@ -61,10 +63,11 @@ class Job:
         progress: Callable[[JobInfo], None] | None = None,
         *,
         columns: Sequence[str] | None = None,
-    ) -> Result:
+    ) -> Any:
         """The result, or the error that ended the job. Past `timeout`: Unavailable, and the job runs on.
 
-        With `columns`, it has those in place of the job's own.
+        It is a `Result`, or the `Verdicts` of a job that gives them. With `columns`, a Result has
+        those in place of the job's own.
         """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while self.info.state == "running":
@@ -78,16 +81,24 @@ class Job:
         if self.info.state == "cancelled":
             raise Cancelled(f"job {self.id} was cancelled")
         query = _asking_for(columns)
-        reply = self._transport.request(
+        data = self._transport.request(
             "GET", path_of("jobs", self.id, "result"), query=query, headers={"Accept": ARROW}, stays=True
-        )
-        result = Result.of_job(decode_table(reply.data))
+        ).data
+        result = self._verdicts(data) if self.info.options else Result.of_job(decode_table(data))
         self.info.trace = result.trace  # a finished job keeps its trace only in its result
         if progress:
             progress(self.info)
-        return result.announced()
+        return result.announced() if isinstance(result, Result) else result
 
     result = wait
+
+    def _verdicts(self, figures: bytes) -> Verdicts:
+        def tables() -> Iterator[pa.Table]:
+            for part in range(verdicts.parts):  # a request each, so that the coordinators share them
+                yield pa.concat_tables(download(self._transport, path, {"part": part}))
+
+        path, verdicts = path_of("jobs", self.id, "rows"), Verdicts.over(figures, tables)
+        return verdicts
 
     def assignments(self) -> Iterator[pa.Table]:
         """Each point's representative and their similarity, a piece at a time. The job must be done."""

@@ -1,5 +1,6 @@
 """Jobs on rows in this process's memory. They give the same subsets as a cluster with the same partitions."""
 
+import inspect
 import logging
 import os
 import secrets
@@ -21,17 +22,21 @@ from medoid.client.options import (
     IdList,
     Options,
     Paths,
+    check_names,
     is_table,
     open_files,
+    plain,
     split_options,
     with_subject,
 )
 from medoid.client.result import Result
 from medoid.client.ticking import ticking
+from medoid.client.verdicts import Verdicts, rows_to_match
 from medoid.errors import BadRequest, Unavailable
 from medoid.jobs import id_lists, local, parameter
 from medoid.jobs.eligible import has_id
-from medoid.jobs.kinds import accept
+from medoid.jobs.kinds import accept, accept_options
+from medoid.jobs.match.against import piece_name
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import filters, is_picking
 from medoid.jobs.summary import Summary
@@ -157,6 +162,51 @@ class Points:
         _, output = self._run(*self._job("assign", with_subject(options, ids=ids)), _Trace(None, None))
         return with_public_names(output.table).replace_schema_metadata(None)
 
+    def dedup(self, threshold: float, *, prefer: str | None = None, **options: Any) -> Verdicts:
+        """Drop near copies: every row is kept, or has a kept row with a cosine of at least `threshold`.
+
+        The other options, here and below, are `where`, `seed`, `timeout` and `progress`.
+        """
+        return self._verdicts("dedup", {"threshold": threshold, "prefer": prefer}, {}, options)
+
+    def match(
+        self,
+        against: Any,
+        *,
+        above: float | None = None,
+        below: float | None = None,
+        top: int | None = None,
+        **options: Any,
+    ) -> Verdicts:
+        """Each row's nearest in files, an array or a table, if it passes."""
+        pieces = {piece_name(0): rows_to_match(against, self.schema)}
+        return self._verdicts("match", {"above": above, "below": below, "top": top}, pieces, options)
+
+    def _verdicts(
+        self, kind: str, own: Mapping[str, Any], pieces: dict[str, pa.Table], options: Mapping[str, Any]
+    ) -> Verdicts:
+        check_names(options, ("where", "seed", "timeout", "progress"))
+        trace = _Trace(options.get("progress"), options.get("timeout"))
+        job, _ = self._job(kind, {name: options[name] for name in options.keys() & {"where", "seed"}})
+        own = {name: plain(value) for name, value in own.items()}
+        job, output = self._run(replace(job, options=accept_options(own, kind, self.schema)), pieces, trace)
+        figures = Verdicts(
+            job=f"local-{secrets.token_hex(6)}",
+            kind=kind,
+            collection=self.name,
+            snapshot="local",
+            snapshot_digest=self._digest,
+            algorithm=ALGORITHM_VERSION,
+            partitions=self.partitions,
+            request={"where": job.request.where, **job.options},
+            seed=job.request.seed,
+            parts=1,
+            seconds=time.monotonic() - trace.began,
+            trace=trace.stages,
+            **msgspec.msgpack.decode(output.report),
+        )
+        return Verdicts.over(msgspec.json.encode(figures), [output.table].copy)
+
     def _result(self, kind: str, options: Mapping[str, Any], trace: "_Trace") -> Result:
         (job, lists), last, name = self._job(kind, options), self._last, f"local-{secrets.token_hex(6)}"
         digests, columns = {name: list_digest(ids) for name, ids in lists.items()}, job.request.columns
@@ -208,7 +258,7 @@ class Points:
             return self._rows.slice(self._offsets[partition], job.rows[partition])
 
         def run(job: Job) -> Output:
-            attachments = {name: pa.table({ID: ids}) for name, ids in lists.items()}
+            attachments = {name: ids if is_table(ids) else pa.table({ID: ids}) for name, ids in lists.items()}
             return local.run(job, share, attachments, self.threads, trace.begin_stage, trace.end_task)
 
         with ticking(trace.show):
@@ -313,3 +363,19 @@ def select(
         threads=threads,
     )
     return points.select(k, timeout=timeout, progress=progress, **options)
+
+
+def dedup(vectors: Any, threshold: float, **options: Any) -> Verdicts:
+    """`Points(vectors).dedup(threshold)`, with the options of both."""
+    return _points_of(vectors, options).dedup(threshold, **options)
+
+
+def match(vectors: Any, against: Any, **options: Any) -> Verdicts:
+    """`Points(vectors).match(against)`, with the options of both."""
+    return _points_of(vectors, options).match(against, **options)
+
+
+def _points_of(vectors: Any, options: dict[str, Any]) -> Points:
+    """It takes its own options away."""
+    own = options.keys() & inspect.signature(Points).parameters
+    return Points(vectors, **{name: options.pop(name) for name in own})

@@ -72,6 +72,14 @@ class JobOptions(Options, total=False):
     timeout: float | None
 
 
+class VerdictJobOptions(TypedDict, total=False):
+    where: str | Sequence[str] | None
+    seed: int
+    snapshot: str | None
+    partial: bool
+    timeout: float | None
+
+
 class FileOptions(TypedDict, total=False):
     id_column: str
     vector_column: str

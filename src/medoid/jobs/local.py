@@ -91,7 +91,10 @@ def run(
             for name in outputs.keys() - checkpoints:
                 del outputs[name]
             held.clear()
-    return last[0] if len(last) == 1 else Output(pa.concat_tables(output.table for output in last))
+    whole = last[0] if len(last) == 1 else Output(pa.concat_tables(output.table for output in last))
+    if figures := kind_named(job.kind).figures:
+        return replace(whole, report=msgspec.msgpack.encode(figures(job, [each.report for each in last])))
+    return whole
 
 
 def frame_of(

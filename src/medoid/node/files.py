@@ -43,6 +43,7 @@ class Files:
         self._shelf = Shelf(config, peers)
         self._board = board
         self._shares = Shares(self._shelf)
+        self.shelf = self._shelf
         self.share = self._shares.share
         self._disk = self._shelf.disk
         self._folder = config.data_dir

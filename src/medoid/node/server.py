@@ -3,6 +3,7 @@
 import secrets
 import socket
 import sys
+from functools import partial
 
 from medoid.net.loops import running
 from medoid.net.peers import Peers
@@ -12,11 +13,13 @@ from medoid.node.config import NodeConfig
 from medoid.node.files import Files
 from medoid.node.generations import Fence
 from medoid.node.joining import disk_id, stay_joined
+from medoid.node.storing import store
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher
 from medoid.protocol.nodes import DISK, WHO
 from medoid.protocol.release import WHICH_RELEASE, tell_release
+from medoid.protocol.storing import STORE
 from medoid.protocol.tasks import LINE
 
 _KEEP_CONNECTIONS = 300.0  # seconds; the handshakes of a shuffle cost more than its calls
@@ -44,6 +47,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         app.on_response_prepare.append(board.notice)
         files.add_routes(app)
         runner.add_routes(app)
+        serve(app, STORE, partial(store, files.shelf, runner.outputs))
         neighbours = Dispatcher(peers)
         serve_line(app, LINE, lambda line: Desk(config.url, runner, neighbours).serve(line))
         work = board.run(), files.background(), runner.background(), neighbours.run()

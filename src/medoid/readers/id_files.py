@@ -159,6 +159,10 @@ def _from_file(
         if reader.is_one_object and reader.names[1:] and file.suffix not in (".jsonl", ".ndjson"):
             raise BadRequest(f"it is one object, so its ID may be that of a list in {listed(reader.names)}")
         names = [name for name in reader.names if not is_frame_index(name)]
+        if {"kept", "representative"} <= {*names} and len(reader.texts("kept").unique()) > 1:
+            raise BadRequest(
+                "it lists both the rows that a job kept and those that it dropped; filter it first"
+            )
         name = id_column if id_column in names else find_id_column(names, None)
         if name is None and not names and not reader.rows:
             return cast_ids([], id_type)

@@ -12,7 +12,11 @@ from medoid.rows.schema import ID
 from medoid.rows.vector_shapes import is_spark_vector
 
 ID_NAMES = {"id", "ids", "_id", "uid", "uuid", "_curator_dedup_id", "filenames"}
-_OWN_COLUMNS = ({"id", "representative", "similarity"}, {"id", "gain", "represents"})
+_OWN_COLUMNS = (
+    {"id", "representative", "similarity"},
+    {"id", "nearest", "similarity"},
+    {"id", "gain", "represents"},
+)
 MOST_NESTED = 64  # an object with more keys than this does not become attributes
 
 
@@ -32,7 +36,7 @@ def find_id_column(names: Sequence[str], named: str | None) -> str | None:
 
 
 def is_result(names: Sequence[str]) -> bool:
-    """Whether these are the columns of picks or assignments that medoid wrote."""
+    """Whether these are the columns of picks, assignments or verdicts that medoid wrote."""
     return any(own <= set(names) for own in _OWN_COLUMNS)
 
 

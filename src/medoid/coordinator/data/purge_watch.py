@@ -17,10 +17,12 @@ _UNSURE_FOR = 20.0  # seconds without the catalog, which is less than any purge 
 
 
 class PurgeWatch:
-    def __init__(self, data: Data, uid: str, read: Op, is_there: Callable[[list[Entry]], bool]) -> None:
+    def __init__(
+        self, data: Data, uids: list[str], read: Op, is_there: Callable[[list[Entry]], bool]
+    ) -> None:
         """`read` gives the download's source. Make this before any of its rows is read."""
         self._etcd = data.context.etcd
-        self._uid = uid
+        self._uids = uids
         self._read = read
         self._is_there = is_there
         self._began = int(data.clock.time.now)
@@ -28,14 +30,14 @@ class PurgeWatch:
 
     @classmethod
     def of_snapshot(cls, data: Data, uid: str, name: str) -> "PurgeWatch":
-        return cls(data, uid, SNAPSHOTS.read(f"{uid}/{name}"), bool)
+        return cls(data, [uid], SNAPSHOTS.read(f"{uid}/{name}"), bool)
 
     @classmethod
-    def of_blob(cls, data: Data, uid: str, key: str, file: str) -> "PurgeWatch":
+    def of_blob(cls, data: Data, uids: list[str], key: str, file: str) -> "PurgeWatch":
         def is_same(found: list[Entry]) -> bool:
             return any(BLOBS.decode(entry).record.name == file for entry in found)
 
-        return cls(data, uid, BLOBS.read(key), is_same)
+        return cls(data, uids, BLOBS.read(key), is_same)
 
     async def check(self) -> None:
         """Call it before each piece is sent."""
@@ -52,14 +54,16 @@ class PurgeWatch:
 
     async def _look(self) -> None:
         start = time.monotonic()
-        if not self._is_there((await self._etcd.txn((), [self._read])).reads[0]) and await self._has_purged():
-            raise NotFound("a purge has stopped this download")
+        if not self._is_there((await self._etcd.txn((), [self._read])).reads[0]):
+            for uid in self._uids:
+                if await self._has_purged(uid):
+                    raise NotFound("a purge has stopped this download")
         self._sure_at = start
 
-    async def _has_purged(self) -> bool:
+    async def _has_purged(self, uid: str) -> bool:
         # In this order, since a purge leaves its mark before its record goes.
-        purges = [stored.record for stored in await PURGES.scan(self._etcd, self._uid + "/")]
-        marks = {each.key: each.record for each in await ERASED_BY.scan(self._etcd, mark_of(self._uid))}
-        return erased_by(marks, self._uid) >= self._began or any(
+        purges = [stored.record for stored in await PURGES.scan(self._etcd, uid + "/")]
+        marks = {each.key: each.record for each in await ERASED_BY.scan(self._etcd, mark_of(uid))}
+        return erased_by(marks, uid) >= self._began or any(
             each.info.state == "erasing" or each.at >= self._began for each in purges
         )

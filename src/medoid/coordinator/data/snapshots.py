@@ -6,7 +6,7 @@ import time
 import msgspec
 
 from medoid.api.collections import AUTOMATIC
-from medoid.api.jobs import UNREPEATABLE
+from medoid.api.jobs import UNREPEATABLE, Cited, Role
 from medoid.catalog import records
 from medoid.catalog.backups import LEAP
 from medoid.catalog.clock import Clock
@@ -65,6 +65,11 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     """Live rows in each partition."""
     placement_key: int
 
+    def cited_as(self, role: Role) -> Cited:
+        return Cited(
+            role=role, collection=self.collection, uid=self.uid, snapshot=self.name, digest=self.digest
+        )
+
 
 class Snapshots:
     def __init__(
@@ -109,12 +114,15 @@ class Snapshots:
         """The snapshot that a job names, even if its name has been deleted since."""
         if not (info := job.info).repeatable:
             raise NotFound(UNREPEATABLE)
-        found = await COLLECTIONS.get(self._etcd, info.collection)
-        if found is None or found.record.uid != job.collection_uid:
-            raise NotFound(f"the collection {info.collection!r} was dropped")
-        stored = await SNAPSHOTS.get(self._etcd, f"{job.collection_uid}/{info.snapshot}")
+        return await self.cited(info.collection, job.collection_uid, info.snapshot)
+
+    async def cited(self, collection: str, uid: str, name: str) -> Snapshot:
+        found = await COLLECTIONS.get(self._etcd, collection)
+        if found is None or found.record.uid != uid:
+            raise NotFound(f"the collection {collection!r} was dropped")
+        stored = await SNAPSHOTS.get(self._etcd, f"{uid}/{name}")
         if stored is None:
-            raise await self._gone(info.collection, job.collection_uid, info.snapshot)
+            raise await self._gone(collection, uid, name)
         return await self.open(found.record, stored.record)
 
     async def get(self, collection: Collection, name: str) -> SnapshotRecord:
@@ -264,18 +272,16 @@ class Snapshots:
         return await self._refs.get((uid, snapshot.epoch, head.revision, self._replicas.version), build)
 
     @staticmethod
-    def pin(snapshot: Snapshot, job: str, as_of: int) -> tuple[list[Compare], list[Op]]:
-        """For the transaction that records a job: the snapshot cannot go until it is unpinned.
+    def pin(snapshots: list[Snapshot], job: str, as_of: int) -> tuple[list[Compare], list[Op]]:
+        """For the transaction that records a job: the snapshots cannot go until they are unpinned.
 
-        That fails if it has been deleted since the revision `as_of`, from before it was looked up.
+        That fails if one has been deleted since the revision `as_of`, from before it was looked up.
         """
-        key = f"{snapshot.uid}/{snapshot.name}"
-        when = [SNAPSHOTS.exists(key), RETIRED.not_written_after(key, as_of)]
-        return when, [PINS.put(f"{key}/{job}", job), LAST_JOBS.put(key, job)]
-
-    @staticmethod
-    def unpin(uid: str, snapshot: str, job: str) -> list[Op]:
-        return [PINS.delete(f"{uid}/{snapshot}/{job}")]
+        when, ops = [], []
+        for key in {f"{snapshot.uid}/{snapshot.name}" for snapshot in snapshots}:
+            when += [SNAPSHOTS.exists(key), RETIRED.not_written_after(key, as_of)]
+            ops += [PINS.put(f"{key}/{job}", job), LAST_JOBS.put(key, job)]
+        return when, ops
 
     async def _with_wide_schema_aside(
         self, uid: str, record: SnapshotRecord, schema: Schema

@@ -11,6 +11,7 @@ from aiohttp import web
 
 from medoid.api.jobs import JobInfo, Result, Submit
 from medoid.api.results import outline_of, read_result, reissued, rescored, with_public_names
+from medoid.api.verdicts import VERDICTS_KEY
 from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
@@ -18,10 +19,11 @@ from medoid.coordinator.http.allowance import DOWNLOADS
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import Guard, send_bytes, send_result, stream_tables
+from medoid.coordinator.http.verdicts import VerdictRoutes
 from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
-from medoid.errors import BadRequest, Conflict, Forbidden, from_status
+from medoid.errors import BadRequest, Forbidden
 from medoid.jobs.tasks import Output
 from medoid.net.loops import all_of
 from medoid.report.page import render
@@ -81,6 +83,7 @@ class JobRoutes:
         described = "/v1/collections/{collection}/describe"
         return [
             Route("POST", "/v1/jobs", self._submit, "read", body=Submit, reply=JobInfo),
+            *VerdictRoutes(self._data, self._jobs, self._own).routes(self._submit),
             Route("GET", "/v1/jobs", self._list, "read", query=Listing, reply=list[JobInfo]),
             Route("GET", one, self._show, "read", query=Waiting, reply=JobInfo),
             Route("DELETE", one, self._cancel, "read", reply=JobInfo),
@@ -129,9 +132,12 @@ class JobRoutes:
             await self._jobs.delete(await self._own(call))
 
     async def _result(self, call: Call) -> web.StreamResponse:
-        """A finished job's result, as JSON or Arrow."""
-        record = await self._own(call)
+        """A finished job's result, as JSON or Arrow. Of a job that gives verdicts, its figures as JSON."""
+        record = await self._own(call, needs_picks=call.query.names() is not None)
         async with self._stored(record, call) as (stored, check):
+            if record.info.options:
+                figures = decode_table(stored).schema.metadata[VERDICTS_KEY]
+                return web.Response(body=figures, content_type="application/json")
             if (columns := call.query.names()) is None:
                 return await send_result(call.request, stored, check)
             table = await self._with_columns(record, decode_table(stored), columns)
@@ -140,7 +146,7 @@ class JobRoutes:
 
     async def _report(self, call: Call) -> web.StreamResponse:
         """A finished job as one HTML page. For a column that the job did not return, it is scored again."""
-        record = await self._own(call)
+        record = await self._own(call, needs_picks=True)
         async with self._stored(record, call) as (stored, check):
             page = await self._render(call, record, decode_table(stored))
             return await send_bytes(call.request, page.encode(), "text/html; charset=utf-8", check)
@@ -161,7 +167,7 @@ class JobRoutes:
 
     async def _assignments(self, call: Call) -> web.StreamResponse:
         """Each point's representative and its similarity to it, as JSON lines or Arrow."""
-        record = await self._own(call)
+        record = await self._own(call, needs_picks=True)
         watch = PurgeWatch.of_snapshot(self._data, record.collection_uid, record.info.snapshot)
         async with self._stored(record, call) as (stored, _):
             outputs = await self._on_picks("assign", record, decode_table(stored), ())
@@ -187,22 +193,20 @@ class JobRoutes:
     async def _with_reason(self, info: JobInfo) -> JobInfo:
         return msgspec.structs.replace(info, failure=await self._jobs.requests.reason(info))
 
-    async def _own(self, call: Call) -> JobRecord:
+    async def _own(self, call: Call, needs_picks: bool = False) -> JobRecord:
         record = await self._jobs.record(call.path["job"])
         if call.caller.role != "admin" and record.info.team != call.caller.team:
             raise Forbidden(f"the job {record.info.job!r} belongs to another team")
+        if needs_picks and record.info.options:
+            raise BadRequest(f"a {record.info.kind} job has only its rows: no report, assignments or columns")
         return record
 
     @contextlib.asynccontextmanager
     async def _stored(self, record: JobRecord, call: Call) -> AsyncIterator[tuple[pa.Buffer, Guard]]:
         """The result table's bytes, which count against the caller's team meanwhile."""
-        info = record.info
-        if failure := await self._jobs.requests.reason(info):
-            raise from_status(failure.status, failure.error)
-        if info.state == "running":
-            raise Conflict(f"the job {info.job!r} is still running")
+        await self._jobs.require_done(info := record.info)
         file = await self._data.blobs.find(name := job_blob(info, "result"))
-        watch = PurgeWatch.of_blob(self._data, record.collection_uid, name, file.name if file else "")
+        watch = PurgeWatch.of_blob(self._data, record.uids, name, file.name if file else "")
         with DOWNLOADS.hold(call.caller.team, 2 * file.size if file else 0):
             yield await self._as_of_now(record, await self._data.blobs.read(name)), watch.check
 

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from medoid.api import headers
-from medoid.api.jobs import ARROW, Failure, Submit
+from medoid.api.jobs import ARROW, Failure
 from medoid.coordinator.http.routes import Route
 
 _SCHEMAS = "#/components/schemas/"
@@ -49,7 +49,7 @@ def _operation(route: Route, schemas: dict[Any, Any], components: dict[str, Any]
         ]
     if route.fenced:
         parameters.append(_header(headers.REQUEST, f"A recent reply's {headers.NOW}, a dot, and a new ID."))
-    if "{collection}" in route.path or route.body is Submit:
+    if "{collection}" in route.path or hasattr(route.body, "collection"):
         parameters.append(_header(headers.COLLECTION, "The collection's uid."))
     reply = {"content": {_JSON: {"schema": schemas[route.reply]}}} if route.reply else {}
     operation = {

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections import defaultdict
-from collections.abc import AsyncIterator, Mapping
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from typing import Any, Self
@@ -26,7 +26,7 @@ from medoid.jobs.kinds import kind_named
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output, Task
 from medoid.net.lines import BEAT
-from medoid.net.loops import every, running
+from medoid.net.loops import all_of, every, running
 from medoid.protocol.dispatch import Slip
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.nodes import NodeInfo
@@ -62,6 +62,8 @@ _FEW = 16
 """So many crews are watched closely. If more read partitions, they may be quieter until few are left:
 help for one cannot come before others are idle. A merger's machine holds what all the others wait for."""
 _SLOWEST_BEAT = 2.0
+_HANDED_AT_ONCE = 64
+_MOST_HANDINGS = 4
 _PACKED_FROM = 64  # holders
 _SECOND_OPINION = 0.5  # seconds, in which a paused node is found silent
 
@@ -149,6 +151,34 @@ class Execution:
             while not (output := await self._fetch(index)):
                 await self._drive()
             yield output
+
+    async def hand_over(self, take: Callable[[int, Slices], Awaitable[bool]]) -> list[bytes]:
+        """Run the job, and have each output of its last stage taken from its node. Returns their reports.
+
+        `take` is given the task's index, and returns False if the output is no longer there.
+        """
+        await self._drive()
+        count, turns = self.driver.trace[-1].tasks, asyncio.Semaphore(_HANDED_AT_ONCE)
+        reports, failures = dict[int, bytes](), Counter[int]()
+
+        async def hand(index: int, stage: str, url: str, report: bytes) -> None:
+            output = Slices(self._work.id, [Slice(output_key(self._work.digest, stage, index), url)])
+            try:
+                async with turns:
+                    if await take(index, output):
+                        reports[index] = report
+            except Unavailable:
+                failures[index] += 1
+                if failures[index] >= _MOST_HANDINGS:
+                    raise
+
+        while left := {index: self.driver.result(index) for index in range(count) if index not in reports}:
+            await all_of(hand(index, *result) for index, result in left.items())
+            for index in left.keys() - reports.keys():
+                self.driver.lose(left[index][0], index, left[index][1], time.monotonic())
+            if len(reports) < count:
+                await self._drive()
+        return [reports[index] for index in range(count)]
 
     async def _fetch(self, index: int) -> Output | None:
         stage, url, report = self.driver.result(index)

@@ -15,7 +15,7 @@ from medoid.api.jobs import Failure, JobInfo, StageTrace
 from medoid.api.results import outline_of, reissued, rescored, result_table
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare
-from medoid.catalog.jobs import REASON, JobCatalog, JobRecord, driven_by, job_blob
+from medoid.catalog.jobs import REASON, ROWS, JobCatalog, JobRecord, driven_by, job_blob, unpinning
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
@@ -27,6 +27,7 @@ from medoid.coordinator.jobs.requests import REFUSED, Requests
 from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable, is_shortage
 from medoid.jobs import parameter
 from medoid.jobs.kinds import kind_named, resolve
+from medoid.jobs.match.against import AGAINST
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.ipc import decode_table, encode_table
@@ -56,8 +57,10 @@ async def end_job(
         seconds=max(0, time.time() - record.info.submitted),
         failure=failure,
     )
-    unpin = data.snapshots.unpin(record.collection_uid, info.snapshot, info.job)
+    unpin = unpinning(record)
     useless = [BLOBS.delete(job_blob(info, name)) for name in record.attachments if error]
+    if info.options:
+        useless += [BLOBS.delete_under(job_blob(info, start)) for start in [AGAINST, *[ROWS] * bool(error)]]
     async with data.blobs.staged(files) as (in_time, named):
         await catalog.end(replace(record, info=info, paces={}), [*in_time, *when], unpin + useless + named)
 
@@ -188,11 +191,11 @@ class Run:
             table, job=info.job, snapshot=info.snapshot, seconds=self.info.seconds, trace=self.info.trace
         )
 
-    async def _execute(self, job: Job, snapshot: Snapshot, blobs: dict[str, str], part: str = "") -> Output:
+    def _work(self, job: Job, snapshot: Snapshot, blobs: dict[str, str], part: str) -> Work:
         """`part` names work other than the job's own."""
         record, info = self._record, self._record.info
         digest = digest_of(record.digest, part, (info.job, info.submitted) if record.recompute else None)
-        work = Work(
+        return Work(
             id=info.job + part,
             team=info.team,
             digest=digest,
@@ -201,7 +204,9 @@ class Run:
             attachments=blobs,
             paces=record.paces,
         )
-        async with self._executor.execute(work) as execution:
+
+    async def _execute(self, job: Job, snapshot: Snapshot, blobs: dict[str, str], part: str = "") -> Output:
+        async with self._executor.execute(self._work(job, snapshot, blobs, part)) as execution:
             self._execution, self._obstacle = execution, None
             (output,) = [output async for output in execution.outputs()]
         return output

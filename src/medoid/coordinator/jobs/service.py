@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
 from medoid.api.results import as_json, json_digest, list_digest
+from medoid.api.verdicts import SubmitVerdicts
 from medoid.catalog.data import SNAPSHOTS
 from medoid.catalog.jobs import DELETED_JOBS, JOBS, REQUEST, JobCatalog, JobRecord, driving, job_blob
 from medoid.catalog.layout import digest_of
@@ -31,8 +32,10 @@ from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
+from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, take_against
+from medoid.coordinator.jobs.verdict_run import VerdictRun
 from medoid.coordinator.upgrade import require_finished
-from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable
+from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable, from_status
 from medoid.jobs import id_lists
 from medoid.jobs.kinds import accept
 from medoid.jobs.parameter import with_number
@@ -78,12 +81,16 @@ class Jobs:
         self._taken_over: set[str] = set()
         self._turns = WeakValueDictionary[tuple[str, str, str | None], asyncio.Semaphore]()
 
-    async def submit(self, asked: Submit, team: str, uid: str | None = None) -> JobInfo:
+    async def submit(self, message: Submit | SubmitVerdicts, team: str, uid: str | None = None) -> JobInfo:
         """With `uid`, only on that collection."""
+        asked, own = (message, None) if isinstance(message, Submit) else (common_part(message), message)
+        if own:
+            await require_finished(self._context, f"a {own.kind} job")
         if asked.k and asked.ids is not None:
             raise BadRequest("give k to select or ids to score, not both")
         job, submitted = asked.job or secrets.token_hex(8), time.time()
         submission = await asyncio.to_thread(_submission, asked, team)
+        submission += digest_of(replace(own, job=None)) if own else ""
         # All at once, a burst's calls to the catalog would time out, and each retry would add to them.
         # By snapshot, so that one which cannot be taken holds up no other.
         key = team, asked.collection, asked.snapshot
@@ -94,7 +101,7 @@ class Jobs:
                     if await DELETED_JOBS.get(self._context.etcd, job):
                         raise Conflict(f"the job {job!r} was deleted: submit it under another ID")
                     await self.catalog.check_room(job, team)  # before the work of taking a snapshot
-                    if record := await self._accept(asked, uid, job, team, submitted, submission):
+                    if record := await self._accept(asked, own, uid, job, team, submitted, submission):
                         break
         except TimeoutError:
             raise Unavailable(f"the job's snapshot could not be taken within {asked.timeout:g} s") from None
@@ -158,7 +165,15 @@ class Jobs:
             run.task.cancel()
         return await self.shown(await self.record(record.info.job))
 
+    async def require_done(self, info: JobInfo) -> None:
+        if failure := await self.requests.reason(info):
+            raise from_status(failure.status, failure.error)
+        if info.state == "running":
+            raise Conflict(f"the job {info.job!r} is still running")
+
     async def keep(self, record: JobRecord) -> JobInfo:
+        if record.info.options:
+            raise BadRequest(f"a {record.info.kind} job cannot be kept: write its rows with --out")
         while not (stored := await self._ended(record)).record.info.kept:
             if stored.record.info.state != "done":
                 raise Conflict(
@@ -252,12 +267,20 @@ class Jobs:
         return None
 
     async def _accept(
-        self, asked: Submit, uid: str | None, job: str, team: str, submitted: float, submission: str
+        self,
+        asked: Submit,
+        own: SubmitVerdicts | None,
+        uid: str | None,
+        job: str,
+        team: str,
+        submitted: float,
+        submission: str,
     ) -> JobRecord | None:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
         as_of = self._context.etcd.revision
         snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid, team)
-        kind = asked.kind
+        kind, own_info = (own.kind, own_fields(own, snapshot)) if own else (asked.kind, {})
+        against = await take_against(self._data.snapshots, own, snapshot, team)
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
         several = await asyncio.to_thread(_several, asked, snapshot)
@@ -280,6 +303,8 @@ class Jobs:
             state="running",
             submitted=submitted,
             seconds=0,
+            reads=[each.cited_as("against") for each in against] or msgspec.UNSET,
+            **own_info,
         )
         files = {job_blob(info, name): encode_table(pa.table({ID: ids})) for name, (ids, _) in lists.items()}
         if long_request:
@@ -313,9 +338,10 @@ class Jobs:
                 schema=snapshot.schema,
                 rows=snapshot.rows,
                 attachments=record.attachments,
+                options=info.options or {},
             ),
         )
-        exists, pin = self._data.snapshots.pin(snapshot, job, as_of)
+        exists, pin = self._data.snapshots.pin([snapshot, *against], job, as_of)
         async with self._data.blobs.staged(files) as (in_time, named):
             lease = self._context.lease.id  # claimed at once, or another would take it for an orphan
             claim = [driving(job, self._context.config.url, lease)] if lease else []
@@ -333,7 +359,7 @@ class Jobs:
         job, lease = record.info.job, self._context.lease.id
         if lease and await self.catalog.claim(job, self._context.config.url, lease) and job not in self._runs:
             log.info("driving a %s job of %s", record.info.kind, record.info.team, extra={"job": job})
-            run = self._runs[job] = Run(
+            run = self._runs[job] = (VerdictRun if record.info.options else Run)(
                 self.catalog, self._data, self._executor, self.requests, record, sealing
             )
             run.task.add_done_callback(lambda _: self._runs.pop(job))

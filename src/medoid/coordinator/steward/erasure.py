@@ -97,10 +97,10 @@ class Erasure:
     async def _erase_results(self) -> None:
         """Each compares with what was searched: a job that has been kept since waits for the next step."""
         jobs, reach = JobCatalog(self._etcd), self._reach
-        await jobs.erase(reach.results + reach.refusals, kept=False)
+        await jobs.erase({job: reach.gone[job] for job in reach.results + reach.refusals}, kept=False)
         for job, (result, rest) in reach.kept.items():
             if rest is None:
-                await jobs.erase([job], kept=True, when=[BLOBS.unchanged(result)])
+                await jobs.erase({job: reach.gone[job]}, kept=True, when=[BLOBS.unchanged(result)])
             else:
                 async with self._data.blobs.staged({result.key: rest}) as (in_time, named):
                     await jobs.mark_unrepeatable(job, [BLOBS.unchanged(result), *in_time], named)

@@ -24,7 +24,7 @@ from medoid.api.results import picks_alone
 from medoid.catalog.backups import Saved
 from medoid.catalog.data import COLLECTIONS, Collection, File, SnapshotRecord
 from medoid.catalog.holds import UNKNOWN, Since
-from medoid.catalog.jobs import ERASED, REASON, REQUEST, job_blob
+from medoid.catalog.jobs import ERASED, REASON, REQUEST, ROWS, job_blob, snapshot_keys
 from medoid.catalog.layout import FRAMES, Layout, decode_layout, frame_name
 from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
@@ -35,6 +35,7 @@ from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.job_lists import list_without, reason_without
 from medoid.coordinator.steward.stock import Stock, Stocktaker
 from medoid.errors import Error, Unavailable
+from medoid.jobs.match.against import AGAINST
 from medoid.net.loops import breathing
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
@@ -67,6 +68,8 @@ class Reach:
     """The jobs that lose theirs."""
     refusals: list[str] = field(default_factory=list)
     """Jobs that have only a reason, which may quote a row."""
+    gone: dict[str, str] = field(default_factory=dict)
+    """For each job above and below, the key of the snapshot that it loses."""
     kept: dict[str, tuple[Stored[File], pa.Buffer | None]] = field(default_factory=dict)
     """For each kept job that must change, its result, and what may stay of that."""
     lists: list[tuple[Stored[File], pa.Buffer | bytes]] = field(default_factory=list)
@@ -207,10 +210,14 @@ class Look:
         spares_jobs = self._purge.erased or (self._purge.part_of and not reach.collection)
         async for stored in breathing(stock.jobs):
             job, info = stored.key, stored.record.info
-            if stored.record.collection_uid != uid:
+            is_own = stored.record.collection_uid == uid
+            if not (is_own or any(each.uid == uid for each in info.reads)):
                 continue
-            if info.snapshot in self._staying:
-                is_earlier = info.snapshot in before and stored.created < self._asked_at
+            for key in snapshot_keys(stored.record):
+                if key.startswith(uid) and key.partition("/")[2] not in self._staying:
+                    reach.gone[job] = key
+            if job not in reach.gone:
+                is_earlier = is_own and info.snapshot in before and stored.created < self._asked_at
                 (earlier if is_earlier else innocent).add(job_blob(info, ""))
             elif spares_jobs or info.state == "cancelled" or info.failure == ERASED:
                 continue
@@ -223,7 +230,7 @@ class Look:
                 raise Unavailable(f"the result of job {job} has yet to be searched")
         async for key, blob in breathing(blobs.items()):
             folder, _, part = key.rpartition("/")
-            if folder + "/" in earlier and part not in ("result", REQUEST):
+            if folder + "/" in earlier and not part.startswith(("result", REQUEST, ROWS, AGAINST)):
                 if not self._purge.erased:
                     await self._in_list(blob, part)
             elif folder + "/" in innocent or folder + "/" in earlier:

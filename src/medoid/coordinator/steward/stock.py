@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from medoid.catalog.data import BATCHES, DROPPED, HEADS, Batch, Dropped, File, Head, SnapshotRecord
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.jobs import OUTLINES, Outline
+from medoid.catalog.jobs import OUTLINES, Outline, snapshot_keys
 from medoid.catalog.tables import Mirror, Stored
 from medoid.catalog.usage import ADMITTED, LAST_ADMITTED, Held
 from medoid.net.loops import breathing
@@ -45,9 +45,9 @@ class Stocktaker:
         jobs, cited_by = await self._jobs.refresh(), dict[str, tuple[str, ...]]()
         async for job in breathing(jobs):
             if job.record.info.state in ("running", "done"):
-                key, team = job.record.snapshot_key, job.record.info.team
-                if team not in (teams := cited_by.get(key, ())):
-                    cited_by[key] = (*teams, team)
+                for key in snapshot_keys(job.record):
+                    if (team := job.record.info.team) not in (teams := cited_by.get(key, ())):
+                        cited_by[key] = (*teams, team)
         return Stock(
             revision=claims.revision,
             blobs=blobs,

@@ -23,7 +23,9 @@ _PAIR_BYTES = 64
 
 def memory_for(job: Job, arrivals: int) -> int:
     """Of a task of regions: its rows as they came, joined and by region, their codes, and their pairs."""
-    return 3 * share_bytes(job, arrivals) + arrivals * (3 * job.schema.dim + PAIRS_A_ROW * _PAIR_BYTES) + 2**25
+    return (
+        3 * share_bytes(job, arrivals) + arrivals * (3 * job.schema.dim + PAIRS_A_ROW * _PAIR_BYTES) + 2**25
+    )
 
 
 def draw_map(job: Job, task: Task, inputs: Inputs) -> Output:

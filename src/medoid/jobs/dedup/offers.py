@@ -33,7 +33,12 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
 
 
 def offers(
-    rows: pa.Table, row: np.ndarray, others: pa.Table, other: np.ndarray, cosine: np.ndarray, merit: np.ndarray
+    rows: pa.Table,
+    row: np.ndarray,
+    others: pa.Table,
+    other: np.ndarray,
+    cosine: np.ndarray,
+    merit: np.ndarray,
 ) -> pa.Table:
     columns = {ROW: rows[ROW].take(row), ID: rows[ID].take(row), OTHER: others[ROW].take(other)}
     return pa.table(columns | {"representative": others[ID].take(other), "cosine": cosine, "merit": merit})

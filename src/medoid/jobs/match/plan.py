@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from medoid.jobs import eligible
 from medoid.jobs.kind import Kind
+from medoid.jobs.match import against
 from medoid.jobs.match.options import Options
 from medoid.jobs.regions.sampling import on_shares
 from medoid.jobs.request import with_seed
@@ -28,7 +29,7 @@ Counts = tuple[int, int]
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     if "match" not in reports:
-        dim, others = job.schema.dim, sum(job.attachments.values()) // (2 * job.schema.dim)
+        dim, others = job.schema.dim, sum(job.attachments.values())
         memory = exact.cover_bytes(max(job.rows), min(others, _block_rows(job)), dim) + 3 * _BLOCK_BYTES
         task = Task(index=0, attachments=tuple(sorted(job.attachments)), memory=memory)
         return on_shares(job, "match", 1, task, 5, (others + 1_000) * dim / 3.6e11)
@@ -63,7 +64,7 @@ def run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:
         rows, points = inputs.joined("rows").combine_chunks(), msgspec.msgpack.decode(task.params)
     else:
         own = eligible.points(inputs.share, eligible.counted(job, inputs))
-        others = pa.concat_tables(inputs.attachments[name] for name in task.attachments)
+        others = against.joined([inputs.attachments[name] for name in task.attachments])
         rows, points = _passing(job, own, others, inputs.threads), len(own)
     if "top" in job.options:
         rows = rows.take(np.argsort(-rows["similarity"].to_numpy(), kind="stable")[: job.options["top"]])
@@ -93,7 +94,8 @@ def _sure_stages(job: Job) -> list[Stage]:
     """A box needs room for the rows to match against, though its tasks share them."""
     stage = next_stage(job, {})
     assert stage is not None
-    memory = max(task.memory for task in stage.tasks) + sum(job.attachments.values())
+    held = sum(job.attachments.values()) * against.row_bytes(job.schema)
+    memory = max(task.memory for task in stage.tasks) + held
     return [msgspec.structs.replace(stage, tasks=(Task(index=0, memory=memory),))]
 
 

@@ -84,6 +84,7 @@ class Runner:
         self._callers = Counter[str]()
         self._inboxes: dict[str, tuple[Inbox, asyncio.TimerHandle]] = {}
         self.release = self._cache.release
+        self.outputs = self._exchange.of_crew
 
     def add_routes(self, app: web.Application) -> None:
         serve(app, outputs.PULL, self._exchange.serve_slices)

@@ -302,12 +302,16 @@ class _Steps:
         await self._commit(when, ops, files=files, purges=[key.partition("/")[2]])
 
     async def job_file(self, blob: Stored[File]) -> None:
-        """A job keeps its result if only another file is lost."""
+        """A job keeps its result if only another file is lost, unless that is a part of its verdicts."""
         job = await JOBS.get(self._etcd, job_of_blob(blob.key) or "")
         if job is None or not await BLOBS.get(self._etcd, blob.key):
             return
         record, ops = job.record, [BLOBS.delete(blob.key)]
-        if record.info.state == "running" or blob.key == job_blob(record.info, "result"):
+        if (
+            record.info.state == "running"
+            or record.info.options
+            or blob.key == job_blob(record.info, "result")
+        ):
             ops = refusing(record, LOST)
         elif record.info.state == "done":
             ops.append(JOBS.put(job.key, unrepeatable(record)))

@@ -1,0 +1,87 @@
+"""Messages about the jobs that give a *verdict* on each of any number of rows.
+
+POST /v1/jobs/dedup                 SubmitDedup -> JobInfo
+POST /v1/jobs/match                 SubmitMatch -> JobInfo
+POST /v1/jobs/{job}/against?piece=  rows, as for an insert -> null
+GET  /v1/jobs/{job}/result          -> Verdicts
+GET  /v1/jobs/{job}/rows?part=      -> an Arrow stream, or JSON lines
+"""
+
+from typing import Annotated, Any, ClassVar
+
+import msgspec
+
+from medoid.api.jobs import Cited, JobId, StageTrace, Timeout
+from medoid.jobs.match.against import MAX_PIECES
+
+VERDICTS_KEY = b"medoid.verdicts"
+"""A table of verdicts has its Verdicts as JSON under this key."""
+
+
+class SubmitVerdicts(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The fields are as in Submit."""
+
+    kind: ClassVar[str]
+    collection: str
+    snapshot: str | None = None
+    partial: bool = False
+    job: JobId | None = None
+    where: str | list[str] | None = None
+    seed: int = 0
+    timeout: Timeout | None = None
+
+
+class SubmitDedup(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Drop near copies: every row is kept, or has a kept row with a cosine of at least `threshold`."""
+
+    kind: ClassVar[str] = "dedup"
+    threshold: float
+    prefer: str | None = None
+    """A column. Among near copies, the row with the highest value is kept."""
+
+
+class SubmitMatch(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Find each row's nearest among other rows. Give one of `above`, `below` and `top`."""
+
+    kind: ClassVar[str] = "match"
+    against: str | None = None
+    """COLLECTION or COLLECTION@SNAPSHOT."""
+    against_pieces: Annotated[int, msgspec.Meta(ge=1, le=MAX_PIECES)] | None = None
+    """In its place: the job waits for so many requests with rows."""
+    above: float | None = None
+    """Only the rows with this cosine or more."""
+    below: float | None = None
+    """Only the others."""
+    top: int | None = None
+    """Only so many rows, with the highest cosines."""
+
+
+class Verdicts(msgspec.Struct, kw_only=True, omit_defaults=True):
+    """The figures of such a job. They name no row."""
+
+    job: str
+    kind: str
+    collection: str
+    snapshot: str
+    snapshot_digest: str
+    reads: list[Cited] = []
+    against_digest: str | None = None
+    """Of the rows that were sent to be matched against."""
+    algorithm: int
+    partitions: int
+    request: dict[str, Any]
+    seed: int
+    points: int
+    """Rows that passed the filter."""
+    rows: int
+    """Rows in the answer."""
+    kept: int | None = None
+    copies_left_estimate: int | None = None
+    """From a sample: the kept rows that have a kept near copy."""
+    copies_left_error: int | None = None
+    """Its standard error."""
+    parts: int
+    """In how many the rows can be fetched."""
+    rounds: int
+    seconds: float
+    trace: list[StageTrace]

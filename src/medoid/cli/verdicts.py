@@ -1,0 +1,118 @@
+"""`medoid dedup` and `medoid match`."""
+
+import contextlib
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+import click
+
+from medoid.cli import options
+from medoid.cli.display import RoundProgress, list_skipped, note, print_json
+from medoid.cli.paths import TakesPaths
+from medoid.cli.selecting import FROM, TARGET, take_files, wait_or_cancel
+from medoid.client import writers
+from medoid.client.verdicts import Verdicts
+from medoid.errors import BadRequest
+
+_COMMON = options.together(
+    options.where,
+    options.seed,
+    click.option("--out", metavar="FILE", help="Write the rows: .parquet, .csv, .jsonl; .txt, .npy (IDs)."),
+    options.as_json,
+    options.running,
+    FROM,
+    options.reading,
+    options.placing,
+)
+
+
+@click.command(cls=TakesPaths)
+@TARGET
+@click.option("--threshold", type=float, required=True, metavar="T", help="The least cosine of a near copy.")
+@click.option("--prefer", metavar="COLUMN", help="Among near copies, keep the row with the highest value.")
+@_COMMON
+def dedup(**values: Any) -> None:
+    """Drop near copies: every dropped row has a kept one within the threshold.
+
+    Prints the IDs of the kept rows, unless the verdicts go to --out. The options after --from apply only
+    with it.
+    """
+    _run("dedup", values)
+
+
+@click.command(cls=TakesPaths)
+@TARGET
+@click.option("--against", required=True, metavar="FILE|COLLECTION[@SNAPSHOT]", help="The rows to look for.")
+@click.option("--above", type=float, metavar="T", help="Only the rows with a cosine of T or more to one.")
+@click.option("--below", type=float, metavar="T", help="Only the other rows.")
+@click.option("--top", type=int, metavar="N", help="Only the N rows with the highest cosines.")
+@_COMMON
+def match(**values: Any) -> None:
+    """Find each row's nearest among other rows, exactly.
+
+    Prints the IDs of the rows that pass, unless they go to --out. The options after --from apply only with
+    it.
+    """
+    _run("match", values)
+
+
+def _run(kind: str, values: dict[str, Any]) -> None:
+    out, as_json = values.pop("out"), values.pop("as_json")
+    target, paths, reading = take_files(values)
+    request = options.chosen(values)
+    request.pop("recompute", None)  # these jobs always do
+    if (detach := request.pop("detach", False)) and (paths or out):
+        raise click.UsageError("--detach goes with neither --from nor --out; see `medoid jobs result`")
+    if out:
+        writers.check_table_path(out)
+        writers.refuse_inputs([out], _files_of(request.get("against")))
+    if paths:
+        return deliver(_run_here(kind, paths, reading, request, out), out, as_json)
+    from medoid.client.client import Client
+
+    name, snapshot = options.split_target(target)
+    with RoundProgress("prepare  snapshot"):
+        job = getattr(Client().collection(name), f"submit_{kind}")(**request, snapshot=snapshot)
+    if detach:
+        return print_json(job.info) if as_json else click.echo(job.id)
+    wait_or_cancel(job, lambda verdicts: deliver(verdicts, out, as_json))
+
+
+def _run_here(
+    kind: str, paths: list[str], reading: dict[str, Any], request: dict[str, Any], out: str | None
+) -> Verdicts:
+    from medoid.client.local import Points
+
+    request.pop("partial", None)
+    with RoundProgress("prepare  read"):
+        points = Points.read(paths, **reading)
+    writers.refuse_inputs([out] if out else [], (path for file in points.files if (path := file.on_disk)))
+    list_skipped(points.skipped)
+    with RoundProgress() as progress:
+        return getattr(points, kind)(**request, progress=progress.show_stages)
+
+
+def _files_of(against: str | None) -> Iterator[str]:
+    from medoid.readers.files import find_files
+
+    with contextlib.suppress(BadRequest):  # it may name a collection
+        for found in find_files(against) if against else ():
+            yield from (path for file in found.files if (path := file.on_disk))
+
+
+def deliver(verdicts: Verdicts, out: str | None, as_json: bool) -> None:
+    """Stdout gets JSON if asked for; else the IDs, if the rows go nowhere else; else a summary."""
+    summary = f"{verdicts}, in {verdicts.seconds:.1f} s"
+    if verdicts.copies_left_estimate is not None:
+        left = f"{verdicts.copies_left_estimate:,} ± {verdicts.copies_left_error:,}"
+        summary += f"\nby a sample, {left} of the kept rows still have a kept near copy"
+    if out:
+        verdicts.write(out)
+    if as_json:
+        click.echo(verdicts.to_json())
+    elif out:
+        click.echo(summary)
+    else:
+        note(summary)
+        writers.write_to(sys.stdout.buffer, ".txt", verdicts.passing())

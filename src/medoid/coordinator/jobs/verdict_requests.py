@@ -1,0 +1,47 @@
+"""What a job that gives verdicts adds to a `Submit`."""
+
+from typing import Any
+
+from msgspec import UNSET
+from msgspec.structs import asdict
+
+from medoid.api.jobs import Submit
+from medoid.api.verdicts import SubmitMatch, SubmitVerdicts
+from medoid.coordinator.data.snapshots import Snapshot, Snapshots
+from medoid.errors import BadRequest
+from medoid.jobs.kinds import accept_options
+from medoid.jobs.match import against
+
+_NO_OPTIONS = (*SubmitVerdicts.__struct_fields__, "against", "against_pieces")
+
+
+def common_part(asked: SubmitVerdicts) -> Submit:
+    """Its rows are files of one job, so no other job's answer will do."""
+    return Submit(**{name: getattr(asked, name) for name in SubmitVerdicts.__struct_fields__}, recompute=True)
+
+
+def own_fields(asked: SubmitVerdicts, snapshot: Snapshot) -> dict[str, Any]:
+    """Those of its JobInfo."""
+    options = {name: value for name, value in asdict(asked).items() if name not in _NO_OPTIONS}
+    return {
+        "options": accept_options(options, asked.kind, snapshot.schema),
+        "against_pieces": getattr(asked, "against_pieces", None) or UNSET,
+    }
+
+
+async def take_against(
+    snapshots: Snapshots, asked: SubmitVerdicts | None, own: Snapshot, team: str
+) -> list[Snapshot]:
+    """One snapshot, or none."""
+    if not isinstance(asked, SubmitMatch):
+        return []
+    if (asked.against is None) == (asked.against_pieces is None):
+        raise BadRequest("give either against, which names a collection, or against_pieces")
+    if asked.against is None:
+        return []
+    name, at, snapshot = asked.against.partition("@")
+    other = await snapshots.take(name, snapshot if at else None, asked.partial, None, team)
+    rows, schema = sum(other.rows), other.schema
+    against.check_shape(rows, schema.dim, own.schema)
+    against.check_size(rows * against.row_bytes(schema))
+    return [other]
