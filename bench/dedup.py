@@ -77,8 +77,8 @@ def main(name: str, *thresholds: float) -> None:
             covered[pairs[0][kept[pairs[1]] & (cosine >= threshold - 1e-5)]] = True
             left = len(np.unique(first[kept[first] & kept[second]]))
             print(
-                f"{threshold} {method:8} {seconds:6.1f} CPU s, kept {kept.sum()} = {kept.sum() / least:.4f} of "
-                f"greedy's, uncovered {(~covered).sum()}, kept with a kept copy {left}{told}",
+                f"{threshold} {method:8} {seconds:6.1f} CPU s, kept {kept.sum()} = {kept.sum() / least:.4f} "
+                f"of greedy's, uncovered {(~covered).sum()}, kept with a kept copy {left}{told}",
                 flush=True,
             )
 

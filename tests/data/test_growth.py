@@ -3,9 +3,8 @@
 import asyncio
 import time
 
-from medoid.catalog.data import PINS
 from medoid.catalog import etcd
-from medoid.catalog.data import BLOBS
+from medoid.catalog.data import BLOBS, PINS
 from medoid.catalog.layout import FRAMES
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.stepping import Stepper
@@ -57,7 +56,9 @@ def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):
             snapshot = await data.snapshots.take(points.name, None)  # again, in case it has expired
             assert snapshot.name == last
             return (
-                await data.context.etcd.txn(*data.snapshots.pin([snapshot], "job", data.context.etcd.revision))
+                await data.context.etcd.txn(
+                    *data.snapshots.pin([snapshot], "job", data.context.etcd.revision)
+                )
             ).succeeded
 
     last = points.snapshot()

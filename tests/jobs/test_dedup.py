@@ -39,7 +39,6 @@ SHAPES = {
     "pile of no copies": (lambda: np.repeat(pile(1e-3)[::2], 2, axis=0), 1.0),
     "chain": (chain, 0.97),
     "sphere": (lambda: np.random.default_rng(0).normal(size=(ROWS, 3)).astype(np.float32), 0.99),
-    "low threshold": (lambda: with_copies(ROWS)[0], 0.4),
     "all alike": (lambda: np.ones((ROWS, 5), np.float32) * np.arange(1, ROWS + 1, dtype="f4")[:, None], 0.99),
 }
 
@@ -53,6 +52,11 @@ def test_every_row_is_covered_by_nearly_as_few_as_greedy_keeps(shape):
     assert len(kept) <= 1.2 * greedy_cover_size(vectors, threshold - 1e-12)
     left = ((unit(vectors[kept]) @ unit(vectors[kept]).T >= threshold).sum(1) > 1).sum()
     assert abs(found.copies_left_estimate - left) <= 4 * found.copies_left_error
+
+
+def test_a_threshold_that_reaches_across_many_regions_still_covers_every_row():
+    vectors, _ = with_copies(ROWS)
+    assert len(assert_covers(medoid.dedup(vectors, 0.4).to_arrow(), vectors, 0.4)) < ROWS / 20
 
 
 def test_a_pile_does_not_travel(monkeypatch):

@@ -27,6 +27,8 @@ def assert_covers(table, vectors, threshold, ids=None):
 
 
 def greedy_cover_size(vectors, threshold):
+    """Ties are broken at random. Along a chain, the order of its rows would be a hint."""
+    vectors = np.random.default_rng(0).permutation(vectors)
     near = unit(vectors) @ unit(vectors).T >= threshold
     gains, is_open, size = near.sum(1), np.ones(len(near), bool), 0
     while gains.max() > 1:

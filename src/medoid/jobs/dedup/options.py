@@ -8,10 +8,9 @@ import pyarrow.compute as pc
 from medoid.errors import BadRequest
 from medoid.jobs.dedup.copies import Finder
 from medoid.jobs.regions import numbering
-from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.request import check_attribute
 from medoid.jobs.tasks import Inputs, Job, Task
-from medoid.rows.schema import ID, VECTOR, Schema
+from medoid.rows.schema import Schema
 
 RANK = "$rank"
 """An int64 in the order of the values of the column to prefer. Without one it is 0."""
@@ -41,10 +40,10 @@ def finder_of(job: Job, threads: int) -> Finder:
 
 def own_rows(job: Job, task: Task, inputs: Inputs) -> pa.Table:
     """Those of the share that pass the filter."""
-    share, places = numbering.counted(job, task, inputs)
-    ranks = _ranks(share[job.options["prefer"]]) if prefers(job) else np.zeros(len(share), np.int64)
-    rows = share.select([ROW, ID, VECTOR]).append_column(RANK, pa.array(ranks))
-    return rows if len(places) == len(rows) else rows.take(places)
+    preferred = [job.options["prefer"]] if prefers(job) else []
+    rows = numbering.counted(job, task, inputs, *preferred)
+    ranks = _ranks(rows[preferred[0]]) if preferred else np.zeros(len(rows), np.int64)
+    return rows.drop_columns(preferred).append_column(RANK, pa.array(ranks))
 
 
 def best_first(job: Job, ranks: np.ndarray, numbers: np.ndarray) -> np.ndarray:

@@ -1,4 +1,4 @@
-"""*Piles* are copies of one row, their *head*, that would fill a region. They never leave their partitions.
+"""*Piles* are copies of one row, their *head*, so many that the sample shows them. They do not travel.
 
 The same pass over the partitions finds all copies of a few random rows, the *probes*. They show how many
 copies the regions missed.
@@ -24,23 +24,21 @@ from medoid.rows.schema import VECTOR, to_matrix
 
 PROBES = 2_048
 LEAST_SAMPLE = 8_192
-_SAMPLED_A_REGION = 8
-_LEAST_CANDIDATES = 1_024
-_LEAST_PILE = 2  # regions
+_MOST_SAMPLED = 1 << 17
+_CANDIDATES = 8_192
+_LEAST_PILE = 8  # sampled rows
 _NEAREST = 4
+_MOST_PROBES = 32  # for one row
 _HEAD = "$head"
 
 
 def find_heads(job: Job, task: Task, inputs: Inputs) -> Output:
-    regions = msgspec.msgpack.decode(task.params)
-    rows = sampling.shuffled(job, inputs)[: max(_SAMPLED_A_REGION * regions, LEAST_SAMPLE)]
-    vectors, least = to_matrix(rows[VECTOR]), _LEAST_PILE * len(rows) // regions + 1
-    gain = np.zeros(0)
-    if least <= len(rows):
+    rows, gain = sampling.shuffled(job, inputs)[:_MOST_SAMPLED], np.zeros(0)
+    if msgspec.msgpack.decode(task.params) > 1:  # regions
+        vectors, finder = to_matrix(rows[VECTOR]), finder_of(job, inputs.threads)
         sample = Rows.of(vectors, Space.around(vectors, True), inputs.threads)
-        _, gain = cover(sample, finder_of(job, inputs.threads), False, least, max(regions, _LEAST_CANDIDATES))
+        _, gain = cover(sample, finder, least_gain=_LEAST_PILE, candidates=_CANDIDATES)
     heads = rows.take(np.flatnonzero(gain))
-    heads = heads.append_column(RANK, pa.array(np.zeros(len(heads), np.int64)))
     return Output(heads, msgspec.msgpack.encode(len(heads)))
 
 
@@ -57,9 +55,16 @@ def probe(job: Job, task: Task, inputs: Inputs) -> Output:
     ranges, parts = msgspec.msgpack.decode(task.params), unpack(inputs.table("map"))
     rows, heads, probes = own_rows(job, task, inputs), parts["heads"], parts["probes"]
     _, own, itself = np.intersect1d(rows[ROW].to_numpy(), probes[ROW].to_numpy(), True, True)
+    in_piles = members(job, rows, heads, inputs.threads)
+    # Most rows have no probe near them. One with many needs a longer look, unless a pile has dropped it.
+    row, _, _ = few = _copies(job, rows, probes, _NEAREST, inputs.threads)
+    dropped = in_piles[0][rows[ROW].to_numpy()[in_piles[0]] != heads[ROW].to_numpy()[in_piles[1]]]
+    crowded = np.setdiff1d(np.flatnonzero(np.bincount(row) == _NEAREST), dropped)
+    again, *more = _copies(job, rows.take(crowded), probes, _MOST_PROBES, inputs.threads)
     found = [
-        (heads, members(job, rows, heads, inputs.threads)),
-        (probes, _copies(job, rows, probes, _NEAREST, inputs.threads)),
+        (heads, in_piles),
+        (probes, tuple(each[np.bincount(row)[row] < _NEAREST] for each in few)),
+        (probes, (crowded[again], *more)),
         (probes, (own, itself, np.ones(len(own)))),
     ]
     tables = [

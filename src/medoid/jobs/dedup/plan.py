@@ -14,7 +14,7 @@ import msgspec
 
 from medoid.errors import Error
 from medoid.jobs.dedup import by_region, offers, piles
-from medoid.jobs.dedup.options import Options, prefers
+from medoid.jobs.dedup.options import Options, own_rows, prefers
 from medoid.jobs.kind import Kind
 from medoid.jobs.regions import atlas, numbering, sampling
 from medoid.jobs.regions.sampling import on_shares
@@ -116,7 +116,9 @@ def _seconds(job: Job, others: int) -> float:
     return job.schema.dim * (others + 1_000) / _PRODUCTS
 
 
-_TASKS = sampling.TASKS | {
+_TASKS = {
+    "count": sampling.count,
+    "sample": lambda job, task, inputs: sampling.sample(job, task, own_rows(job, task, inputs)),
     "piles": piles.find_heads,
     "map": by_region.draw_map,
     "route": by_region.route,

@@ -10,17 +10,19 @@ from medoid.jobs import eligible
 from medoid.jobs.tasks import Inputs, Job, Output, Task
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.placement import mix
+from medoid.rows.schema import ID, VECTOR
 
 ROW = "$row"
 _RANGE_ROWS = 250_000
 _MOST_RANGES = 2_000
 
 
-def counted(job: Job, task: Task, inputs: Inputs) -> tuple[pa.Table, np.ndarray]:
-    """The share with a column of numbers, and the places of the rows that pass the filter."""
+def counted(job: Job, task: Task, inputs: Inputs, *attributes: str) -> pa.Table:
+    """The share's rows that pass the filter, with their numbers."""
     assert inputs.share is not None
     numbers = sum(job.rows[: task.partition]) + np.arange(len(inputs.share))
-    return inputs.share.append_column(ROW, pa.array(numbers)), np.flatnonzero(eligible.counted(job, inputs))
+    rows = inputs.share.select([ID, VECTOR, *attributes]).append_column(ROW, pa.array(numbers))
+    return rows if (passes := eligible.counted(job, inputs)).all() else rows.take(np.flatnonzero(passes))
 
 
 def lots(job: Job, numbers: np.ndarray) -> np.ndarray:

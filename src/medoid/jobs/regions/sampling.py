@@ -12,7 +12,6 @@ from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.placement import gather
-from medoid.rows.schema import ID, VECTOR
 
 
 def on_shares(job: Job, name: str, round: int, task: Task, copies: float, seconds_a_row: float) -> Stage:
@@ -35,8 +34,8 @@ def next_stage(job: Job, reports: Reports, size_for: Callable[[int], int]) -> St
         return on_shares(job, "count", 0, Task(index=0), 2, 3e-8)
     if "sample" in reports:
         return None
-    eligible.check_matched(job, count := points(job, reports))
-    last_lot = min((size_for(count) << 64) // max(count, 1), 2**64 - 1)
+    eligible.check_matched(job, found := points(job, reports))
+    last_lot = min((size_for(found) << 64) // max(found, 1), 2**64 - 1)
     return on_shares(job, "sample", 0, Task(index=0, params=msgspec.msgpack.encode(last_lot)), 3, 1e-7)
 
 
@@ -59,15 +58,12 @@ def _draws(job: Job, numbers: np.ndarray) -> np.ndarray:
     return numbering.lots(job, ~numbers)
 
 
-def _count(job: Job, task: Task, inputs: Inputs) -> Output:
+def count(job: Job, task: Task, inputs: Inputs) -> Output:
     return Output(pa.table({}), msgspec.msgpack.encode(int(eligible.counted(job, inputs).sum())))
 
 
-def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
-    share, places = numbering.counted(job, task, inputs)
-    lots = _draws(job, share[ROW].to_numpy()[places])
-    rows = share.select([ROW, ID, VECTOR]).take(places[lots <= msgspec.msgpack.decode(task.params)])
-    return Output(rows, offsets=np.array([0, len(rows)]))
-
-
-TASKS = {"count": _count, "sample": _sample}
+def sample(job: Job, task: Task, rows: pa.Table) -> Output:
+    drawn = rows.take(
+        np.flatnonzero(_draws(job, rows[ROW].to_numpy()) <= msgspec.msgpack.decode(task.params))
+    )
+    return Output(drawn, offsets=np.array([0, len(drawn)]))
