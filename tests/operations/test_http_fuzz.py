@@ -72,6 +72,9 @@ ODDITIES = [
 ]
 GOOD_BODIES = {
     "/v1/jobs": {"collection": "fuzzed", "snapshot": "v1", "k": 3},
+    "/v1/jobs/dedup": {"collection": "fuzzed", "snapshot": "v1", "threshold": 0.9},
+    "/v1/jobs/match": {"collection": "fuzzed", "snapshot": "v1", "against": "fuzzed@v1", "top": 3},
+    "/v1/jobs/{job}/against": {"rows": [{"id": 1, "vector": [1.0] * DIM}]},
     "/v1/collections": {"name": "made", "dim": 2, "partitions": 2},
     "/v1/collections/{collection}/rows": {"rows": [{"id": 1, "vector": [1.0] * DIM, "tag": "a"}]},
     "/v1/collections/{collection}/deletes": {"ids": [2]},
