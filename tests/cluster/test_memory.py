@@ -84,10 +84,7 @@ def test_a_file_that_a_box_cannot_hold_is_purged_and_repaired(start_cluster):
     rows.check()
 
 
-@pytest.mark.parametrize(
-    "at_once",
-    [500, pytest.param(8000, marks=pytest.mark.xfail(reason="one request's rows are sealed whole"))],
-)
+@pytest.mark.parametrize("at_once", [500, 8000])
 def test_a_backlog_for_one_partition_is_sealed_within_the_memory_of_its_box(start_cluster, at_once):
     cluster = start_cluster(nodes=3, coordinators=1, memory="256M")
     nodes = [psutil.Process(cluster.pid(slot.name)) for slot in cluster.slots("node")]
@@ -99,7 +96,6 @@ def test_a_backlog_for_one_partition_is_sealed_within_the_memory_of_its_box(star
     assert max(held) <= 1.1 * (256 << 20)
 
 
-@pytest.mark.xfail(reason="a seal's keys, and those of the older segments, are not counted")
 def test_a_delete_of_narrow_rows_is_sealed_within_the_memory_of_its_box(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1, memory="256M")
     nodes = [psutil.Process(cluster.pid(slot.name)) for slot in cluster.slots("node")]

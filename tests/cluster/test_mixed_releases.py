@@ -99,9 +99,9 @@ def test_a_split_is_stored_in_the_format_that_the_first_release_refuses(cluster)
     points = cluster.client().create_collection("mixed", dim=4, partitions=1, split_at=100)
     points.insert(range(300), VECTORS)
     assert points.snapshot("during").partitions > 1
-    for table in "heads", "snapshots":
+    for table, version in ("heads", 5), ("snapshots", 2):  # a head has its partitions' checksums too
         found = in_catalog(cluster, lambda store, table=table: store.scan(f"{table}/{points.info.uid}"))
-        assert {json.loads(entry.value)["format"] for entry in found} == {2}
+        assert {json.loads(entry.value)["format"] for entry in found} == {version}
 
 
 def test_a_coordinator_that_was_upgraded_before_any_node_says_so(start_cluster):

@@ -81,8 +81,8 @@ async def test_a_download_passes_over_a_damaged_holder(nodes, file, monkeypatch)
     monkeypatch.setattr("random.sample", lambda urls, _: list(urls))
     wanted = FileRef("large", len(file.data), file.digest, tuple(holder.url for holder in holders))
     with holding_less_than(len(file.data) * 3 // 4):
-        async with reader.shelf.opened([wanted]) as (opened,):
-            assert np.array_equal(np.frombuffer(opened.mapped.data, "u8"), np.frombuffer(file.data, "u8"))
+        async with reader.shelf.downloaded(wanted) as draft:
+            assert np.array_equal(np.frombuffer(draft.map().data, "u8"), np.frombuffer(file.data, "u8"))
     assert holders[0].disk.damaged() == ["large"]
     assert not list(reader.folder.iterdir())
 

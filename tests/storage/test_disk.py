@@ -95,7 +95,7 @@ def test_changes_behind_its_back_are_noticed(tmp_path):
     (tmp_path / "c.1").write_bytes(pack([b"another file"]).data)
     disk.rescan()
     with pytest.raises(Damaged):
-        disk.map("c", FILE.digest)
+        disk.rows("c", FILE.digest)
     assert (list(disk.sizes()), sorted(disk.damaged())) == (["d"], ["b", "c"])
     assert not disk.keep("b", 2, FILE.digest)
 

@@ -11,7 +11,7 @@ import pytest
 
 from medoid.errors import Unavailable
 from medoid.net.wire import SLICE, Arriving
-from medoid.node.rewriting import in_pieces
+from medoid.node import rewriting
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import FileRef, Put
 from medoid.rows.placement import Span, hash_ids
@@ -61,6 +61,11 @@ def history(shelf, random, ragged, rows=300):
     return segments, files
 
 
+def in_pieces(shelf, files, span, rewrite, piece):
+    spans = span.in_parts(1 + sum(file.size for file in files) // piece)
+    return rewriting.in_pieces(shelf, spans, rewriting.Rewriting(shelf, files, rewrite).versions)
+
+
 def read(data, digest):
     return segment.read_segment(Container.over(data, digest).sections())
 
@@ -80,7 +85,9 @@ async def test_pieces_make_the_same_segment(shelf, tmp_path, seed, ragged):
     segments, files = history(shelf, np.random.default_rng(seed), ragged)
     merge = partial(segment.merge_and_prune, epochs=[2]) if seed % 2 else segment.merge
     span = Span.of(1, 3) if seed % 3 else Span()
-    whole = segment.pack_segment(merge(segment.within(segments, span)))
+    whole = segment.pack_segment(
+        merge([rows for each in segments if (rows := each[span.rows_of(each.full)])])
+    )
     async with in_pieces(shelf, files, span, merge, 500 + 200 * seed) as (built, data):
         found, expected = read(data, built.digest), read(*whole)
     assert cells(found) == cells(expected)

@@ -11,6 +11,8 @@ from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix, to_matrix
 from medoid.storage import segment, writes
 from medoid.storage.batch import pack_batch, read_piece, sections_for
 from medoid.storage.container import Container
+from medoid.storage.live import Live
+from medoid.storage.sorted_rows import SortedRows
 from tests.support.old_segments import pack_as_release_3_did
 
 SCHEMA = Schema(dim=2, id_type="string", attributes={"tag": "int64"})
@@ -31,6 +33,10 @@ def keys_of(ids):
 
 def keys(segments):
     return [each.full for each in segments]
+
+
+def share_of(segments, epoch, schema, span=None):
+    return Live([SortedRows(each) for each in segments], span or Span(), epoch).table(schema)
 
 
 def stored(versions, ragged=True):
@@ -80,7 +86,7 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
         assert applied.died == sum(model.get(one) != row for one, row in before.items())
         segments += [stored(applied.versions, epoch > upgraded)] if applied.versions else []
         checksum = (checksum + applied.checksum) % MODULUS
-        assert checksum == total(checksums(segment.share_of(segments, epoch, SCHEMA)))
+        assert checksum == total(checksums(share_of(segments, epoch, SCHEMA)))
         if named:
             snapshots[epoch] = dict(model)
         start = start % (len(segments) + 1)
@@ -91,7 +97,7 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
 
         changes = segment.lifetimes(keys(segments), last_writes(keys_of(range(5))))
         for at, rows in (snapshots | {epoch: model}).items():
-            share = segment.share_of(segments, at, SCHEMA)
+            share = share_of(segments, at, SCHEMA)
             assert share.schema == SCHEMA.arrow()
             assert all(column.num_chunks == 1 for column in share.columns)
             ids = sorted(rows, key=lambda one: (one % 4, f"id{one}"))
@@ -107,14 +113,16 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
 def test_one_clean_segment_is_not_copied():
     applied = writes.apply(writes.label([(batch_of("insert", range(9), 1), 1, 0)]), [], 1)
     only = stored(applied.versions)
-    share = segment.share_of([only], 1, SCHEMA)
+    share = share_of([only], 1, SCHEMA)
     assert np.shares_memory(to_matrix(share[VECTOR]), to_matrix(only.full[VECTOR]))
 
 
 def test_a_bulk_batch_has_a_piece_for_each_partition():
     rows = last_writes(keys_of(range(12)))
     file = pack_batch(rows, np.array([0, 5, 5, 12]))
-    pieces = [read_piece(Container.over(file.data, file.digest).sections(sections_for(p))) for p in range(3)]
+    pieces = [
+        read_piece(Container.over(file.data, file.digest).sections(sections_for(p, p))) for p in range(3)
+    ]
     assert pieces == [rows[:5], None, rows[5:]]
 
 
@@ -129,8 +137,8 @@ def test_the_parts_of_a_split_partition_read_and_count_only_their_own_rows():
             stored(writes.apply(writes.label([(rows, epoch, 0)]), keys(segments), epoch).versions)
         )
     for epoch in (1, 2, 3):
-        parts = [segment.share_of(segment.within(segments, Span.of(i, 24)), epoch, SCHEMA) for i in range(24)]
-        assert pa.concat_tables(parts) == segment.share_of(segments, epoch, SCHEMA)
+        parts = [share_of(segments, epoch, SCHEMA, Span.of(i, 24)) for i in range(24)]
+        assert pa.concat_tables(parts) == share_of(segments, epoch, SCHEMA)
         assert segment.count_live(keys(segments), epoch, Span(8, 16, 24)) == list(map(len, parts[8:16]))
 
 
@@ -147,7 +155,7 @@ def test_no_step_of_a_purge_changes_a_snapshot_that_stays(before, purged, after,
         snapshots += [epoch] * (named and random.random() < 0.8)
         if segments and random.random() < 0.3 and (merged := segment.merge_and_prune(segments, snapshots)):
             segments = [stored(merged)]
-    shares = {at: segment.share_of(segments, at, SCHEMA) for at in [*snapshots, epoch]}
+    shares = {at: share_of(segments, at, SCHEMA) for at in [*snapshots, epoch]}
     wanted = last_writes(keys_of(purged))
     names = set(wanted[ID].to_pylist())
 
@@ -161,9 +169,7 @@ def test_no_step_of_a_purge_changes_a_snapshot_that_stays(before, purged, after,
         at = left.index(True)
         rest = segment.without(segments[at], segment.to_purge(segments[at].full, wanted, through))
         segments[at : at + 1] = [stored(rest)] if rest else []
-        assert all(
-            segment.share_of(segments, at, SCHEMA) == share for at, share in shares.items() if not old(share)
-        )
+        assert all(share_of(segments, at, SCHEMA) == share for at, share in shares.items() if not old(share))
     assert not any(old(segment.with_vectors(each, SCHEMA).table()) for each in segments)
     again = {f"id{one}" for kind, ids, _ in after if kind == "insert" for one in ids}
     assert not any(names.intersection(each[ID].to_pylist()) - again for each in keys(segments))

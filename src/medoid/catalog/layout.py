@@ -11,7 +11,7 @@ from xxhash import xxh3_128_hexdigest
 
 from medoid.catalog import records
 from medoid.catalog.data import File
-from medoid.rows.digest import MODULUS, Tally
+from medoid.rows.digest import Tally
 from medoid.rows.placement import Span
 
 _WITH_TABLETS = 5  # the format
@@ -66,11 +66,8 @@ class Tablet(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def plus(self, change: Tally, sign: int = 1) -> Self:
         """With those live rows more, or fewer."""
-        counts = tuple(old + sign * more for old, more in zip(self.counts, change.counts, strict=True))
-        checksums = self.checksums and tuple(
-            (old + sign * more) % MODULUS for old, more in zip(self.checksums, change.checksums, strict=True)
-        )
-        return replace(self, counts=counts, checksums=checksums)
+        counts, checksums = Tally(self.counts, self.checksums or ()).plus(change, sign)
+        return replace(self, counts=counts, checksums=checksums or None)
 
     def cut(self, widths: Sequence[int]) -> list["Tablet"]:
         """Into parts of so many partitions. They share its segments until compaction gives them their own."""

@@ -7,7 +7,8 @@ import random
 import secrets
 import time
 
-import numpy.ma  # noqa: F401  NumPy would load it on first use: once in every node, not once before the forks
+import numpy as np
+import numpy.ma
 import pyarrow as pa
 from aiohttp import web
 
@@ -25,6 +26,8 @@ from medoid.node.shelf import Shelf
 from medoid.protocol import files as calls
 from medoid.protocol.fetching import fetch, lay_out
 from medoid.protocol.files import FileRef, Inventory
+from medoid.rows.ipc import encode_table
+from medoid.rows.placement import Span
 from medoid.storage.container import repack
 from medoid.storage.preparing import ArrowRows, prepare
 
@@ -56,6 +59,8 @@ class Files:
         serve(app, calls.SPREAD, self._shelf.spread)
         serve(app, calls.TAKE_IN, self._take_in)
         serve(app, calls.READ, self._read)
+        serve(app, calls.SLICES, self._slices)
+        serve(app, calls.LOOK_UP, segments.look_up)
         serve(app, calls.READ_PART, self._read_part)
         serve(app, calls.COPY, self._copy)
         serve(app, calls.IDENTIFY, self._identify)
@@ -110,7 +115,7 @@ class Files:
 
     async def read(self, file: FileRef) -> pa.Buffer:
         """The bytes of a blob."""
-        ((data,),) = await self._shelf.read([file])
+        (data,) = await self._shelf.read(file)
         return pa.py_buffer(data)
 
     async def _take_in(self, order: calls.TakeIn, body: memoryview) -> calls.Taken | None:
@@ -126,6 +131,23 @@ class Files:
         files = await self._shelf.work(lambda: [self._disk.read(*file, read.sections) for file in read.files])
         sizes = [[len(section) for section in sections] for sections in files]
         return WithBulk(sizes, lay_out(section for sections in files for section in sections))
+
+    async def _slices(self, asked: calls.Slices, _: memoryview) -> WithBulk[list[int]]:
+        def encoded(name: str, digest: str, spans: tuple[Span, ...]) -> pa.Buffer:
+            file = self._disk.rows(name, digest, asked.are_batches)
+            cuts = [file.rows_of(span) for span in spans]
+            rows = slice(cuts[0].start, cuts[-1].stop)
+            if len(cuts) > 1:
+                only = np.concatenate([np.arange(each.start, each.stop) for each in cuts]) - rows.start
+                table = encode_table(file.copied(rows, asked.columns, only).folded())
+            else:
+                with file.copying(rows, asked.columns) as own:
+                    table = encode_table(own.folded())
+            file.settle()
+            return table
+
+        tables = await self._shelf.work(lambda: [encoded(*file) for file in asked.files])
+        return WithBulk([len(table) for table in tables], lay_out(tables))
 
     async def _read_part(self, part: calls.ReadPart, _: memoryview) -> WithBulk[None]:
         data = await self._shelf.work(self._disk.read_part, part.name, part.digest, part.offset, part.size)

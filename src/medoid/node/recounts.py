@@ -6,10 +6,13 @@ from aiohttp import web
 
 from medoid.net.server import serve
 from medoid.net.wire import WithBulk
+from medoid.node.reading import from_keys
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Piece
 from medoid.protocol.recounts import EXTENTS, LIVE_IDS, RECOUNT, Extent, LiveIds, Recount, Totals
-from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.ipc import encode_table
+from medoid.rows.placement import partition_of
+from medoid.rows.schema import HASH
 from medoid.storage import recounting, segment
 
 
@@ -23,31 +26,29 @@ class Recounts:
         serve(app, EXTENTS, self._extents)
 
     async def _recount(self, asked: Recount, _: memoryview) -> list[Totals]:
-        parts = recounting.by_partition(await self._keys(asked.piece), asked.piece.span)
-        return await self._shelf.work(
-            lambda: [Totals(*recounting.totals(own, asked.epochs)) for own in parts]
-        )
+        def count(keys: list[pa.Table]) -> list[Totals]:
+            parts = recounting.by_partition(keys, asked.piece.span)
+            return [Totals(*recounting.totals(own, asked.epochs)) for own in parts]
+
+        return await from_keys(self._shelf, asked.piece, count)
 
     async def _live_ids(self, asked: LiveIds, _: memoryview) -> WithBulk[None]:
-        keys = segment.join(await self._keys(asked.piece))
-        ids = await self._shelf.work(recounting.live_ids, keys, asked.before, asked.fingerprints)
-        return WithBulk(None, [await self._shelf.work(encode_table, ids)])
+        def ids(keys: list[pa.Table]) -> pa.Buffer:
+            return encode_table(recounting.live_ids(segment.join(keys), asked.before, asked.fingerprints))
+
+        return WithBulk(None, [await from_keys(self._shelf, asked.piece, ids)])
 
     async def _extents(self, piece: Piece, _: memoryview) -> dict[int, Extent]:
         def extent(keys: pa.Table) -> Extent:
             epochs, tombstones = keys[segment.EPOCH].to_numpy(), np.count_nonzero(keys[segment.DELETED])
             return Extent(int(epochs.min()), int(epochs.max()), len(keys), int(tombstones))
 
-        parts = enumerate(recounting.by_partition(await self._keys(piece), piece.span), piece.span.first)
-        return await self._shelf.work(lambda: {index: extent(keys) for index, keys in parts if len(keys)})
+        def extents(keys: list[pa.Table]) -> dict[int, Extent]:
+            places = partition_of(keys[0][HASH].to_numpy(), piece.span.partitions)
+            found = zip(
+                *(each.tolist() for each in np.unique(places, return_index=True, return_counts=True)),
+                strict=True,
+            )
+            return {index: extent(keys[0].slice(first, count)) for index, first, count in found}
 
-    async def _keys(self, piece: Piece) -> list[pa.Table]:
-        sections = await self._shelf.read(piece.segments, (segment.KEYS_SECTION,))
-
-        def cut() -> list[pa.Table]:
-            pairs = zip(sections, piece.segments, strict=True)
-            return [
-                piece.span.cut(segment.with_widths(decode_table(keys), file.size)) for (keys,), file in pairs
-            ]
-
-        return await self._shelf.work(cut)
+        return await from_keys(self._shelf, piece, extents)

@@ -1,47 +1,59 @@
-"""Making one segment out of others that are too large for the box: a range of hashes at a time."""
+"""Making a segment that is too large for the box: a range of hashes at a time."""
 
 import contextlib
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
-from medoid.errors import Unavailable
+from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
-from medoid.protocol.files import Built, FileRef
-from medoid.rows.placement import Span
+from medoid.protocol.files import Built, FileRef, Piece
+from medoid.rows.placement import TOPS, Span
 from medoid.rows.ragged import Ragged
-from medoid.storage import segment
-from medoid.storage.container import BLOCK, verify_all
-from medoid.storage.disk import Opened
+from medoid.storage.container import BLOCK
 from medoid.storage.drafts import Draft
-from medoid.storage.piecewise import write_segment
+from medoid.storage.piecewise import SegmentWriter
 
+Make = Callable[[Span], Awaitable[Ragged | None]]
+"""Gives a new segment's versions in a span."""
 Rewrite = Callable[[list[Ragged]], Ragged]
-"""From the inputs' versions of some IDs, oldest first, those to keep."""
+"""From the inputs' versions of some IDs, oldest first, a copy of those to keep."""
+
+
+class Rewriting:
+    def __init__(self, shelf: Shelf, files: Sequence[FileRef], rewrite: Rewrite) -> None:
+        self._reading = Reading(shelf)
+        self._files = tuple(files)
+        self._rewrite = rewrite
+
+    async def narrowed(self, span: Span) -> Span:
+        """To the hashes that the files have, if all are here."""
+        if len(own := await self._reading.open_own(self._files)) < len(self._files):
+            return span
+        tops = await self._reading.run((), lambda: [each.tops for each in own])
+        first, stop = max(span.tops[0], min(tops)[0]), min(span.tops[1], max(stop for _, stop in tops))
+        return Span(first, max(first, stop), TOPS)
+
+    async def versions(self, span: Span) -> Ragged | None:
+        def rewrite() -> Ragged | None:
+            inputs = [each for each in self._reading.versions(piece) if each]
+            return self._rewrite(inputs) if inputs else None
+
+        return await self._reading.run([piece := Piece(self._files, span)], rewrite)
 
 
 @contextlib.asynccontextmanager
 async def in_pieces(
-    shelf: Shelf, files: Sequence[FileRef], span: Span, rewrite: Rewrite, piece: int
+    shelf: Shelf, spans: Sequence[Span], make: Make
 ) -> AsyncIterator[tuple[Built, memoryview | Draft]]:
-    """The new file, for the length of the block. About `piece` bytes of the inputs are read at a time."""
-    count = 1 + sum(file.size for file in files) // piece
-
-    def pieces(opened: list[Opened], inputs: list[Ragged]) -> Iterator[Ragged]:
-        for own in segment.by_hash(segment.within(inputs, span), count):
-            if output.is_deleted:  # its turn on the box has ended too
-                raise Unavailable("the work was given up")
-            if versions := rewrite(own):
-                yield versions
-            for each in opened:
-                each.mapped.release()
-
-    def build(opened: list[Opened]) -> Built:
-        inputs = [segment.read_segment(each.container.cut(each.mapped.data)) for each in opened]
-        made = write_segment(pieces(opened, inputs), output, shelf.disk.draft)
-        verify_all([each.container for each in opened])
-        return Built(versions=made.versions, tombstones=made.tombstones, size=len(output), digest=made.digest)
-
+    """The new file, for the length of the block."""
     with await shelf.work(shelf.disk.draft) as output:
-        async with contextlib.AsyncExitStack() as stack:
-            built = await shelf.work(build, await stack.enter_async_context(shelf.opened(files)))
+        with contextlib.closing(await shelf.work(SegmentWriter, shelf.disk.draft)) as writer:
+            for span in spans:
+                if versions := await make(span):
+                    await shelf.work(writer.add, versions)
+                del versions
+            made = await shelf.work(writer.finish, output)
+        built = Built(
+            versions=made.versions, tombstones=made.tombstones, size=len(output), digest=made.digest
+        )
         # The last copy of a small file may be written after the block has ended.
         yield built, output if len(output) > BLOCK else await shelf.work(output.read, 0, BLOCK)

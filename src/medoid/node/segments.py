@@ -1,28 +1,45 @@
-"""The node's work on one partition's segments: sealing, compacting, searching and purging them."""
+"""The node's work on one tablet's segments: sealing, compacting, searching and purging them."""
 
+from collections.abc import Callable
 from functools import partial
+from typing import TypeVar
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
-from medoid.net.loops import all_of
 from medoid.net.server import HELD_WHOLE
+from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
-from medoid.node.rewriting import Rewrite, in_pieces
+from medoid.node.reading import Reading, from_keys
+from medoid.node.rewriting import Make, Rewrite, Rewriting, in_pieces
+from medoid.node.sealing import Sealing
 from medoid.node.shelf import Shelf
 from medoid.protocol.copies import COPIES
-from medoid.protocol.fetching import cut, fetch_many
-from medoid.protocol.files import Built, Compact, Erase, FileRef, MadeFrom, Put, Seal, Spread, Trace, Traces
+from medoid.protocol.files import (
+    Built,
+    Compact,
+    Erase,
+    FileRef,
+    LookUp,
+    MadeFrom,
+    Piece,
+    Put,
+    Seal,
+    Spread,
+    Trace,
+    Traces,
+)
 from medoid.rows.digest import MODULUS
-from medoid.rows.ipc import decode_table
+from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
-from medoid.rows.schema import ID
-from medoid.storage import batch, segment, writes
-from medoid.storage.container import verify_all
+from medoid.rows.schema import HASH, ID
+from medoid.storage import segment
 from medoid.storage.drafts import Draft
+
+T = TypeVar("T")
 
 _COPIES_IN_MEMORY = 6  # the inputs, the rows as labelled, sorted and merged, their encoding, and the file
 _COPIES_IN_TRANSIT = 1 + 2 * (COPIES - 1)
@@ -30,6 +47,7 @@ _COPIES_IN_TRANSIT = 1 + 2 * (COPIES - 1)
 room, and a box does about as much of that for others' seals as others do for its own."""
 _PIECES_IN_MEMORY = 4 * _COPIES_IN_MEMORY  # work in pieces leaves most of the memory to others
 _LEAST_PIECE = 1 << 20
+_ROW_BYTES = 64  # that each row of a seal counts for beyond its own, since its history takes 400 in all
 _NO_FILE = memoryview(b"")
 
 
@@ -44,92 +62,73 @@ class Segments:
         self._board = board
 
     async def seal(self, order: Seal, bulk: memoryview) -> Built:
-        folded = order.segments[len(order.segments) - order.fold :]
-        size = order.size + len(bulk) + sum(file.size for file in folded)
-        async with self._board.room(_COPIES_IN_MEMORY * size + _COPIES_IN_TRANSIT * min(size, HELD_WHOLE)):
-            return await self._seal(order, bulk)
+        folded = order.folded_size or sum(
+            file.size for file in order.segments[len(order.segments) - order.fold :]
+        )
+        size, sealing = order.size + len(bulk) + folded, Sealing(self._shelf, order, bulk)
+        in_transit = _COPIES_IN_TRANSIT * min(size, HELD_WHOLE)
+        built = await self._make(
+            order, order.span, sealing.versions, size + _ROW_BYTES * order.rows, in_transit
+        )
+        file = {
+            name: getattr(built, name) for name in ("versions", "size", "digest", "holders", "tombstones")
+        }
+        return replace(sealing.counts, **file)
 
     async def compact(self, order: Compact, _: memoryview) -> Built:
         epochs = order.epochs
         merge = segment.merge if epochs is None else partial(segment.merge_and_prune, epochs=epochs)
-        return await self._rewrite(order, order.segments, order.span, merge)
-
-    async def _seal(self, order: Seal, bulk: memoryview) -> Built:
-        kept = len(order.segments) - order.fold
-        pulled, older, folded = await all_of(
-            [
-                self._pull(order),
-                self._shelf.read(order.segments[:kept], (segment.KEYS_SECTION,)),
-                self._shelf.read(order.segments[kept:]),
-            ]
-        )
-
-        def build() -> tuple[Built, memoryview]:
-            pieces = zip(map(batch.read_piece, pulled), order.batches, strict=True)
-            own = [(order.span.cut(rows), item.order, item.origin) for rows, item in pieces if rows]
-            tables = writes.label([piece for piece in own if piece[0].num_rows])
-            tables += [Ragged.unfolded(decode_table(each)) for each in cut(bulk, order.inline)]
-            if not tables:
-                return Built(versions=0), _NO_FILE
-            newest = [segment.read_segment(sections) for sections in folded]
-            keys = [decode_table(section) for (section,) in older] + [each.full for each in newest]
-            keys = [
-                segment.with_widths(own, file.size) for own, file in zip(keys, order.segments, strict=True)
-            ]
-            counts = writes.apply(tables, keys, order.epoch)._asdict()
-            versions = counts.pop("versions")
-            if versions and newest:
-                versions = segment.merge([*newest, versions])
-            built, file = _pack(segment.with_vectors(versions, order.schema))
-            return msgspec.structs.replace(built, **counts), file
-
-        return await self._write(order, *await self._shelf.work(build))
-
-    async def _pull(self, order: Seal) -> list[list[memoryview]]:
-        """Each bulk batch's piece for this partition, or for the one that it has since been split from."""
-        found: dict[FileRef, list[memoryview]] = {}
-        for splits in {item.splits_since for item in order.batches}:
-            files = [item.file for item in order.batches if item.splits_since == splits]
-            sections = batch.sections_for(order.partition >> splits)
-            found.update(
-                zip(files, await fetch_many(self._shelf.peers, files, sections, order.size), strict=True)
-            )
-        return [found[item.file] for item in order.batches]
+        return await self._rewrite(order, order.segments, order.span, merge, order.size)
 
     async def _rewrite(
-        self, order: Compact | Erase, files: list[FileRef], span: Span, rewrite: Rewrite
+        self, order: Compact | Erase, files: list[FileRef], span: Span, rewrite: Rewrite, size: int = 0
     ) -> Built:
-        size = sum(file.size for file in files)
+        size, rewriting = size or sum(file.size for file in files), Rewriting(self._shelf, files, rewrite)
         if not can_hold(self._board, size):
-            piece = max(self._board.most_for_files() // _PIECES_IN_MEMORY, _LEAST_PIECE)
-            async with (
-                self._board.room(_COPIES_IN_MEMORY * piece, quick=False),
-                in_pieces(self._shelf, files, span, rewrite, piece) as made,
-            ):
-                return await self._write(order, *made)
-        async with self._board.room(_COPIES_IN_MEMORY * size, quick=False):
-            sections, mapped = await self._shelf.map(files)
+            span = await rewriting.narrowed(span)
+        return await self._make(order, span, rewriting.versions, size)
 
-            def build() -> tuple[Built, memoryview]:
-                inputs = [segment.read_segment(of_file) for of_file in sections]
-                tables = segment.within(inputs, span)
-                made = _pack(rewrite(tables) if tables else None)
-                verify_all(mapped)
-                return made
+    async def _make(
+        self, order: Seal | Compact | Erase, span: Span, make: Make, size: int, more_memory: int = 0
+    ) -> Built:
+        """Write the segment that inputs of about `size` bytes give."""
+        quick = isinstance(order, Seal)
+        if can_hold(self._board, size):
+            async with self._board.room(_COPIES_IN_MEMORY * size + more_memory, quick):
+                return await self._write(order, *await self._shelf.work(_pack, await make(span)))
+        piece = max(self._board.most_for_files() // _PIECES_IN_MEMORY, _LEAST_PIECE)
+        async with (
+            self._board.room(_COPIES_IN_MEMORY * piece, quick),
+            in_pieces(self._shelf, span.in_parts(1 + size // piece), make) as made,
+        ):
+            return await self._write(order, *made)
 
-            return await self._write(order, *await self._shelf.work(build))
+    async def look_up(self, asked: LookUp, bulk: memoryview) -> WithBulk[None]:
+        hashes, opened = np.frombuffer(bulk, np.uint64), Reading(self._shelf, ())
+
+        def look() -> list[pa.Buffer]:
+            found = [
+                keys
+                for piece in asked.pieces
+                for each in opened.segments(piece)
+                if len(keys := each.keys_with(hashes[piece.span.among(hashes)]))
+            ]
+            return [encode_table(segment.join(found).combine_chunks())] if found else []
+
+        return WithBulk(None, await opened.run(asked.pieces, look))
 
     async def lifetimes(self, files: list[FileRef], bulk: memoryview) -> dict[int, int]:
-        return await self._shelf.work(segment.lifetimes, await self._keys(files), decode_table(bulk))
+        count = partial(segment.lifetimes, wanted=decode_table(bulk))
+        return await self._from_versions(files, decode_table(bulk), count)
 
     async def made_from(self, asked: MadeFrom, _: memoryview) -> list[str]:
-        keys = await self._keys(list(asked.piece.segments))
-        return await self._shelf.work(segment.made_from, keys, asked.piece.span, asked.prefix, asked.names)
+        look = partial(segment.made_from, span=asked.piece.span, prefix=asked.prefix, names=asked.names)
+        return await from_keys(self._shelf, asked.piece, look)
 
     async def trace(self, asked: Trace, bulk: memoryview) -> Traces:
-        keys, wanted = await self._keys(asked.segments), decode_table(bulk)
+        wanted = decode_table(bulk)
 
-        def look() -> Traces:
+        def look(keys: list[pa.Table]) -> Traces:
             found = [each[ID].filter(segment.to_purge(each, wanted, asked.through)) for each in keys]
             ids = pa.concat_arrays([each.combine_chunks() for each in found])
             live = segment.live_purged(keys, wanted, asked.through, asked.span)
@@ -141,7 +140,7 @@ class Segments:
                 files=[file.name for file, each in zip(asked.segments, found, strict=True) if len(each)],
             )
 
-        return await self._shelf.work(look)
+        return await self._from_versions(asked.segments, wanted, look)
 
     async def erase(self, order: Erase, bulk: memoryview) -> Built:
         def without(inputs: list[Ragged]) -> Ragged:
@@ -152,8 +151,14 @@ class Segments:
 
         return await self._rewrite(order, [order.segment], Span(), without)
 
-    async def _keys(self, files: list[FileRef]) -> list[pa.Table]:
-        return [decode_table(keys) for (keys,) in await self._shelf.read(files, (segment.KEYS_SECTION,))]
+    async def _from_versions(
+        self, files: list[FileRef], wanted: pa.Table, work: Callable[[list[pa.Table]], T]
+    ) -> T:
+        """What `work` makes of the keys that each file has with the hash of a wanted row."""
+        piece, opened, hashes = Piece(tuple(files), Span()), Reading(self._shelf, ()), wanted[HASH].to_numpy()
+        return await opened.run(
+            [piece], lambda: work([each.keys_with(hashes) for each in opened.segments(piece)])
+        )
 
     async def _write(self, order: Seal | Compact | Erase, built: Built, data: memoryview | Draft) -> Built:
         if not built.versions:
@@ -161,7 +166,7 @@ class Segments:
         holders = await self._shelf.spread(
             Spread(Put(order.name, built.digest, order.stamp), order.targets), data
         )
-        return msgspec.structs.replace(built, holders=tuple(holders))
+        return replace(built, holders=tuple(holders))
 
 
 def _pack(versions: Ragged | None) -> tuple[Built, memoryview]:

@@ -2,17 +2,18 @@
 
 import contextlib
 from collections.abc import AsyncIterator
+from functools import partial
 
 import pyarrow as pa
 
 from medoid.errors import Unavailable
 from medoid.net.wire import WithBulk
+from medoid.node.reading import from_keys, reading
 from medoid.node.shelf import Shelf
 from medoid.protocol.fetching import fetch_rows
 from medoid.protocol.files import Count, PartitionRef, Rows
-from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.ipc import encode_table
 from medoid.storage import segment
-from medoid.storage.container import verify_all
 
 
 class Shares:
@@ -43,21 +44,17 @@ class Shares:
             return WithBulk(None, [await self._shelf.work(encode_table, rows)])
 
     async def count(self, order: Count, _: memoryview) -> list[int]:
-        sections = await self._shelf.read(order.piece.segments, (segment.KEYS_SECTION,))
-        keys = [decode_table(section) for (section,) in sections]
-        return await self._shelf.work(segment.count_live, keys, order.epoch, order.piece.span)
+        count = partial(segment.count_live, epoch=order.epoch, span=order.piece.span)
+        return await from_keys(self._shelf, order.piece, count)
 
     @contextlib.asynccontextmanager
     async def _mapped(self, wanted: Rows) -> AsyncIterator[pa.Table]:
-        sections, mapped = await self._shelf.map(wanted.piece.segments)
+        async with reading(self._shelf, ()) as opened:
 
-        def load() -> pa.Table:
-            segments = segment.within([segment.read_segment(each) for each in sections], wanted.piece.span)
-            return segment.share_of(segments, wanted.epoch, wanted.schema)
+            async def load() -> pa.Table:
+                await opened.turn_to([wanted.piece])
+                return await self._shelf.work(
+                    lambda: opened.live(wanted.piece, wanted.epoch).table(wanted.schema)
+                )
 
-        try:
-            yield await self._shelf.work(load)
-        except Exception:
-            await self._shelf.work(verify_all, mapped)  # changed bytes may be the true cause
-            raise
-        await self._shelf.work(verify_all, mapped)
+            yield await opened.retried(load)

@@ -4,21 +4,21 @@ import asyncio
 import contextlib
 import logging
 import random
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from medoid.errors import Unavailable
-from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import SLICE, Arriving
 from medoid.node.config import NodeConfig
 from medoid.protocol.copies import Copier, copies_of, send_copy
-from medoid.protocol.fetching import Sections, deadline, fetch
+from medoid.protocol.fetching import deadline, fetch
 from medoid.protocol.files import READ_PART, FileRef, Put, ReadPart, Spread, Target
 from medoid.storage.container import Container, repack
-from medoid.storage.disk import Disk, Opened
+from medoid.storage.disk import Disk
 from medoid.storage.drafts import Draft
+from medoid.storage.sorted_rows import SortedRows
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -30,6 +30,8 @@ class Shelf:
     def __init__(self, config: NodeConfig, peers: Peers) -> None:
         self.disk = Disk(config.data_dir / "files")
         self.peers = peers
+        self.slices: dict[object, SortedRows] = {}
+        """Small ranges of other nodes' files that were fetched lately."""
         self._name = config.name
         self._copier = Copier(peers)
         # Threads of their own, so that an insert's fsync never queues behind a merge or a task.
@@ -93,20 +95,6 @@ class Shelf:
             return True
         return False
 
-    @contextlib.asynccontextmanager
-    async def opened(self, files: Sequence[FileRef]) -> AsyncIterator[list[Opened]]:
-        """Each file on this node's disk, if only for the length of the block."""
-        async with contextlib.AsyncExitStack() as stack:
-
-            async def open_one(file: FileRef) -> Opened:
-                if self.disk.has(file.name):
-                    with _logged():
-                        return await self.work(self.disk.open, file.name, file.digest)
-                draft = await stack.enter_async_context(self.downloaded(file))
-                return await self.work(lambda: Opened(draft.container(file.digest), draft.map()))
-
-            yield [await open_one(file) for file in files]
-
     async def spread(self, order: Spread, data: memoryview | Draft) -> list[str]:
         async def send(target: Target) -> None:
             if target.name == self._name:
@@ -116,38 +104,12 @@ class Shelf:
         targets = sorted(order.targets, key=lambda target: not self.peers.is_up(target.url))
         return list(await self._copier.write(send, len(data), targets, copies_of(order.put.name)))
 
-    async def read(self, files: Sequence[FileRef], sections: Sections = None) -> list[list[memoryview]]:
-        """Verified sections of each file, in memory of their own."""
-        return await self._load(
-            files, sections, lambda file: self.disk.read(file.name, file.digest, sections)
-        )
-
-    async def map(self, files: Sequence[FileRef]) -> tuple[list[list[memoryview]], list[Container]]:
-        """Verified sections of each file, and the containers of those that the disk could still change."""
-        mapped = []
-
-        def map_one(file: FileRef) -> list[memoryview]:
-            container, sections = self.disk.map(file.name, file.digest)
-            mapped.append(container)
-            return sections
-
-        return await self._load(files, None, map_one), mapped
-
-    async def _load(
-        self, files: Sequence[FileRef], sections: Sections, local: Callable[[FileRef], list[memoryview]]
-    ) -> list[list[memoryview]]:
-        found: dict[FileRef, list[memoryview]] = {}
-
-        def read_own() -> None:
-            for file in own:
-                with _logged():
-                    found[file] = local(file)
-
-        if own := [file for file in files if self.disk.has(file.name)]:
-            await self.work(read_own)
-        lacking = [file for file in files if file not in found]
-        found.update(zip(lacking, await all_of(fetch(self.peers, f, sections) for f in lacking), strict=True))
-        return [found[file] for file in files]
+    async def read(self, file: FileRef) -> list[memoryview]:
+        """Its verified sections, in memory of their own."""
+        if self.disk.has(file.name):
+            with _logged():
+                return await self.work(self.disk.read, file.name, file.digest)
+        return await fetch(self.peers, file)
 
 
 @contextlib.contextmanager

@@ -3,21 +3,28 @@
 import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from functools import partial
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from functools import cache, partial
+from typing import TypeVar
 
 import pyarrow as pa
-from msgspec.structs import replace
 
+from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes, M, R, Rpc
-from medoid.protocol.files import READ, ROWS, FileRef, Read, Rows
+from medoid.protocol.files import READ, ROWS, SLICES, FileRef, Read, Rows, Slices
 from medoid.rows.ipc import decode_table
+from medoid.rows.placement import Span
+from medoid.rows.ragged import Ragged
+from medoid.storage.segment import ALL_KEYS, KEYS_SECTION
+from medoid.storage.sorted_rows import SortedRows
 
 Sections = tuple[int, ...] | None
+T = TypeVar("T")
 
+_UNKNOWN_CALL = "runs a release that has no"  # as 0.4.0 says it
 _PIECES_AT_ONCE = 4
 _SLOW_RATE = 10e6  # bytes a second below which a transfer counts as stuck
 
@@ -59,30 +66,84 @@ async def fetch(peers: Peers, file: FileRef, sections: Sections = None) -> list[
     return await _reads.first_answer(attempts, patience(file.size), f"file {file.name} cannot be read")
 
 
+async def by_holder(
+    peers: Peers,
+    holders: dict[int, tuple[str, ...]],
+    ask: Callable[[str, list[int]], Awaitable[dict[int, T]]],
+    size: float,
+    what: Callable[[int], str],
+) -> dict[int, T]:
+    """Ask about numbered things, about `size` bytes in all, with one `ask(url, numbers)` for each node."""
+    groups: defaultdict[str, list[int]] = defaultdict(list)
+    turn = random.randrange(6)  # things with the same holders go to the same one of them
+
+    @cache
+    def chosen(urls: tuple[str, ...]) -> str:
+        up = sorted(filter(peers.is_up, urls)) or urls
+        return up[turn % len(up)]
+
+    for number, urls in holders.items():
+        if not urls:
+            raise Unavailable(f"{what(number)} has no other holder")
+        groups[chosen(urls)].append(number)
+
+    async def read(url: str, group: list[int]) -> dict[int, T]:
+        def elsewhere() -> Awaitable[dict[int, T]]:
+            others = {number: tuple(each for each in holders[number] if each != url) for number in group}
+            return by_holder(peers, others, ask, size, what)
+
+        attempts: list[Callable[[], Awaitable[dict[int, T]]]] = [partial(ask, url, group), elsewhere]
+        return await _reads.first_answer(attempts, patience(size), f"{what(group[0])} cannot be read")
+
+    answers = await all_of(map(read, groups, groups.values()))
+    return {number: found for answer in answers for number, found in answer.items()}
+
+
+async def _from_each(
+    peers: Peers,
+    files: Sequence[FileRef],
+    ask: Callable[[str, list[FileRef]], Awaitable[list[T]]],
+    size: float,
+) -> list[T]:
+    async def ask_for(url: str, numbers: list[int]) -> dict[int, T]:
+        return dict(zip(numbers, await ask(url, [files[at] for at in numbers]), strict=True))
+
+    holders = {at: file.urls for at, file in enumerate(files)}
+    found = await by_holder(peers, holders, ask_for, size, lambda at: f"file {files[at].name}")
+    return [found[at] for at in holders]
+
+
 async def fetch_many(
     peers: Peers, files: Sequence[FileRef], sections: Sections, size: float
 ) -> list[list[memoryview]]:
     """The same sections, about `size` bytes in all, of many files, with one call to each node."""
-    groups: defaultdict[str, list[FileRef]] = defaultdict(list)
-    turn = random.randrange(6)  # files with the same holders go to the same one of them
-    for file in files:
-        up = sorted(url for url in file.urls if peers.is_up(url))
-        groups[up[turn % len(up)] if up else ""].append(file)
+    return await _from_each(peers, files, lambda url, own: _ask(peers, url, own, sections, size), size)
 
-    async def read(url: str, group: list[FileRef]) -> list[list[memoryview]]:
-        if not url:
-            return await all_of(fetch(peers, file, sections) for file in group)
-        others = [replace(file, urls=tuple(other for other in file.urls if other != url)) for file in group]
-        attempts = [
-            partial(_ask, peers, url, group, sections, size),
-            partial(fetch_many, peers, others, sections, size),
-        ]
-        return await _reads.first_answer(attempts, patience(size), "a batch cannot be read")
 
-    found: dict[FileRef, list[memoryview]] = {}
-    for group, parts in zip(groups.values(), await all_of(map(read, groups, groups.values())), strict=True):
-        found.update(zip(group, parts, strict=True))
-    return [found[file] for file in files]
+async def fetch_slices(
+    peers: Peers,
+    wanted: Mapping[FileRef, tuple[Span, ...]],
+    columns: list[str] | None,
+    size: float,
+    are_batches: bool = False,
+) -> list[SortedRows]:
+    """Likewise, at least the given spans of each file."""
+
+    async def ask(url: str, files: list[FileRef]) -> list[SortedRows]:
+        message = Slices([(file.name, file.digest, wanted[file]) for file in files], columns, are_batches)
+        try:
+            sizes, bulk = await peers.fetch(url, SLICES, message, timeout=deadline(size))
+        except Unavailable as error:
+            if _UNKNOWN_CALL not in str(error):
+                raise
+            only_keys = columns is not None and set(ALL_KEYS).issuperset(columns)
+            whole = await _ask(peers, url, files, (KEYS_SECTION,) if only_keys else None, size)
+            return [
+                SortedRows.of(own, file.size, are_batches) for own, file in zip(whole, files, strict=True)
+            ]
+        return [SortedRows(Ragged.unfolded(decode_table(each))) for each in cut(bulk, sizes)]
+
+    return await _from_each(peers, list(wanted), ask, size)
 
 
 async def ask_holders(
@@ -106,8 +167,10 @@ async def fetch_rows(peers: Peers, wanted: Sequence[Rows]) -> pa.Table:
     turns = asyncio.Semaphore(_PIECES_AT_ONCE)
 
     async def one(rows: Rows) -> pa.Table:
+        if not rows.piece.segments:
+            return rows.schema.arrow().empty_table()
         async with turns:
-            what = f"partition {rows.piece.span.first}"
+            what = rows.piece.span.named
             return decode_table((await ask_holders(peers, rows.piece.segments, ROWS, rows, _reads, what))[1])
 
     return pa.concat_tables(await all_of(map(one, wanted)))

@@ -112,6 +112,21 @@ class Read(msgspec.Struct, frozen=True):
     sections: tuple[int, ...] | None
 
 
+class Slices(msgspec.Struct, frozen=True):
+    """Some rows of each file. The reply's bulk has a table for each, and the reply their sizes."""
+
+    files: list[tuple[str, str, tuple[Span, ...]]]
+    """Names, digests, and the rows that are wanted."""
+    columns: list[str] | None
+    are_batches: bool
+
+
+class LookUp(msgspec.Struct, frozen=True):
+    """The bulk has sorted hashes, and the reply's the keys of all their versions, if there are any."""
+
+    pieces: list[Piece]
+
+
 class ReadPart(msgspec.Struct, frozen=True):
     """Some bytes of a file that is too large to hold. They are the reply's bulk."""
 
@@ -166,23 +181,32 @@ class BulkBatch(msgspec.Struct, frozen=True, array_like=True):
     origin: int
     splits_since: int = 0
     """How often the partitions have doubled since it was cut."""
+    is_ranged: bool = False
+    """It is one table. Otherwise it has a section for each partition."""
 
 
 class Seal(msgspec.Struct, frozen=True, kw_only=True):
-    """Make one partition's segment for an epoch. The bulk holds its writes from the small batches."""
+    """Make one tablet's segment for an epoch. The bulk holds its writes from the small batches."""
 
     partition: int
+    """The first, for release 0.4.0."""
     span: Span = Span()
     epoch: int
     schema: Schema
     batches: list[BulkBatch]
     size: int
-    """About how many bytes of the bulk batches are this partition's."""
+    """About how many bytes of the bulk batches are this tablet's."""
+    rows: int = 0
+    """At most about how many rows it is sent in all."""
     inline: list[int]
     """The size of each table in the bulk."""
+    known: int | None = None
+    """For the tail, the size of one more table: the keys of the rows' versions that `segments` lack."""
     segments: list[FileRef]
     fold: int
     """How many of the newest segments the new one takes in."""
+    folded_size: int = 0
+    """About how many of their bytes are this tablet's, if not all."""
     ragged: bool = True
     """Without this, a node of release 0.4.0 writes a segment as 0.3.0 did."""
     name: str
@@ -195,8 +219,10 @@ class Compact(msgspec.Struct, frozen=True, kw_only=True):
 
     segments: list[FileRef]
     span: Span = Span()
+    size: int = 0
+    """About how many of their bytes are in the span, if not all."""
     epochs: list[int] | None
-    """If the segments are the partition's oldest: the epochs at which it must stay readable."""
+    """If the segments are the tablet's oldest: the epochs at which it must stay readable."""
     ragged: bool = True
     """As in `Seal`."""
     name: str
@@ -265,12 +291,22 @@ class Built(msgspec.Struct, frozen=True, kw_only=True):
     born_bytes: int = 0
     died_bytes: int = 0
     tombstone_bytes: int = 0
+    by_partition: Tally | None = None
+    """Release 0.4.0 does not say, and only seals single partitions."""
+    outdated: bytes = b""
+    """Only of the tail."""
+
+    @property
+    def change(self) -> Tally:
+        return self.by_partition or Tally((self.gained,), (self.checksum,))
 
 
 PUT = Rpc("put", Put, type(None))
 SPREAD = Rpc("spread", Spread, list[str])
 TAKE_IN: Rpc[TakeIn, Taken | None] = Rpc("take-in", TakeIn, Taken | None)  # type: ignore[arg-type]
 READ = Rpc("read", Read, list[list[int]])
+SLICES = Rpc("slices", Slices, list[int])
+LOOK_UP = Rpc("look-up", LookUp, type(None))
 READ_PART = Rpc("read-part", ReadPart, type(None))
 COPY = Rpc("copy", Copy, type(None))
 IDENTIFY = Rpc("identify", str, tuple[int, str])

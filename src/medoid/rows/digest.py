@@ -33,6 +33,13 @@ class Tally(NamedTuple):
         np.add.at(totals, places, sums * signs.view(np.uint64))  # modulo 2**64
         return cls(tuple(counts.tolist()), tuple(totals.tolist()))
 
+    def plus(self, other: "Tally", sign: int = 1) -> "Tally":
+        counts = (own + sign * more for own, more in zip(self.counts, other.counts, strict=True))
+        sums = (
+            (own + sign * more) % MODULUS for own, more in zip(self.checksums, other.checksums, strict=False)
+        )
+        return Tally(tuple(counts), tuple(sums))
+
 
 def checksums(rows: pa.Table | Ragged) -> np.ndarray:
     """A uint64 for each row, of its HASH, VECTOR and attributes. A null counts as a missing attribute."""

@@ -3,6 +3,7 @@
 Stored data depends on these functions, so they never change. The tests hold their golden values.
 """
 
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +20,8 @@ ROWS_PER_PARTITION = 200_000
 SPLIT_AT = 250_000
 """Rows a partition. Above ROWS_PER_PARTITION, so that a few more rows do not split what was just imported."""
 MAX_PARTITIONS = 16_384
+TOPS = 1 << 32
+"""Only the top 32 bits of a hash place its row."""
 
 _WORD = (1 << 64) - 1
 _BLOCK = 1 << 15  # words hashed at a time, so that every pass stays in the cache
@@ -70,10 +73,7 @@ def partition_of(hashes: np.ndarray, partitions: int) -> np.ndarray:
 
 def partition_offsets(sorted_hashes: np.ndarray, partitions: int) -> np.ndarray:
     """Partition p is rows offsets[p] to offsets[p + 1]."""
-    return _rows_before(sorted_hashes, np.arange(partitions + 1), partitions)
-
-
-def _rows_before(sorted_hashes: np.ndarray, numbers: np.ndarray, partitions: int) -> np.ndarray:
+    numbers = np.arange(partitions + 1)
     firsts = -(-(numbers << 32) // partitions)
     found = np.searchsorted(sorted_hashes, firsts.astype(np.uint64) << 32)
     return np.where(numbers < partitions, found, len(sorted_hashes))
@@ -106,9 +106,27 @@ class Span(NamedTuple):
         """The same hashes, after so many splits."""
         return Span(self.first << times, self.stop << times, self.partitions << times)
 
+    @property
+    def tops(self) -> tuple[int, int]:
+        """The range of the top 32 bits of its hashes."""
+        return -(-(self.first << 32) // self.partitions), -(-(self.stop << 32) // self.partitions)
+
+    def in_parts(self, count: int) -> list["Span"]:
+        """At most so many equal spans with the same hashes. They need not end where partitions do."""
+        low, high = self.tops
+        ends = sorted({low + (high - low) * part // count for part in range(count + 1)})
+        return [Span(first, stop, TOPS) for first, stop in pairwise(ends)]
+
+    def among(self, sorted_hashes: np.ndarray) -> slice:
+        first, stop = (
+            int(sorted_hashes.searchsorted(np.uint64(top << 32))) if top < TOPS else len(sorted_hashes)
+            for top in self.tops
+        )
+        return slice(first, stop)
+
     def rows_of(self, table: pa.Table) -> slice:
         """The span's rows of a table that is sorted by HASH."""
-        return slice(*_rows_before(table[HASH].to_numpy(), np.array(self[:2]), self.partitions).tolist())
+        return self.among(table[HASH].to_numpy())
 
     def cut(self, table: pa.Table) -> pa.Table:
         return table[self.rows_of(table)]

@@ -39,12 +39,12 @@ class Packed(NamedTuple):
     digest: str
 
 
-def _padded(size: int) -> int:
+def padded(size: int) -> int:
     return size + -size % _ALIGN
 
 
 def _header_size(count: int) -> int:
-    return _padded(_LEAD.size + count * _ENTRY.size + _DIGEST)
+    return padded(_LEAD.size + count * _ENTRY.size + _DIGEST)
 
 
 def _header(sections: Sequence[tuple[int, bytes]], version: int) -> bytes:
@@ -53,20 +53,27 @@ def _header(sections: Sequence[tuple[int, bytes]], version: int) -> bytes:
     _LEAD.pack_into(header, 0, _MAGIC, version, len(sections))
     for index, (size, digest) in enumerate(sections):
         _ENTRY.pack_into(header, _LEAD.size + index * _ENTRY.size, offset, size, digest)
-        offset += _padded(size)
+        offset += padded(size)
     header[-_DIGEST:] = xxh3_128_digest(header[:-_DIGEST])
     return bytes(header)
 
 
 def pack(sections: Sequence[Bytes], version: int = 1) -> Packed:
+    return pack_parts([[section] for section in sections], version)
+
+
+def pack_parts(sections: Sequence[Sequence[Bytes]], version: int) -> Packed:
+    """Of sections that are each in parts."""
+    sizes = [sum(map(len, parts)) for parts in sections]
     offset, entries = _header_size(len(sections)), []
-    array = np.zeros(offset + sum(_padded(len(section)) for section in sections), np.uint8)
+    array = np.zeros(offset + sum(map(padded, sizes)), np.uint8)
     data = array.data
-    for section in sections:
-        size = len(section)
-        array[offset : offset + size] = np.frombuffer(section, np.uint8)  # NumPy copies without the GIL
-        entries.append((size, xxh3_128_digest(data[offset : offset + _padded(size)])))
-        offset += _padded(size)
+    for parts, size in zip(sections, sizes, strict=True):
+        at = offset
+        for part in filter(len, parts):
+            array[at : (at := at + len(part))] = np.frombuffer(part, np.uint8)  # NumPy copies without the GIL
+        entries.append((size, xxh3_128_digest(data[offset : offset + padded(size)])))
+        offset += padded(size)
     header = _header(entries, version)
     data[: len(header)] = header
     return Packed(data, header[-_DIGEST:].hex())
@@ -78,7 +85,7 @@ def pack_in_blocks(
     write: Callable[[Bytes], None],
     after_block: Callable[[], None],
 ) -> str:
-    """As `pack`, of sections that are each in parts. Returns the file's digest."""
+    """As `pack_parts`, in little memory. Returns the file's digest."""
 
     def blocks(parts: Sequence[Bytes]) -> Iterator[Bytes]:
         for part in parts:
@@ -114,8 +121,8 @@ class Container:
 
     def __init__(self, read: Callable[[int, int], memoryview], size: int, digest: str | None) -> None:
         self._read, self._size = read, size
-        _, version, self.count = _LEAD.unpack(self._exactly(0, _LEAD.size))
-        self._header = bytes(self._exactly(0, _header_size(self.count)))
+        _, version, self.count = _LEAD.unpack(self.unverified(0, _LEAD.size))
+        self._header = bytes(self.unverified(0, _header_size(self.count)))
         found = xxh3_128_digest(self._header[:-_DIGEST])
         if found != self._header[-_DIGEST:] or digest not in (None, found.hex()):
             raise Damaged("its header has the wrong digest")
@@ -133,33 +140,31 @@ class Container:
 
     def section(self, index: int) -> memoryview:
         offset, size, digest = self._entry(index)
-        data = self._exactly(offset, _padded(size))
+        data = self.unverified(offset, padded(size))
         if xxh3_128_digest(data) != digest:
             raise Damaged(f"section {index} has the wrong digest")
         return data[:size]
 
-    def cut(self, data: memoryview) -> list[memoryview]:
-        """The sections in `data`, which is the whole file, untouched and so not verified."""
-        return [data[offset : offset + size] for offset, size, _ in map(self._entry, range(self.count))]
+    def extent(self, index: int) -> slice:
+        """Where in the file a section is."""
+        offset, size, _ = self._entry(index)
+        if offset + padded(size) > self._size:
+            raise Damaged("it is cut short")
+        return slice(offset, offset + size)
 
-    def verify(self) -> None:
-        for index in range(self.count):
+    def verify(self, wanted: Sequence[int] | None = None) -> None:
+        for index in range(self.count) if wanted is None else wanted:
             offset, size, digest = self._entry(index)
-            hasher, end = xxh3_128(), offset + _padded(size)
+            hasher, end = xxh3_128(), offset + padded(size)
             for start in range(offset, end, BLOCK):
-                hasher.update(self._exactly(start, min(BLOCK, end - start)))
+                hasher.update(self.unverified(start, min(BLOCK, end - start)))
             if hasher.digest() != digest:
                 raise Damaged(f"section {index} has the wrong digest")
 
     def _entry(self, index: int) -> tuple[int, int, bytes]:
         return _ENTRY.unpack_from(self._header, _LEAD.size + index * _ENTRY.size)
 
-    def _exactly(self, offset: int, size: int) -> memoryview:
+    def unverified(self, offset: int, size: int) -> memoryview:
         if offset + size > self._size:
             raise Damaged("it is cut short")
         return self._read(offset, size)
-
-
-def verify_all(containers: Sequence[Container]) -> None:
-    for container in containers:
-        container.verify()

@@ -5,7 +5,6 @@ only takes copies stamped before the time it names. So a delayed delete misses a
 """
 
 import contextlib
-import mmap
 import os
 import re
 import secrets
@@ -13,8 +12,9 @@ import shutil
 import threading
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -22,6 +22,8 @@ import numpy as np
 from medoid.errors import BadRequest, Unavailable, is_shortage
 from medoid.storage.container import Container, Damaged
 from medoid.storage.drafts import UNFINISHED, Draft, Mapped
+from medoid.storage.pages import READ_WHOLE
+from medoid.storage.sorted_rows import MappedRows, SortedRows
 
 DISK_FULL, WRITE_REFUSED = "its disk is full", "its disk refused a write"
 """How its errors say so. Only their text reaches a coordinator."""
@@ -40,14 +42,6 @@ class _Copy(msgspec.Struct, gc=False):
     expected: str | None = None
     """The digest that it was asked for when it was found damaged."""
     stuck: bool = False
-
-
-class Opened(NamedTuple):
-    """A file that has been verified, and is not in memory."""
-
-    container: Container
-    """It can verify the file again, also once that has been deleted."""
-    mapped: Mapped
 
 
 class Disk:
@@ -226,20 +220,14 @@ class Disk:
             copy.damaged = False
         return copy.size
 
-    def map(self, name: str, digest: str) -> tuple[Container, list[memoryview]]:
-        """Verified sections that stay backed by the file, and the means to verify them again."""
+    def rows(self, name: str, digest: str, is_batch: bool = False) -> SortedRows:
+        """Of a segment, or of a bulk batch. They stay readable once the file has been deleted."""
         with self._open(name, digest) as (descriptor, size):
-            _reader(descriptor, size, digest)  # an empty file cannot be mapped
-            flags = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
-            data = memoryview(mmap.mmap(descriptor, size, flags, mmap.PROT_READ))
-            container = Container.over(data, digest)
-            return container, container.sections()
-
-    def open(self, name: str, digest: str) -> Opened:
-        with self._open(name, digest) as (descriptor, size):
+            if size <= READ_WHOLE:
+                return SortedRows.of(_reader(descriptor, size, digest).sections(), size, is_batch)
             container = _reader(own := os.dup(descriptor), size, digest, closes=True)
-            container.verify()
-            return Opened(container, Mapped(own, size))
+            mapped, watched = Mapped(own, size), partial(_watched, name, self._copies.get(name), digest)
+        return MappedRows(container, mapped, watched, is_batch)
 
     def read_part(self, name: str, digest: str, offset: int, size: int) -> bytes:
         """Its reader must verify the whole. The first part does so here too, so that damage gets known."""
@@ -299,23 +287,16 @@ class Disk:
 
     @contextlib.contextmanager
     def _open(self, name: str, digest: str | None) -> Iterator[tuple[int, int]]:
-        copy = None
-        try:
-            with self._lock:
-                copy = self._copies.get(name)
-                if copy is None:
-                    raise Unavailable(f"file {name} is not here")
+        with self._lock:
+            if (copy := self._copies.get(name)) is None:
+                raise Unavailable(f"file {name} is not here")
+            with _watched(name, copy, digest):
                 descriptor = os.open(self._path(name, copy), os.O_RDONLY)
+        with _watched(name, copy, digest):
             try:
                 yield descriptor, os.fstat(descriptor).st_size
             finally:
                 os.close(descriptor)
-        except (Damaged, OSError) as error:
-            if isinstance(error, OSError) and is_shortage(error):
-                raise Unavailable(f"file {name} cannot be read now: {error.strerror}") from None
-            if copy:
-                copy.damaged, copy.expected = True, digest or copy.expected
-            raise Damaged(f"file {name} is damaged: {error}") from None
 
     def _restamp(self, name: str, copy: _Copy, stamp: int) -> int:
         if stamp > copy.stamp:
@@ -338,6 +319,19 @@ class Disk:
         if not self._folder.is_dir():
             self._folder.mkdir(exist_ok=True)
             sync_path(self._folder.parent)
+
+
+@contextlib.contextmanager
+def _watched(name: str, copy: _Copy | None, digest: str | None) -> Iterator[None]:
+    """A failure to read the copy marks it as damaged."""
+    try:
+        yield
+    except (Damaged, OSError) as error:
+        if isinstance(error, OSError) and is_shortage(error):
+            raise Unavailable(f"file {name} cannot be read now: {error.strerror}") from None
+        if copy:
+            copy.damaged, copy.expected = True, digest or copy.expected
+        raise Damaged(f"file {name} is damaged: {error}") from None
 
 
 def _make_folder(folder: Path) -> None:

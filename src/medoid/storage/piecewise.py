@@ -11,11 +11,12 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from medoid.rows.ipc import decode_table, encode_parts, encode_table
+from medoid.rows.ipc import decode_table, encode_parts
 from medoid.rows.ragged import Cells, Ragged, suits_full
 from medoid.storage import segment
 from medoid.storage.container import Bytes, pack_in_blocks
 from medoid.storage.drafts import Draft
+from medoid.storage.pages import with_digests
 
 _ALIGN = 64
 
@@ -29,55 +30,77 @@ class Written(NamedTuple):
     digest: str = ""
 
 
-def write_segment(pieces: Iterable[Ragged], file: Draft, new_draft: Callable[[], Draft]) -> Written:
-    """As `segment.pack_segment` of the pieces end to end. With no versions, nothing is written."""
-    with new_draft() as joined:
-        with new_draft() as spooled:
-            spool = _Spool(spooled, map(segment.as_stored, pieces))
-            if not spool.rows:
-                return Written(0)
+class SegmentWriter:
+    """Writes what `segment.pack_segment` would of the pieces end to end. Every method may block."""
+
+    def __init__(self, new_draft: Callable[[], Draft]) -> None:
+        self._new_draft = new_draft
+        self._spool: _Spool | None = _Spool(new_draft())
+
+    def add(self, piece: Ragged) -> None:
+        if (spool := self._spool) and piece:
+            spool.add(segment.as_stored(piece))
+
+    def close(self) -> None:
+        if spool := self._spool:
+            with spool.draft:
+                self._spool = None
+
+    def finish(self, file: Draft) -> Written:
+        """With no versions, nothing is written."""
+        if not (spool := self._spool) or not spool.rows:
+            return Written(0)
+        with self._new_draft() as joined:
+            spool.rewind()
             full, sparse = {}, {}
             for name, kind in spool.types.items():
-                count = spool.cells[name]
-                if suits_full(name, count, spool.rows):
+                if suits_full(name, spool.cells[name], spool.rows):
                     full[name] = _Column(joined, kind, spool.full(name))
                 else:
                     places = _Column(joined, pa.int32(), spool.places(name))
                     sparse[name] = places, _Column(joined, kind, spool.values(name))
-            spooled.verify()
-        tombstones = spool.tombstones
-        del spool, spooled  # their room on the disk is free once nothing refers to them
-        mapped = joined.map()
-        versions = Ragged(
-            pa.table({name: column.over(mapped.data) for name, column in full.items()}),
-            {
-                name: Cells(places.over(mapped.data).to_numpy(), pa.chunked_array([values.over(mapped.data)]))
-                for name, (places, values) in sparse.items()
-            },
-        )
-        sections = [encode_parts(table) for table in segment.sections_of(versions)]
-        digest = pack_in_blocks(sections, segment.format_of(versions), file.append, mapped.release)
-        joined.verify()
-        return Written(len(versions), tombstones, digest)
+            spool.draft.verify()
+            tombstones = spool.tombstones
+            del spool  # its room on the disk is free once nothing refers to it
+            self.close()
+            mapped = joined.map()
+            versions = Ragged(
+                pa.table({name: column.over(mapped.data) for name, column in full.items()}),
+                {
+                    name: Cells(
+                        places.over(mapped.data).to_numpy(), pa.chunked_array([values.over(mapped.data)])
+                    )
+                    for name, (places, values) in sparse.items()
+                },
+            )
+            sections = with_digests(
+                [encode_parts(table) for table in segment.sections_of(versions)], mapped.release
+            )
+            digest = pack_in_blocks(sections, segment.format_of(versions), file.append, mapped.release)
+            joined.verify()
+            return Written(len(versions), tombstones, digest)
 
 
 class _Spool:
     """The pieces, on disk."""
 
-    def __init__(self, draft: Draft, pieces: Iterable[Ragged]) -> None:
+    def __init__(self, draft: Draft) -> None:
+        self.draft = draft
         self.rows = self.tombstones = 0
         self.cells = Counter[str]()
         self.types: dict[str, pa.DataType] = {}
         """Of the columns that have any cell."""
-        ranges = [self._add(draft, piece) for piece in pieces]
-        if ranges:
-            self._mapped = draft.map()
-            self._pieces = []
-            for part in ranges:
-                self._pieces.append(Ragged.unfolded(decode_table(self._mapped.data[part])))
-                self._mapped.release()
+        self._ranges: list[slice] = []
 
-    def _add(self, draft: Draft, piece: Ragged) -> slice:
+    def rewind(self) -> None:
+        """After the last piece."""
+        self._mapped = self.draft.map()
+        self._pieces = []
+        for part in self._ranges:
+            self._pieces.append(Ragged.unfolded(decode_table(self._mapped.data[part])))
+            self._mapped.release()
+
+    def add(self, piece: Ragged) -> None:
         self.rows += len(piece)
         self.tombstones += int(np.count_nonzero(piece.full[segment.DELETED]))
         for name in piece.names:
@@ -85,7 +108,7 @@ class _Spool:
             if count := len(column) - column.null_count:
                 self.cells[name] += count
                 self.types[name] = column.type
-        return _add(draft, [encode_table(piece.folded())])
+        self._ranges.append(_add(self.draft, encode_parts(piece.folded())))
 
     def full(self, name: str) -> Chunks:
         def chunks() -> Iterator[pa.Array]:

@@ -13,7 +13,7 @@ from medoid.rows.checks import check_rows
 from medoid.rows.origins import origins_in
 from medoid.rows.placement import arrange
 from medoid.rows.schema import HASH, ID, VECTOR, AttributeType, Origin, Schema
-from medoid.storage.batch import BatchKind, is_bulk, pack_batch
+from medoid.storage.batch import BatchKind, is_bulk, pack_batch, pack_ranged
 from medoid.storage.container import Packed
 from medoid.storage.recounting import fingerprints
 
@@ -89,10 +89,12 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         repeated=rows.num_rows - arranged.num_rows,
         attributes=attributes,
         origins=origins_in(rows),
-        bulk=is_bulk(arranged, partitions),
+        bulk=is_bulk(arranged, partitions, shape.states_kind),
         splits=shape.splits,
         adds_rows=kind == "rows",
         kind=kind if shape.states_kind else None,
         fingerprints=fingerprints(arranged[HASH].to_numpy()) if len(arranged) <= _MOST_PRINTS[kind] else None,
     )
+    if prepared.bulk and prepared.kind:
+        return prepared, pack_ranged(arranged, prepared.kind)
     return prepared, pack_batch(arranged, offsets if prepared.bulk else None, prepared.kind)

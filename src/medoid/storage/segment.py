@@ -1,11 +1,11 @@
-"""A segment file: versions of one partition's rows, from a run of epochs, sorted by (HASH, ID, EPOCH).
+"""A segment file: versions of one tablet's rows, from a run of epochs, sorted by (HASH, ID, EPOCH).
 
 Each version says in which epoch it was written, so one set of segments serves every snapshot. The keys are a
 section of their own, because a seal needs nothing else of the older segments. Of one ID's versions from one
 epoch, the last counts.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -13,11 +13,12 @@ import pyarrow.compute as pc
 
 from medoid.rows import ragged
 from medoid.rows.digest import Tally
-from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.ipc import decode_table, encode_parts
 from medoid.rows.placement import Span, partition_of
 from medoid.rows.ragged import Cells, Ragged
 from medoid.rows.schema import HASH, ID, VECTOR, Schema
-from medoid.storage.container import Packed, pack
+from medoid.storage.container import Packed, pack_parts
+from medoid.storage.pages import with_digests
 
 EPOCH = "$epoch"
 ORIGIN = "$origin"
@@ -29,6 +30,7 @@ CHECKSUM = "$checksum"
 KEYS = [ID, HASH, EPOCH, ORIGIN, DELETED, CHECKSUM]
 WIDTH = "$width"
 """About the bytes that the version takes, for quotas. It follows the keys, since release 0.4.0."""
+ALL_KEYS = [*KEYS, WIDTH]
 KEYS_SECTION = 0
 _KEY_BYTES = 32  # of all keys but the ID, with the width
 _PLACE_BYTES = 4  # for a cell of a sparse column, which any may become
@@ -36,7 +38,8 @@ _PLACE_BYTES = 4  # for a cell of a sparse column, which any may become
 
 def pack_segment(versions: Ragged) -> Packed:
     versions = as_stored(versions)
-    return pack([encode_table(table) for table in sections_of(versions)], format_of(versions))
+    sections = [encode_parts(table.combine_chunks()) for table in sections_of(versions)]
+    return pack_parts(with_digests(sections), format_of(versions))
 
 
 def as_stored(versions: Ragged) -> Ragged:
@@ -74,7 +77,7 @@ def with_widths(keys: pa.Table, size: int) -> pa.Table:
 
 
 def _keys_in(table: pa.Table) -> list[str]:
-    return [*KEYS, WIDTH] if WIDTH in table.column_names else KEYS
+    return ALL_KEYS if WIDTH in table.column_names else KEYS
 
 
 def sections_of(stored: Ragged) -> list[pa.Table]:
@@ -120,25 +123,6 @@ def join(keys: Sequence[pa.Table]) -> pa.Table:
     return keys[0] if len(keys) == 1 else pa.concat_tables(keys, promote_options="default")
 
 
-def within(segments: Sequence[Ragged], span: Span) -> list[Ragged]:
-    """The span's rows of each segment that has any. A file from before a split has other rows too."""
-    return [rows for each in segments if (rows := each[span.rows_of(each.full)])]
-
-
-def by_hash(segments: Sequence[Ragged], count: int) -> Iterator[list[Ragged]]:
-    """As `within`, for each of `count` equal parts of the range of their hashes that has any rows."""
-    hashes = [each.full[HASH].to_numpy() for each in segments]
-    low = min((int(own[0]) for own in hashes), default=0)
-    high = max((int(own[-1]) for own in hashes), default=0)
-    starts = [0] * len(segments)
-    for part in range(1, count + 1):
-        last = np.uint64(low + (high - low) * part // count)
-        stops = [int(np.searchsorted(own, last, "right")) for own in hashes]
-        if found := [each[a:b] for each, a, b in zip(segments, starts, stops, strict=True) if b > a]:
-            yield found
-        starts = stops
-
-
 def group_by_id(table: pa.Table) -> tuple[np.ndarray, np.ndarray]:
     """A stable order by (HASH, ID), and for each place in it whether the next row has the same ID."""
     hashes = table[HASH].to_numpy()
@@ -168,7 +152,7 @@ def merge(segments: Sequence[Ragged]) -> Ragged:
 
 
 def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int]) -> Ragged:
-    """A partition's oldest segments as one, less the versions that nobody can see.
+    """A tablet's oldest segments as one, less the versions that nobody can see.
 
     A version stays if it is the newest, or if it was at one of the sorted `epochs`.
     """
@@ -189,13 +173,19 @@ def versions_with(segments: Sequence[pa.Table], sorted_hashes: np.ndarray) -> li
     found = []
     for keys in segments:
         hashes = keys[HASH].to_numpy()
-        starts = np.searchsorted(hashes, sorted_hashes)
-        starts = np.unique(starts[hashes[np.minimum(starts, len(hashes) - 1)] == sorted_hashes])
-        if len(starts):
-            counts = np.searchsorted(hashes, hashes[starts], "right") - starts
-            firsts = np.repeat(starts - np.cumsum(counts) + counts, counts)
-            found.append(keys.select(_keys_in(keys)).take(firsts + np.arange(len(firsts))))
+        starts, stops = hashes.searchsorted(sorted_hashes), hashes.searchsorted(sorted_hashes, "right")
+        if len(places := places_with(starts, stops)):
+            found.append(keys.select(_keys_in(keys)).take(places))
     return found
+
+
+def places_with(starts: np.ndarray, stops: np.ndarray) -> np.ndarray:
+    """All that are in the rising ranges, once. Two ranges are the same or apart."""
+    starts, stops = starts[stops > starts], stops[stops > starts]
+    is_new = np.diff(starts, prepend=-1) > 0
+    starts, stops = starts[is_new], stops[is_new]
+    counts = stops - starts
+    return np.repeat(stops - np.cumsum(counts), counts) + np.arange(counts.sum())
 
 
 def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table, through: float = np.inf) -> dict[int, int]:
@@ -214,7 +204,7 @@ def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table, through: float = n
     return dict(zip(epochs.tolist(), np.bincount(which, change).astype(np.int64).tolist(), strict=True))
 
 
-def _live(versions: pa.Table, epoch: int) -> np.ndarray:
+def live_at(versions: pa.Table, epoch: int) -> np.ndarray:
     """The places of the versions that were live at `epoch`, in the order of (HASH, ID)."""
     hashes = versions[HASH].to_numpy()
     if (hashes[1:] > hashes[:-1]).all():  # in order, and one version of each row: most compacted partitions
@@ -229,7 +219,7 @@ def count_live(keys: Sequence[pa.Table], epoch: int, span: Span) -> list[int]:
     counts = np.zeros(span.stop - span.first, np.int64)
     if keys := [rows for rows in map(span.cut, keys) if rows.num_rows]:
         versions = join(keys)
-        hashes = versions[HASH].to_numpy()[_live(versions, epoch)]
+        hashes = versions[HASH].to_numpy()[live_at(versions, epoch)]
         np.add.at(counts, partition_of(hashes, span.partitions) - span.first, 1)
     return counts.tolist()
 
@@ -238,7 +228,7 @@ def made_from(keys: Sequence[pa.Table], span: Span, prefix: str, names: Sequence
     """The names that the span's live IDs PREFIX/NAME/ROW have. The empty name stands for any."""
     start = prefix + "/"
     versions = join([own.filter(pc.starts_with(own[ID], start)) for own in map(span.cut, keys)])
-    ends = pc.utf8_slice_codeunits(versions[ID].take(_live(versions, np.iinfo(np.uint32).max)), len(start))
+    ends = pc.utf8_slice_codeunits(versions[ID].take(live_at(versions, np.iinfo(np.uint32).max)), len(start))
     found = pc.struct_field(
         pc.extract_regex(ends, r"^(?P<name>[^/]+)/(?:0|[1-9][0-9]*)$"), "name"
     ).drop_null()
@@ -255,7 +245,7 @@ def to_purge(versions: pa.Table, wanted: pa.Table, through: int) -> np.ndarray:
 def live_purged(segments: Sequence[pa.Table], wanted: pa.Table, through: int, span: Span) -> Tally:
     """The versions that a purge erases and that are live: in a backup, which lacks its delete."""
     versions = join(versions_with(segments, wanted[HASH].to_numpy()) or [segments[0][:0]])
-    live = versions.take(_live(versions, np.iinfo(np.uint32).max))
+    live = versions.take(live_at(versions, np.iinfo(np.uint32).max))
     live = live.filter(to_purge(live, wanted, through))
     return Tally.of(span, live[HASH].to_numpy(), live[CHECKSUM].to_numpy())
 
@@ -263,19 +253,3 @@ def live_purged(segments: Sequence[pa.Table], wanted: pa.Table, through: int, sp
 def without(versions: Ragged, purged: np.ndarray) -> Ragged:
     """A copy, so that no byte of those versions stays behind in a buffer."""
     return versions.gather(np.flatnonzero(~purged))
-
-
-def share_of(segments: Sequence[Ragged], epoch: int, schema: Schema) -> pa.Table:
-    """The rows that were live at `epoch`. One segment that holds just those is not copied."""
-    columns = schema.arrow()
-    if not segments:
-        return pa.Table.from_arrays([pa.array([], field.type) for field in columns], schema=columns)
-    versions = ragged.join(segments)
-    live = _live(versions.full, epoch)
-    rows = versions.select(columns.names)
-    share = (rows.gather(live) if len(segments) > 1 or len(live) < len(versions) else rows).table()
-    known = set(share.column_names)
-    arrays = [
-        share[field.name] if field.name in known else pa.nulls(len(live), field.type) for field in columns
-    ]
-    return pa.Table.from_arrays(arrays, schema=columns)

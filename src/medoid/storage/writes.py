@@ -1,4 +1,4 @@
-"""One epoch's writes to one partition, as the versions of a new segment."""
+"""One epoch's writes to one tablet, as the versions of a new segment."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -8,10 +8,12 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.rows import ragged
-from medoid.rows.digest import MODULUS, checksums, total
+from medoid.rows.digest import MODULUS, Tally, checksums, total
+from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.batch import kind_of
+from medoid.storage.recounting import fingerprints
 from medoid.storage.segment import (
     CHECKSUM,
     DELETED,
@@ -27,6 +29,7 @@ from medoid.storage.segment import (
 ORDER = "$order"
 """The catalog revision at which the write was committed."""
 PART_BITS = 40
+_ALL = Span()
 _HISTORY = [ID, HASH, ORIGIN, DELETED]
 
 
@@ -45,6 +48,10 @@ class Applied(NamedTuple):
     died_bytes: int
     """In the rows that died, as far as the older keys have widths."""
     tombstone_bytes: int
+    by_partition: Tally
+    """`gained` and `checksum` for each partition of the span."""
+    outdated: bytes
+    """The fingerprints of the rows that died."""
 
 
 def origin_of(import_number: int, part: int) -> int:
@@ -67,8 +74,8 @@ def label(pieces: Sequence[tuple[pa.Table, int, int]]) -> list[Ragged]:
     return writes
 
 
-def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int) -> Applied:
-    """Replay labelled writes on top of the partition's segments, of which only the keys are needed."""
+def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int, span: Span = _ALL) -> Applied:
+    """Replay labelled writes on top of the span's segments, of which only the keys are needed."""
     written = ragged.join(writes)
     by_commit = np.argsort(written.full[ORDER].to_numpy(), kind="stable")
     new = written.full.select(_HISTORY).take(by_commit)
@@ -102,15 +109,19 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int) 
     is_row, sizes = ~versions.full[DELETED].to_numpy(), widths(versions)
     sums = checksums(versions) * is_row
     superseded = order[previous[firsts[was_live]]]
+    died_hashes, died_sums = _joined(old, HASH)[superseded], _joined(old, CHECKSUM)[superseded]
+    hashes = np.append(versions.full[HASH].to_numpy(), died_hashes)
     return Applied(
         versions.with_column(EPOCH, np.full(len(versions), epoch, np.uint32)).with_column(CHECKSUM, sums),
         int(np.count_nonzero(~deleted[winners])) - len(superseded),
         len(superseded),
-        (total(sums) - total(_joined(old, CHECKSUM)[superseded])) % MODULUS,
+        (total(sums) - total(died_sums)) % MODULUS,
         {int(number): int(count) for number, count in zip(imports, counts, strict=True) if number},
         int(sizes[is_row].sum()),
         int(_joined(old, WIDTH)[superseded].sum()),
         int(sizes[~is_row].sum()),
+        Tally.of(span, hashes, np.append(sums, died_sums), np.append(is_row, np.full(len(superseded), -1))),
+        fingerprints(died_hashes),
     )
 
 

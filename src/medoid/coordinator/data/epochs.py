@@ -105,7 +105,13 @@ class Epochs:
     ) -> list[_Sealed]:
         ref, count = self._replicas.ref, layout.partitions
         bulk = [
-            BulkBatch(ref(b.record.file), b.created, b.record.origin, head.splits - b.record.splits)
+            BulkBatch(
+                ref(b.record.file),
+                b.created,
+                b.record.origin,
+                head.splits - b.record.splits,
+                bool(b.record.kind),
+            )
             for b in batches
             if b.record.bulk
         ]

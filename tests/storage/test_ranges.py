@@ -1,0 +1,120 @@
+"""Reading a range of a large file: no wrong byte is ever handed out, and no other is looked at."""
+
+import os
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from medoid.rows.ipc import encode_table
+from medoid.rows.placement import Span, arrange
+from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
+from medoid.storage import pages, segment, writes
+from medoid.storage.batch import kind_of, pack_ranged
+from medoid.storage.container import Container, Damaged, pack
+from medoid.storage.disk import Disk
+from medoid.storage.live import Live
+from medoid.storage.sorted_rows import SortedRows
+from tests.data.helpers import flip
+
+SCHEMA = Schema(dim=8, id_type="string", attributes={"text": "string", "flag": "bool", "rare": "int64"})
+SPAN = Span.of(3, 7)
+
+
+@pytest.fixture(autouse=True)
+def small_pages(monkeypatch):
+    monkeypatch.setattr(pages, "PAGE", 64)
+    monkeypatch.setattr(pages, "READ_WHOLE", 0)
+    monkeypatch.setattr("medoid.storage.disk.READ_WHOLE", 0)
+
+
+def batch(numbers, deletes=False):
+    random, numbers = np.random.default_rng(len(numbers)), np.array(numbers)
+    columns = {ID: pa.array(map(str, numbers), pa.large_string())}
+    if not deletes:
+        columns |= {
+            VECTOR: from_matrix(random.normal(size=(len(numbers), 8)).astype(np.float32)),
+            "text": pa.array(
+                ["é" * (each % 50) for each in numbers], pa.large_string(), mask=numbers % 9 == 0
+            ),
+            "flag": pa.array(numbers % 3 == 0),
+            "rare": pa.array(numbers, mask=numbers % 5 > 0),
+        }
+    return arrange(pa.table(columns), 1)[0]
+
+
+@pytest.fixture
+def segments():
+    """The second has tombstones, and so sparse vectors."""
+    first = writes.apply(writes.label([(batch(range(400)), 1, 0)]), [], 1).versions
+    later = [(batch(range(300, 500)), 2, 0), (batch(range(60), deletes=True), 3, 0)]
+    return [
+        segment.as_stored(each)
+        for each in (first, writes.apply(writes.label(later), [first.full], 2).versions)
+    ]
+
+
+def answers(files, hashes):
+    old, new = Live(files[:1], SPAN, 1), Live(files, SPAN, 2)
+    few = np.arange(0, len(old) - 10, 9)
+    yield from (live.table(SCHEMA, rows=few) for live in (old, new))
+    yield from (each.keys_with(hashes) for each in files)
+    yield new.table(SCHEMA, ["rare", "flag"])
+    yield from (live.table(SCHEMA) for live in (old, new))
+
+
+def test_parts_and_chosen_rows_agree_with_the_share(segments):
+    live = Live([SortedRows(each) for each in segments], SPAN, 2)
+    share, rows = live.table(SCHEMA), np.arange(0, len(live), 7)
+    assert live.table(SCHEMA, [VECTOR, "rare"], rows) == share.select([VECTOR, "rare"]).take(rows)
+    tables, places = zip(*live.parts(SCHEMA), strict=True)
+    places = np.concatenate(places)
+    assert pa.concat_tables(tables).filter(places >= 0) == share.take(places[places >= 0])
+
+
+@pytest.mark.parametrize("has_digests", [True, False])
+@pytest.mark.parametrize("which", [0, 1])
+def test_a_flipped_bit_is_noticed_or_changes_nothing(tmp_path, segments, which, has_digests):
+    sound, disk = [SortedRows(each) for each in segments], Disk(tmp_path)
+    hashes = np.sort(batch([5, 77, 310, 499, 1000])[HASH].to_numpy())
+    expected, file = list(answers(sound, hashes)), segment.pack_segment(segments[which])
+    if not has_digests:  # as release 0.4.0 wrote it
+        file = pack([encode_table(table) for table in segment.sections_of(segments[which])], 2)
+    disk.write("file", 1, file.data)
+    places, noticed = range(3, len(file.data), 61 if has_digests else 997), 0
+    with (tmp_path / "file.1").open("r+b") as stored:
+        for place in places:
+            os.pwrite(stored.fileno(), bytes([file.data[place] ^ 1 << place % 8]), place)
+            try:
+                files = [*sound[:which], disk.rows("file", file.digest), *sound[which + 1 :]]
+                for found, wanted in zip(answers(files, hashes), expected, strict=True):
+                    assert found == wanted, place
+            except Damaged:
+                noticed += 1
+            os.pwrite(stored.fileno(), file.data[place : place + 1], place)
+    assert disk.damaged() == ["file"]
+    assert noticed < len(places) / 2 if has_digests else noticed == len(places)
+
+
+def test_a_file_that_changes_while_its_rows_are_lent_is_noticed(tmp_path, segments):
+    (disk := Disk(tmp_path)).write("file", 1, (file := segment.pack_segment(segments[0])).data)
+    Live([stored := disk.rows("file", file.digest)], Span(), 1).table(SCHEMA)
+    flip(tmp_path / "file.1")
+    with pytest.raises(Damaged):
+        stored.settle()
+
+
+def test_the_last_release_passes_over_the_digests(segments):
+    file = segment.pack_segment(segments[0])
+    sections = Container.over(file.data, file.digest).sections()
+    assert (len(sections), file.data[6]) == (3, 2)
+    assert segment.read_segment(sections).full[ID] == segments[0].full[ID]
+
+
+@pytest.mark.parametrize("kind", ["rows", "delete"])
+def test_a_range_of_a_bulk_batch_keeps_its_kind(tmp_path, kind):
+    rows, disk = batch(range(400), deletes=kind == "delete"), Disk(tmp_path)
+    disk.write("batch", 1, (file := pack_ranged(rows, kind)).data)
+    stored = disk.rows("batch", file.digest, is_batch=True)
+    piece = stored.lent(stored.rows_of(SPAN)).folded()
+    assert (piece, kind_of(piece)) == (SPAN.cut(rows), kind)
