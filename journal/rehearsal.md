@@ -1,0 +1,21 @@
+# Rehearsing the brief's size
+
+## The problem
+
+800 machines are paid for from the minute in which they start, and 2B x 768 leaves under half an hour on them. The runs on 125 machines were typed step by step, and a typing mistake cost minutes.
+So `bench/fleet` is one script for the whole run, which is tried on one box first.
+
+## Choices
+
+- **One folder is the whole install:** the packages, etcd, every host's certificate and the plan, 351 MB. A machine needs only its number. Nothing listens for commands: whoever runs it starts each step on each machine.
+- **Each worker generates its share and serves it over HTTP.** 2.5M rows take 3.9 CPU s at 64 dimensions and 43 at 768, while the nodes join. Generating each range on request would save 3.8 GB of disk,
+  but its CPU time would then be counted as the import's.
+- **Each machine has a meter** of running totals, so the table shows for every step whether the median machine was busy, or only one, or a coordinator. A job's trace has only the CPU time of its tasks,
+  and at 125 machines two thirds of the time lay outside them.
+- **The job that is checked has 1,000 picks.** The independent check of 50,000 is 16 TFLOP on each worker at 64 dimensions, and 190 at 768. It can be asked for, if there is time.
+
+## What the first tries showed
+
+- A pool of processes that was forked after the handler for SIGTERM was set hung on one machine of ten. Threads generate the files now.
+- `import` does not list a web server's index pages, so the files are named one by one.
+- `python -m` put the checkout's `bench` before the packed one, which a real machine would not have had.
