@@ -1,5 +1,6 @@
 """The etcd client, against real members, and stand-ins that give their rarer error replies."""
 
+import asyncio
 import math
 from functools import partial
 
@@ -122,6 +123,45 @@ async def test_a_page_that_the_gateway_refuses_is_asked_for_again_shorter(member
     )
     assert await store.scan("wide/") == []
     assert len(seen) == 2 and limits[1] < limits[0]
+
+
+async def test_reads_at_once_share_a_trip_and_each_gets_its_own_records(cluster):
+    async with cluster.etcd() as store:
+        await store.txn((), [put(f"shared/{number}", bytes([number])) for number in range(10)])
+        trips, call = [], store.call
+        store.call = lambda *request: trips.append(request) or call(*request)
+        found = await asyncio.gather(*(store.get(f"shared/{number % 10}") for number in range(60)))
+        assert [entry.value[0] for entry in found] == [number % 10 for number in range(60)]
+        assert len(trips) == 1
+
+
+async def test_a_read_never_rides_on_a_trip_that_began_before_it(cluster):
+    async with cluster.etcd() as store, cluster.etcd() as writer:
+        await store.txn((), [put("ridden", b"old")])
+        call, answered, release = store.call, asyncio.Event(), asyncio.Event()
+
+        async def slow(*request):
+            reply = await call(*request)
+            answered.set()
+            await release.wait()
+            return reply
+
+        store.call = slow
+        earlier = asyncio.create_task(store.get("ridden"))
+        await answered.wait()
+        await writer.txn((), [put("ridden", b"new")])
+        later = asyncio.create_task(store.get("ridden"))
+        await asyncio.sleep(0)
+        release.set()
+        assert ((await earlier).value, (await later).value) == (b"old", b"new")
+
+
+async def test_a_read_that_fails_takes_no_other_with_it(cluster):
+    async with cluster.etcd() as store:
+        bad, good = await asyncio.gather(
+            store.get("x" * 2_000_000), store.get("none"), return_exceptions=True
+        )
+        assert isinstance(bad, TooLarge) and good is None
 
 
 async def test_a_call_after_the_session_has_closed_is_unavailable():

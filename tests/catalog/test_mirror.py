@@ -11,13 +11,13 @@ from medoid.catalog.tables import InBackup, Mirror, Table
 async def store(cluster, monkeypatch):
     monkeypatch.setattr("medoid.catalog.tables._COUNTED_AT_ONCE", 110)
     async with cluster.etcd() as store:
-        scan, store.scans = store.scan, 0
+        scan, store.scans = store.dated_scan, 0
 
         async def counting(*arguments):
             store.scans += 1
             return await scan(*arguments)
 
-        store.scan = counting
+        store.dated_scan = counting
         yield store
 
 

@@ -21,7 +21,7 @@ class CutOff:
         await asyncio.sleep(0)
         raise Unreachable("the catalog (etcd) cannot be reached")
 
-    get = txn
+    get = dated_scan = txn
 
 
 def authorizing(store):

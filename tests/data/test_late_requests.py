@@ -108,7 +108,7 @@ async def test_every_read_that_decides_a_seal_or_a_snapshot_goes_through_the_log
         steward = Steward(data)
         await steward.health()
         await steward.health()
-    assert {path for path, _ in calls} == {"kv/txn", "kv/range"}
+    assert {path for path, _ in calls} - {"kv/range"} == {"kv/txn"}
     for path, body in calls:
         if path == "kv/txn":
             assert any("request_range" not in op for op in body["success"])

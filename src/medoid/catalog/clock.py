@@ -11,6 +11,7 @@ decides when the fences move; what makes a write safe is that its transaction co
   the horizon are not needed any more.
 """
 
+import asyncio
 import contextlib
 import math
 import secrets
@@ -103,12 +104,14 @@ class Clock:
 
     async def refresh(self) -> None:
         start, oldest = time.monotonic(), min(self._stamps, default=math.inf)
+        own, marking = str(self._lease.id), []
         if self._lease.id and oldest <= self.time.now - _MARK_AFTER:
-            mark = _MARKS.put(str(self._lease.id), int(oldest), self._lease.id)
-        else:  # every time, since a put may commit late
-            mark = _MARKS.delete(str(self._lease.id))
+            marking = [_MARKS.put(own, int(oldest), self._lease.id)]
         try:
-            stored = TIME.one((await self._etcd.txn((), [TIME.read(""), mark])).reads[0])
+            clock, mark = (await self._etcd.txn((), [*marking, TIME.read(""), _MARKS.read(own)])).reads
+            stored = TIME.one(clock)
+            if mark and not marking:  # it is looked for every time, since a put may commit late
+                await self._etcd.txn((), [_MARKS.delete(own)])
         except etcd.LeaseEnded:  # and its mark with it
             stored = await TIME.get(self._etcd, "")
         if stored is None:
@@ -121,10 +124,10 @@ class Clock:
 
     async def advance(self, seconds: float, request_window: float) -> None:
         """The steward's tick: move the clock and the fences, and drop the receipts that are left behind."""
-        await self.refresh()
+        _, marked = await asyncio.gather(self.refresh(), _MARKS.scan(self._etcd))
         stored, old = self._stored, self.time
         now = round(old.now + seconds, 3)
-        marks = [mark.record for mark in await _MARKS.scan(self._etcd)]
+        marks = [mark.record for mark in marked]
         floor = max(old.floor, min([int(now) - _FLOOR_LAG, *marks]))
         horizon = max(old.horizon, int(now - request_window))
         expired = etcd.delete_between(RECEIPTS.prefix, RECEIPTS.prefix + sortable(horizon))

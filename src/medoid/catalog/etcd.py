@@ -10,6 +10,8 @@ counts as not answering unless its answer passes two checks:
 - A second member reads the same at the same revision, which covers revisions and absence too. A transaction
   that compares leaves a note of the branch that it took, and that note is among what is read. If one of the
   two may be a copy of the other, the third must not contradict them.
+
+A trip costs far more than a read in it, so transactions that only read the present share their trips.
 """
 
 import asyncio
@@ -29,7 +31,9 @@ import aiohttp
 import msgspec
 import xxhash
 
+from medoid.catalog.latencies import Latencies
 from medoid.errors import Error, TooLarge, Unauthorized, Unavailable
+from medoid.net.grouping import Groups
 from medoid.net.hangups import if_open
 from medoid.net.hedging import Hedges
 
@@ -48,6 +52,7 @@ _BATCH_BYTES = 1_000_000
 _DIGEST_SIZE = 16
 _PATIENCE = 10.0
 _ASK_THIRD_AFTER = 0.1  # seconds
+_LEAST_TIMEOUT = 1.0
 _OWN = "witness/"
 _NOTE = _OWN + "note"
 _FOUNDING = (
@@ -278,6 +283,10 @@ def _note() -> Op:
     return put(_NOTE, secrets.token_hex(8).encode())
 
 
+def _reads_present(op: Op) -> bool:
+    return "request_range" in op and not op["request_range"].get("revision")
+
+
 def _fewer(records: int) -> int:
     assert records > 1, "one record always fits a reply, as it did a request"
     return -(-records // 8)
@@ -317,6 +326,8 @@ class Etcd:
         self._session = session
         self._current = self.urls[0]
         self._witness = self.urls[-1]
+        self._answering, self._confirming = Latencies(), Latencies()
+        self._readers = Groups(self._read_together, at_once=2, stuck_after=0.25)
         self._pages: dict[str, int] = {}
         """How many of each table's records fill a page. etcd can limit only their number."""
 
@@ -342,6 +353,8 @@ class Etcd:
 
     def leave(self, member: str) -> None:
         """Send the next requests to another member. They come back to this one only if that fails."""
+        for latencies in self._answering, self._confirming:
+            latencies.note(member, _LEAST_TIMEOUT)
         if self._current == member and member in self.urls:
             self._current = self.urls[(self.urls.index(member) + 1) % len(self.urls)]
         if self._witness == member:
@@ -349,6 +362,25 @@ class Etcd:
 
     async def txn(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op] = ()) -> Outcome:
         """One atomic step. It always goes through the Raft log, so its reads are never stale."""
+        if self._wary and not when and all(map(_reads_present, then)):
+            return await self._readers.join(then, len(then) / _BATCH)
+        return await self._alone(when, then, otherwise)
+
+    async def _read_together(self, asked: list[Sequence[Op]]) -> Sequence[Outcome | BaseException]:
+        names = [list(map(msgspec.json.encode, reads)) for reads in asked]
+        different = dict(zip(itertools.chain(*names), itertools.chain(*asked), strict=True))
+        try:
+            outcome = await self._alone((), list(different.values()), ())
+        except (Overflow, TooLarge, Refused):  # which one of them may have caused
+            if len(asked) == 1:
+                raise
+            return await asyncio.gather(
+                *(self._alone((), each, ()) for each in asked), return_exceptions=True
+            )
+        found = dict(zip(different, outcome.reads, strict=True))
+        return [outcome._replace(reads=[list(found[name]) for name in own]) for own in names]
+
+    async def _alone(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op]) -> Outcome:
         writes = any("request_range" not in op for op in then)
         fence, permit = (_of_this_task(_FENCE), _of_this_task(_PERMIT)) if writes else (None, None)
         if permit:
@@ -457,6 +489,10 @@ class Etcd:
 
     async def scan(self, prefix: str, revision: int = 0) -> list[Entry]:
         """Every key under `prefix`, in order, as they all were at `revision`, or else during the call."""
+        return (await self.dated_scan(prefix, revision))[0]
+
+    async def dated_scan(self, prefix: str, revision: int = 0) -> tuple[list[Entry], int]:
+        """As `scan`, with the revision."""
         entries, rest, table = list[Entry](), _span(prefix, True), prefix.partition("/")[0]
         limit = self._pages.get(table, _FIRST_PAGE)
         while True:
@@ -470,7 +506,7 @@ class Etcd:
                 continue
             entries += page
             if len(page) < limit:
-                return entries
+                return entries, revision
             size = sum(len(entry.key) + len(entry.value) for entry in page)
             limit = self._pages[table] = next_page_limit(limit, size)
             rest["key"] = _key(page[-1].key + "\0")
@@ -556,19 +592,25 @@ class Etcd:
             known = list(dict.fromkeys([*self.urls, *self.configured]))
             choices = known if failures > len(self.urls) else self.urls
             member = self._current if self._current in known else choices[0]
+            sent = time.monotonic()
             try:
-                # Leave a silent member quickly, but let a slow cluster finish in the end.
-                timeout = max(1, (time.monotonic() - start) / 3)
+                # Leave a silent member quickly, but let a slow cluster finish: a copy would add to its load.
+                timeout = max(
+                    _LEAST_TIMEOUT, 4 * min(1.0, *map(self._answering.of, choices)), (sent - start) / 3
+                )
                 reply = await self.call_member(member, path, body, timeout)
                 if confirm:
+                    self._answering.note(member, time.monotonic() - sent)
                     await self._confirm(member, path, body, reply, timeout)
                     self._failing_since = math.inf
+                    self._current = self._answering.choose(self._current, self.urls)
                 return reply
             except LeaseEnded:
                 raise
             except Unavailable as error:
                 failures += 1
                 if confirm:
+                    self._answering.note(member, _LEAST_TIMEOUT / 4)
                     self._failing_since = min(self._failing_since, time.monotonic())
                 if self._current == member or self._current not in known:
                     after = choices.index(member) + 1 if member in choices else 0
@@ -585,14 +627,23 @@ class Etcd:
         else:
             queries = [{**body, "revision": body.get("revision") or reply["header"]["revision"]}]
             found = _found([reply])
-        # Such a read waits until its member has applied all that is committed.
-        again = {"success": [{"request_range": query} for query in queries]}
+
+        async def read_on(url: str) -> dict[str, Any]:
+            """What a revision holds never changes, so a member that has it need not ask the leader."""
+            with contextlib.suppress(Refused):
+                at_once = [{"request_range": {**query, "serializable": True}} for query in queries]
+                return await self.call_member(url, "kv/txn", {"success": at_once}, timeout)
+            caught_up = [{"request_range": query} for query in queries]
+            return await self.call_member(url, "kv/txn", {"success": caught_up}, timeout)
 
         async def agrees(url: str) -> bool:
+            sent, other = time.monotonic(), None
             try:
-                other = await self.call_member(url, "kv/txn", again, timeout)
+                other = await read_on(url)
             except Refused as error:  # it has no such revision
                 raise Unavailable(error) from None
+            finally:
+                self._confirming.note(url, time.monotonic() - sent if other else _LEAST_TIMEOUT / 4)
             one, two = reply["header"], other["header"]
             is_fellow = one["cluster_id"] == two["cluster_id"] and one["member_id"] != two["member_id"]
             return is_fellow and _found(_ranges(other)) == found
@@ -610,6 +661,8 @@ class Etcd:
 
         known = [*self.urls, *self.configured]
         others = [url for url in dict.fromkeys([self._witness, *known]) if url != member and url in known]
+        if voters := [url for url in others if url in self.urls]:
+            others = list(dict.fromkeys([self._confirming.choose(others[0], voters), *others]))
         self._witness = witness = await Hedges(len(others)).first_answer(
             (partial(ask, url) for url in others), wait, f"no other member confirms the answer of {member}"
         )

@@ -127,8 +127,7 @@ class Mirror(Generic[T]):
         """The records as they were at some moment during the call."""
         async with self._lock:
             if len(self._records) < _READ_WHOLE or not await self._catch_up():
-                revision = (await self._etcd.txn((), ())).revision
-                entries = await self._etcd.scan(self._table.prefix, revision)
+                entries, revision = await self._etcd.dated_scan(self._table.prefix)
                 self._records = {entry.key: self._table.decode(entry) async for entry in breathing(entries)}
                 self._revision = revision
             return list(self._records.values())

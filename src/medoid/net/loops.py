@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable, Iterable
 from typing import Any, Generic, TypeVar
@@ -16,7 +17,12 @@ _NAP, _NAP_EVERY = 0.0001, 0.002  # seconds
 
 
 async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
-    """Run `step` for ever, resting between runs. A failed run is logged, and the next one tries again."""
+    """Run `step` for ever, resting between runs. A failed run is logged, and the next one tries again.
+
+    A process's rounds start on common beats, so that their reads of the catalog share a trip.
+    """
+    loop, beat = asyncio.get_running_loop(), min(seconds, 1.0)
+    offset = os.getpid() * 0.618 % 1  # or all the processes of a box would wake together
     while True:
         try:
             await step()
@@ -30,7 +36,8 @@ async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
             if (task := asyncio.current_task()) is None or task.cancelling():
                 raise
             log.warning("%s awaited work that was cancelled", step.__qualname__)
-        await asyncio.sleep(seconds)
+        late = (loop.time() + offset + seconds + beat / 2) % beat - beat / 2 if beat else 0
+        await asyncio.sleep(seconds - late)
 
 
 @contextlib.asynccontextmanager

@@ -132,7 +132,7 @@ async def until_hung(config: MemberConfig, seat: Seat, store: etcd.Etcd, learner
 
     silent = 0
     while silent < _HUNG_AFTER:
-        await asyncio.sleep(1)
+        await asyncio.sleep(1 if silent else 3)
         if await answers(config.address, *(("maintenance/status", {}) if learner else COMMIT)):
             silent = 0
         else:

@@ -91,6 +91,7 @@ class Quota:
         self._uncounted: dict[int, _Sizes] = {}
         """By the catalog's revision when their tasks ended, to the nearest refresh."""
         self._fresh, self._under_way, self._untold = _Sizes(), _Sizes(), _Sizes()
+        self._has_told = False
         self._part = 0.0
         """This coordinator's, of what is kept back."""
         self._tallies = defaultdict[int, Counter[str]](Counter)
@@ -202,7 +203,7 @@ class Quota:
         reads = LEDGER.read(""), coordinators.read_all(), *claims
         told = self._untold.copy()
         try:
-            outcome = await self._etcd.txn((), [*reads, *tell, *puts])
+            outcome = await self._etcd.txn((), [*reads, *(tell if own or self._has_told else ()), *puts])
         except BaseException:
             self._changed_tallies.update(changed)
             raise
@@ -216,6 +217,7 @@ class Quota:
             at: sizes for at, sizes in self._uncounted.items() if sizes and at >= ledger.revision
         }
         heard = *map(LAST_ADMITTED.decode, last_admitted), *map(ADMITTED.decode, admitted)
+        self._has_told = bool(own) or any(each.key == self._process for each in heard)
         others = {each.key: each.record for each in heard if each.key != self._process}
         self._add_up(ledger, list(others.values()))
 

@@ -21,7 +21,7 @@ from medoid.coordinator.http.routes import Call, Route, Router
 from medoid.coordinator.status import Check, Prober
 from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.net.loops import every
+from medoid.net.loops import all_of, every
 from medoid.protocol.release import RELEASE
 
 _ANNOUNCE_EVERY = 1.0
@@ -58,19 +58,22 @@ class PublicApi:
 
     async def run(self) -> None:
         try:
-            await every(_ANNOUNCE_EVERY, self._announce)
+            await all_of(every(_ANNOUNCE_EVERY, step) for step in (self._follow_roster, self._announce))
         finally:
             # It holds nothing, so one that was told to stop is not missed. One that dies is.
             with contextlib.suppress(Error, TimeoutError):
                 async with asyncio.timeout(_SIGN_OFF_WITHIN):
                     await coordinators.forget(self._context.etcd, self._context.config.name)
 
+    async def _follow_roster(self) -> None:
+        """By itself, since anything else takes two members."""
+        await roster.follow(self._context.etcd)
+
     async def _announce(self) -> None:
         config = self._context.config
         info = coordinators.CoordinatorInfo(
             config.name, config.machine, config.url, algorithm=ALGORITHM_VERSION, release=RELEASE
         )
-        await roster.follow(self._context.etcd)  # first, since anything else takes two members
         await coordinators.announce(self._context.etcd, info)
 
     async def _status(self, call: Call) -> Status:

@@ -104,7 +104,8 @@ class Steward:
             return
         claim, read = STEWARD.put("", context.config.name, lease), STEWARD.read("")
         try:
-            outcome = await context.etcd.txn([STEWARD.absent("")], [claim, read], [read])
+            if not (outcome := await context.etcd.txn((), [read])).reads[0]:
+                outcome = await context.etcd.txn([STEWARD.absent("")], [claim, read], [read])
             self.elected = any(held.lease == lease for held in outcome.reads[0])
         except etcd.LeaseEnded:
             self.elected = False
