@@ -2,21 +2,33 @@
 
 import asyncio
 
-import numpy as np
-import pyarrow as pa
 import pytest
 import urllib3
 
 from medoid.api.collections import BeginImport
-from medoid.catalog.data import BATCHES, BLOBS, HEADS
+from medoid.catalog.data import BLOBS
 from medoid.catalog.losses import CONTENTS
 from medoid.catalog.usage import LEDGER
 from medoid.coordinator.steward import compaction
 from medoid.errors import Conflict, Forbidden, NotFound, Unavailable, from_status
-from medoid.rows.placement import hash_ids, partition_of
-from tests.data.helpers import Tracked, copies, shares_files
+from tests.data.helpers import Tracked, shares_files
 from tests.support.backups import lose_catalog
 from tests.support.cluster import eventually
+from tests.support.losses import (
+    accept,
+    blobs,
+    check,
+    forget,
+    has_bytes,
+    in_partition,
+    layout_file,
+    lose,
+    lose_layout,
+    losses,
+    scan,
+    start_purge,
+    waiting,
+)
 from tests.support.stepping import Stepper
 
 LARGE = 6000  # rows of two partitions, whose segments no small seal folds into its own
@@ -38,84 +50,6 @@ def make(cluster, steward):
         for job in cluster.client().jobs(kept=True):
             cluster.client().job(job.job).delete()
         tracked.call("DELETE")
-
-
-def scan(tracked, table, under=""):
-    async def read():
-        async with tracked.cluster.etcd() as store:
-            return sorted(await table.scan(store, under), key=lambda each: each.created)
-
-    return asyncio.run(read())
-
-
-def waiting(tracked):
-    return [each.record.file for each in scan(tracked, BATCHES, tracked.info["uid"])]
-
-
-def blobs(tracked, under):
-    return [each.record for each in scan(tracked, BLOBS, under)]
-
-
-def layout_file(tracked):
-    return scan(tracked, HEADS, tracked.info["uid"])[0].record.layout
-
-
-def losses(tracked):
-    return [each for each in tracked.cluster.client().status().losses if each.collection == tracked.name]
-
-
-def lose(tracked, *files):
-    """Delete every copy, and wait until the nodes have noticed."""
-    cluster = tracked.cluster
-
-    def unreachable():
-        return next(
-            each["value"] for each in cluster.whole_status()["gauges"] if each["name"] == "unreachable_files"
-        )
-
-    before, names = unreachable(), {file.name for file in files}
-    for path in copies(cluster):
-        if path.name.partition(".")[0] in names:
-            path.unlink()
-    eventually(lambda: unreachable() >= before + len(names))
-
-
-def lose_layout(tracked, *others):
-    """No coordinator has it in memory any more."""
-    file = layout_file(tracked)
-    tracked.cluster.kill("coordinator", "node")
-    for path in copies(tracked.cluster):
-        if path.name.partition(".")[0] in {each.name for each in (file, *others)}:
-            path.unlink()
-    tracked.cluster.up()
-
-
-def accept(tracked):
-    return tracked.cluster.client().collection(tracked.name).accept_loss()
-
-
-def in_partition(tracked, index, ids, partitions=2):
-    places = partition_of(hash_ids(pa.array(list(ids)), tracked.info["placement_key"]), partitions)
-    return np.array(list(ids))[places == index].tolist()
-
-
-def forget(tracked, ids, *snapshots):
-    for one in ids:
-        tracked.rows.pop(one, None)
-    for name in snapshots:
-        del tracked.snapshots[name]
-
-
-def check(tracked):
-    """Its rows are the model's, and its digest is that of a collection which was given only those."""
-    assert not losses(tracked)
-    tracked.check()
-    points = tracked.cluster.client().collection(tracked.name)
-    twin = Tracked(tracked.cluster, partitions=points.refresh().partitions)
-    if tracked.rows:
-        twin.send(list(tracked.rows), np.frombuffer(b"".join(tracked.rows.values()), "f4").reshape(-1, 8))
-    assert twin.call("POST", "/snapshots", {})["digest"] == points.snapshot().digest
-    twin.call("DELETE")
 
 
 def test_a_lost_segment_is_named_stops_writes_and_is_given_up(cluster, make):
@@ -298,15 +232,6 @@ def test_a_lost_write_of_unknown_ids_is_named_for_good(cluster, make):
     assert any(tracked.name in note and "deleted or replaced" in note for note in cluster.status()["notes"])
     tracked.rows = before
     check(tracked)
-
-
-def start_purge(tracked, ids):
-    tracked.call("POST", "/deletes", {"ids": ids, "purge": True})
-    forget(tracked, ids)
-
-
-def has_bytes(cluster, vector):
-    return any(vector in path.read_bytes() for path in copies(cluster))
 
 
 def test_a_purge_goes_on_although_its_delete_is_lost(cluster, make, steward):

@@ -8,12 +8,13 @@ from tests.support.cluster import eventually
 
 
 def is_at_home_on(points, nodes):
-    partitions = points.layout().tablets
-    firsts = Counter(partition.homes[0] for partition in partitions)
-    return firsts == dict.fromkeys(nodes, len(partitions) // len(nodes)) and all(
-        set(segment.file.holders) == set(partition.homes) <= set(nodes)
-        for partition in partitions
-        for segment in partition.segments
+    layout = points.layout()
+    firsts = Counter(homes[0] for homes in layout.partition_homes())
+    return firsts == dict.fromkeys(nodes, layout.partitions // len(nodes)) and all(
+        set(nodes) >= {*segment.file.holders, *tablet.homes}
+        and (segment.is_tail or set(segment.file.holders) == set(tablet.homes))  # the tail has no homes
+        for tablet in layout.tablets
+        for segment in tablet.segments
     )
 
 

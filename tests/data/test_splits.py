@@ -74,7 +74,7 @@ def test_old_snapshots_keep_their_rows_and_subsets_while_files_are_shared_and_af
 
     steward.run_until(lambda: not shares_files(points.layout()), what="each part to get its own files")
     steward.run_until(cluster.is_healthy, within=120)
-    firsts = [part.homes[0] for part in points.layout().tablets]
+    firsts = [homes[0] for homes in points.layout().partition_homes()]
     assert {firsts.count(node.name) for node in cluster.slots("node")} == {12}
     points.check()
     check_subsets(points, "v3", "v0")

@@ -1,7 +1,9 @@
 """The two records that are too large for etcd, and are kept in files that it points to."""
 
 import itertools
+import math
 from collections.abc import Iterator, Mapping, Sequence
+from functools import cache
 from typing import Self
 
 import msgspec
@@ -23,9 +25,21 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     versions: int
     first_epoch: int
     shared: bool = False
-    """It is from before a split, so its rows and `versions` are those of other tablets too."""
+    """Its rows and `versions` are those of other tablets too."""
     tombstones: int = 0
     """Those of its versions that take next to no room."""
+    share: float = 1.0
+    """About how much of it is the tablet's that lists it. Release 0.4.0 noted none."""
+    is_tail: bool = False
+    """Small epochs were sealed into it, for all the tablets that they touched."""
+
+    @property
+    def own_size(self) -> int:
+        return math.ceil(self.file.size * self.share)
+
+    @property
+    def own_versions(self) -> int:
+        return round(self.versions * self.share)
 
 
 class Pruned(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -58,8 +72,12 @@ class Tablet(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def dead(self) -> int:
-        """Stored versions that are not live rows; more than that while it shares segments."""
-        return sum(segment.versions for segment in self.segments) - self.rows
+        """Stored versions that are not live rows; only a guess while it shares segments."""
+        return sum(segment.own_versions for segment in self.segments) - self.rows
+
+    @property
+    def size(self) -> int:
+        return sum(segment.own_size for segment in self.segments)
 
     def with_tally(self, tally: Tally) -> Self:
         return replace(self, counts=tally.counts, checksums=tally.checksums)
@@ -74,14 +92,20 @@ class Tablet(msgspec.Struct, frozen=True, array_like=True, gc=False):
         if len(widths) == 1:
             return [self]
         first, _, partitions = self.span
-        shared = tuple(replace(segment, shared=True) for segment in self.segments)
+
+        @cache
+        def shared(width: int) -> tuple[Segment, ...]:
+            return tuple(
+                replace(s, shared=True, share=s.share * width / self.span.width) for s in self.segments
+            )
+
         return [
             Tablet(
                 Span(first + start, first + stop, partitions),
                 self.counts[start:stop],
                 self.checksums and self.checksums[start:stop],
                 self.homes,
-                shared,
+                shared(stop - start),
                 self.changed,
             )
             for start, stop in itertools.pairwise(itertools.accumulate(widths, initial=0))
@@ -94,6 +118,10 @@ class Layout(msgspec.Struct, frozen=True):
     tablets: tuple[Tablet, ...]
     placed_on: str = ""
     """Stands for the set of nodes over which the homes were dealt."""
+    tail_from: int = 0
+    """The tail's segments from this epoch on are open: only seals may touch them. 0 if none are."""
+    outdated: dict[int, bytes] = {}
+    """By each tail segment's first epoch, the fingerprints of the rows that it replaced or deleted."""
 
     @property
     def partitions(self) -> int:
@@ -103,6 +131,14 @@ class Layout(msgspec.Struct, frozen=True):
     def has_checksums(self) -> bool:
         """One without them is as release 0.4.0 reads it: each of its tablets is one partition."""
         return all(tablet.checksums for tablet in self.tablets)
+
+    def is_open(self, segment: Segment) -> bool:
+        return segment.is_tail and 0 < self.tail_from <= segment.first_epoch
+
+    def tail(self) -> list[Segment]:
+        """Open or not, oldest first."""
+        found = {s.first_epoch: s for tablet in self.tablets for s in tablet.segments if s.is_tail}
+        return [found[epoch] for epoch in sorted(found)]
 
     def by_partition(self) -> list[int]:
         """The number of each partition's tablet."""
@@ -120,7 +156,7 @@ class Layout(msgspec.Struct, frozen=True):
             runs = [list(run) for _, run in itertools.groupby(homes[tablet.span.first : tablet.span.stop])]
             parts = tablet.cut([len(run) for run in runs])
             tablets += (replace(part, homes=run[0]) for part, run in zip(parts, runs, strict=True))
-        return Layout(tuple(tablets), placed_on)
+        return replace(self, tablets=tuple(tablets), placed_on=placed_on)
 
     def with_files(self, moved: Mapping[File, File]) -> "Layout":
         """A file whose holders have changed since it was seen is no key of `moved`, and is left alone."""
@@ -174,6 +210,8 @@ class _Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Each without its segments, and their places in `segments`, since thousands may share one."""
     segments: tuple[Segment, ...] = ()
     placed_on: str = ""
+    tail_from: int = 0
+    outdated: dict[int, bytes] = {}
 
 
 def encode_layout(layout: Layout) -> bytes:
@@ -189,7 +227,14 @@ def encode_layout(layout: Layout) -> bytes:
         )
         for tablet in layout.tablets
     )
-    stored = _Stored(tablets=tablets, segments=tuple(places), placed_on=layout.placed_on)
+    in_tail = {segment.first_epoch for segment in places if segment.is_tail}
+    stored = _Stored(
+        tablets=tablets,
+        segments=tuple(places),
+        placed_on=layout.placed_on,
+        tail_from=layout.tail_from,
+        outdated={epoch: prints for epoch, prints in layout.outdated.items() if epoch in in_tail},
+    )
     return records.encode(stored, _WITH_TABLETS)
 
 
@@ -204,7 +249,7 @@ def decode_layout(content: bytes) -> Layout:
         replace(tablet, segments=tuple(stored.segments[at] for at in places))
         for tablet, places in stored.tablets
     )
-    return Layout((*old, *new), stored.placed_on)
+    return Layout((*old, *new), stored.placed_on, stored.tail_from, stored.outdated)
 
 
 def mean_width(segments: Sequence[Segment]) -> float:

@@ -9,10 +9,13 @@ from medoid.api.collections import PART_WAITS
 from medoid.catalog.data import BATCHES, Batch, Collection
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored
+from medoid.coordinator.data.tablets import USUAL_SIZE
 from medoid.errors import Busy
 
 _BYTES_A_PARTITION = 4 << 20  # of one epoch: large enough that its segments are written efficiently
 _LEAST_EPOCH, _MOST_EPOCH = 256 << 20, 4 << 30
+_USUAL_NODES = 32  # with more, an epoch grows in proportion
+_STORED_TWICE = 0.3  # of a collection, at most: an epoch is on the disks as batches and as segments
 _SMALL_BYTES = 64 << 20  # of small batches in one epoch, which pass through the coordinator
 _EPOCH_BATCHES = 2000
 _PARTS_IN_MEMORY = 16  # a seal holds its part six times, and leaves most of the memory to others
@@ -23,26 +26,32 @@ _LONGEST_WAIT = 3.0
 _ALWAYS_NOTED = 4 << 10
 
 
-def _fullness(partitions: int, count: int, small: int, bulk: int) -> float:
+def _fullness(partitions: int, nodes: int, count: int, small: int, bulk: int) -> float:
     """How many epochs the batches fill."""
     epoch_bytes = min(max(_BYTES_A_PARTITION * partitions, _LEAST_EPOCH), _MOST_EPOCH)
-    return max(count / _EPOCH_BATCHES, small / _SMALL_BYTES, bulk / epoch_bytes)
+    widened = max(min(partitions, nodes) / _USUAL_NODES, 1)
+    return max(count / _EPOCH_BATCHES, small / _SMALL_BYTES, bulk / epoch_bytes / widened)
 
 
 def next_epoch(
-    collection: Collection, waiting: Sequence[Stored[Batch]], memory: int = 0
+    collection: Collection, waiting: Sequence[Stored[Batch]], memory: int = 0, nodes: int = 1, stored: int = 0
 ) -> Sequence[Stored[Batch]]:
     """The first of the waiting batches, which are in commit order, up to an epoch's worth.
 
-    `memory` is the least of any box, if that is known. A partition's part must fit there.
+    `memory` is the least of any box, if that is known, and `stored` the bytes of the sealed rows.
     """
     sizes, part = {False: 0, True: 0}, 0
+    largest = min(memory / _PARTS_IN_MEMORY or USUAL_SIZE, USUAL_SIZE)
+    twice_at_most = max(
+        _STORED_TWICE * (stored + sum(each.record.file.size for each in waiting)), _LEAST_EPOCH
+    )
     for count, batch in enumerate(waiting, 1):
-        part += batch.record.file.size // collection.partitions_of(batch.record)
-        if count > 1 and 0 < memory < _PARTS_IN_MEMORY * part:
-            return waiting[: count - 1]
+        partitions = collection.partitions_of(batch.record)
+        part += batch.record.file.size // max(min(partitions, nodes), 1)  # about a tablet's
         sizes[batch.record.bulk] += batch.record.file.size
-        if _fullness(collection.partitions_of(batch.record), count, sizes[False], sizes[True]) >= 1:
+        if count > 1 and (part > largest or sizes[True] > twice_at_most):
+            return waiting[: count - 1]
+        if _fullness(partitions, nodes, count, sizes[False], sizes[True]) >= 1:
             return waiting[:count]
     return waiting
 
@@ -51,13 +60,14 @@ class Backlog:
     """What this coordinator last saw waiting."""
 
     def __init__(self, store: Etcd) -> None:
+        self._nodes = 1
         self._etcd = store
         self.batches: dict[str, list[Batch]] = {}
         self._splits: dict[str, int] = {}
         self._totals: dict[str, tuple[int, int, int]] = {}
 
-    async def refresh(self) -> None:
-        batches = defaultdict(list)
+    async def refresh(self, nodes: int = 1) -> None:
+        self._nodes, batches = nodes, defaultdict(list)
         for stored in await BATCHES.scan(self._etcd):
             batches[stored.key.partition("/")[0]].append(stored.record)
         self.batches = dict(batches)
@@ -77,7 +87,7 @@ class Backlog:
         oldest = min(batch.stamp for batch in waiting)
         return (
             now - oldest >= _SEAL_AFTER
-            or _fullness(self._partitions(collection), *self._totals[collection.uid]) >= 0.5
+            or _fullness(self._partitions(collection), self._nodes, *self._totals[collection.uid]) >= 0.5
         )
 
     def may_note(self, collection: Collection, size: int) -> bool:
@@ -90,7 +100,13 @@ class Backlog:
         while True:
             count, small, bulk = self._totals.get(collection.uid, (0, 0, 0))
             if (
-                _fullness(self._partitions(collection), count, small, bulk if size > _ALWAYS_ROOM else 0)
+                _fullness(
+                    self._partitions(collection),
+                    self._nodes,
+                    count,
+                    small,
+                    bulk if size > _ALWAYS_ROOM else 0,
+                )
                 < _EPOCHS_BEHIND
             ):
                 return

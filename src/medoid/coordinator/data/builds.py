@@ -20,7 +20,7 @@ from medoid.protocol.files import Built, Compact, Erase, Seal, Target
 M = TypeVar("M", Seal, Compact, Erase)
 
 _AT_ONCE_A_NODE = 4
-_AT_ONCE = 512
+_AT_ONCE = 1024
 _HEDGES = 16
 _BUILDERS = 4
 _MOST_DOUBLINGS = 5

@@ -1,43 +1,54 @@
-"""The second step of a write: the waiting batches become one segment for each partition that they touch."""
+"""The second step of a write: the waiting batches become a segment of each tablet, or of the tail."""
 
 import asyncio
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import cache, partial
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
-import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import Batch, Collection, File, Head, Weights
-from medoid.catalog.layout import Layout, Segment, mean_width
+from medoid.catalog.layout import Layout, Segment, Tablet, mean_width
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
+from medoid.coordinator.data import tail
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.search import by_tablet
 from medoid.coordinator.data.splits import Splits
 from medoid.coordinator.data.tablets import first_tablets, homed
 from medoid.coordinator.data.tiers import to_fold
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
-from medoid.net.loops import all_of
+from medoid.net.loops import all_of, breathing
 from medoid.protocol.fetching import fetch_many, lay_out
-from medoid.protocol.files import SEAL, SEAL_SPAN, Built, BulkBatch, Seal, Target
-from medoid.rows.digest import MODULUS, Tally
-from medoid.rows.ipc import encode_table
-from medoid.rows.placement import Span, partition_offsets
-from medoid.rows.schema import HASH
+from medoid.protocol.files import SEAL_SPAN, Built, BulkBatch, Seal, Target
+from medoid.rows.digest import MODULUS
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.placement import Span
+from medoid.rows.ragged import Ragged
+from medoid.rows.schema import HASH, Schema
 from medoid.storage import writes
 from medoid.storage.batch import read_piece
+from medoid.storage.container import Bytes
+
+_LEAST_KEY_BYTES = 16  # of a row in a batch
 
 
 class _Sealed(NamedTuple):
-    partition: int
     folded: tuple[Segment, ...]
     file: File
     built: Built
+
+
+class _Outcome(NamedTuple):
+    built: list[Built]
+    apply: Callable[[Layout], Layout | None]
+    """Lists the new segments. None if upkeep has meanwhile changed what they rest on."""
 
 
 class Epochs:
@@ -48,16 +59,21 @@ class Epochs:
         self._clock = clock
         self._replicas = replicas
         self._layouts = layouts
-        self._failed: dict[str, tuple[int, int]] = {}
-        """For each collection whose last seal failed: in which partition, and how many have in a row."""
+        self._failed: dict[str, tuple[Span | None, int]] = {}
+        """For each collection whose last seal failed: in which tablet, and how many have in a row."""
 
     async def seal(
-        self, collection: Collection, head: Head, batches: Sequence[Stored[Batch]], imports: set[int]
+        self,
+        collection: Collection,
+        head: Head,
+        batches: Sequence[Stored[Batch]],
+        imports: set[int],
+        is_purge: bool,
     ) -> bool:
         """Publish the epoch after `head`, unless another sealer does first.
 
         `batches` are the next ones in commit order, `collection` was read after them, and `imports` are the
-        numbers of the unfinished imports.
+        numbers of the unfinished imports. A purge's delete stays out of the tail, which keeps fingerprints.
         """
         if any(batch.record.splits > head.splits for batch in batches):  # there is a later head
             return False
@@ -67,29 +83,29 @@ class Epochs:
             tablets = first_tablets(collection.partitions, is_known_finished(self._context))
             start = await homed(self._replicas, collection.uid, tablets)
         async with self._clock.stamp() as stamp:
-            sealed = await self._build(collection, head, start, batches, stamp)
-            built = _with_segments(start, sealed, head.epoch + 1)
+            sealed = await self._build(collection, head, start, batches, stamp, is_purge)
+            built = sealed.apply(start)
             split = built and await self._splits.plan(collection, built, head.epoch + 1)
 
             def publish(now: Head, layout: Layout) -> tuple[Head, Layout] | None:
                 if now.epoch != head.epoch:
                     return None
-                if (new := _with_segments(layout if now.layout else start, sealed, head.epoch + 1)) is None:
+                if (new := sealed.apply(layout) if now.layout and layout is not start else built) is None:
                     return None
                 if split and (new := split.apply(new)) is None:
                     return None
                 replaced = Counter(now.replaced)
-                for item in sealed:
-                    replaced.update(item.built.replaced)
+                for item in sealed.built:
+                    replaced.update(item.replaced)
                 return Head(
                     epoch=head.epoch + 1,
                     splits=head.splits + (split.times if split else 0),
                     sealed_through=batches[-1].created,
                     schema=collection.schema,
                     rows=sum(tablet.rows for tablet in new.tablets),
-                    checksum=(now.checksum + sum(item.built.checksum for item in sealed)) % MODULUS,
-                    died=now.died + sum(item.built.died for item in sealed),
-                    weights=_weights_after(now, layout, sealed),
+                    checksum=(now.checksum + sum(item.checksum for item in sealed.built)) % MODULUS,
+                    died=now.died + sum(item.died for item in sealed.built),
+                    weights=_weights_after(now, layout, sealed.built),
                     replaced={number: count for number, count in replaced.items() if number in imports},
                 ), new
 
@@ -102,8 +118,14 @@ class Epochs:
         layout: Layout,
         batches: Sequence[Stored[Batch]],
         stamp: int,
-    ) -> list[_Sealed]:
-        ref, count = self._replicas.ref, layout.partitions
+        is_purge: bool,
+    ) -> _Outcome:
+        failed, failures = self._failed.pop(collection.uid, (None, 0))
+        builds = Builds(self._peers, self._clock, self._replicas, collection.uid, failures)
+        epoch, ref = head.epoch + 1, cache(self._replicas.ref)
+        is_small = not is_purge and tail.may_take(layout, [batch.record for batch in batches])
+        inline = await self._read([batch for batch in batches if is_small or not batch.record.bulk])
+        pulled = [] if is_small else [batch for batch in batches if batch.record.bulk]
         bulk = [
             BulkBatch(
                 ref(b.record.file),
@@ -112,95 +134,120 @@ class Epochs:
                 head.splits - b.record.splits,
                 bool(b.record.kind),
             )
-            for b in batches
-            if b.record.bulk
+            for b in pulled
         ]
-        pulled = sum(batch.file.size << batch.splits_since for batch in bulk) // count
-        rpc = SEAL_SPAN if head.splits else SEAL
-        inline = await self._cut_small(count, [batch for batch in batches if not batch.record.bulk])
-        failed, failures = self._failed.pop(collection.uid, (-1, 0))
-        builds = Builds(self._peers, self._clock, self._replicas, collection.uid, failures)
+        bulk_size = sum(each.file.size << (0 if each.is_ranged else each.splits_since) for each in bulk)
+        bulk_rows = sum(_most_rows(batch.record, collection.schema) for batch in pulled)
 
-        async def build(index: int) -> _Sealed:
-            partition, tables = layout.tablets[index], inline.get(index, [])
-            size = pulled + sum(map(len, tables))
-            fold = to_fold(partition.segments, size)
+        async def build(tablet: Tablet, rows: list[Ragged], known: Bytes | None = None) -> _Sealed:
+            """The tail has `known` keys, and folds all the segments that it is given."""
+            tables, share = (
+                [encode_table(each.folded()) for each in rows],
+                tablet.span.width / layout.partitions,
+            )
+            size = int(share * bulk_size) + sum(map(len, tables))
+            fold = to_fold(tablet.segments, size, layout.is_open) if known is None else len(tablet.segments)
+            folded = tablet.segments[len(tablet.segments) - fold :]
 
             def order(name: str, targets: list[Target]) -> Seal:
                 return Seal(
-                    partition=index,
-                    span=Span.of(index, count),
-                    epoch=head.epoch + 1,
+                    partition=tablet.span.first,
+                    span=tablet.span,
+                    epoch=epoch,
                     schema=collection.schema,
                     batches=bulk,
-                    size=pulled,
+                    size=int(share * bulk_size),
+                    rows=int(share * bulk_rows) + sum(map(len, rows)),
                     inline=[len(table) for table in tables],
-                    segments=[ref(segment.file) for segment in partition.segments],
+                    known=None if known is None else len(known),
+                    segments=[ref(segment.file) for segment in tablet.segments],
                     fold=fold,
+                    folded_size=sum(segment.own_size for segment in folded),
                     name=name,
                     stamp=stamp,
                     targets=targets,
                 )
 
             try:
-                file, built = await builds.run(partition, rpc, order, size, lay_out(tables))
+                body = lay_out([*tables, known or b""])
+                return _Sealed(folded, *await builds.run(tablet, SEAL_SPAN, order, size, body))
             except Unavailable:
-                self._failed[collection.uid] = index, failures + 1
+                self._failed[collection.uid] = tablet.span, failures + 1
                 raise
-            return _Sealed(index, partition.segments[len(partition.segments) - fold :], file, built)
 
-        # The partition that failed last time goes first, or every attempt would fill the disks in vain.
-        touched = range(count) if bulk else inline
-        first = [await build(failed)] if failed in touched else []
-        return first + await all_of(build(index) for index in touched if index != failed)
+        hashes = [each.full[HASH].to_numpy() for each in inline]
+        if is_small and tail.takes(layout, written := np.sort(np.concatenate(hashes))):
+            folded = tail.to_fold(layout, sum(batch.record.file.size for batch in batches))
+            known = await tail.older_keys(self._peers, self._replicas, layout, written, folded)
+            whole = tuple(replace(each, share=1.0) for each in folded)
+            _, file, built = await build(
+                Tablet(Span(0, *[layout.partitions] * 2), (), segments=whole), inline, known
+            )
+            return _Outcome([built], lambda now: tail.with_sealed(now, written, folded, file, built, epoch))
 
-    async def _cut_small(
-        self, partitions: int, batches: Sequence[Stored[Batch]]
-    ) -> dict[int, list[pa.Buffer]]:
-        """The small batches' writes by partition. Sending those along saves each node many tiny pulls."""
+        parts: dict[int, list[Ragged]] = {at: [] for at in range(len(layout.tablets))} if bulk else {}
+        for rows, own in zip(inline, hashes, strict=True):
+            async for at, part in breathing(by_tablet(layout, own).items()):
+                parts.setdefault(at, []).append(rows[part])
+        # The tablet that failed last time goes first, or every attempt would fill the disks in vain.
+        sealed: dict[Span, _Sealed] = {}
+        for is_first in True, False:
+            turn = [at for at in parts if (layout.tablets[at].span == failed) == is_first]
+            done = await all_of(build(layout.tablets[at], parts[at]) for at in turn)
+            sealed.update(zip((layout.tablets[at].span for at in turn), done, strict=True))
+        return _Outcome([each.built for each in sealed.values()], partial(_with_segments, sealed, epoch))
+
+    async def _read(self, batches: Sequence[Stored[Batch]]) -> list[Ragged]:
+        """Their writes, sorted by hash. Sending those along saves each node many tiny pulls."""
         if not batches:
-            return {}
+            return []
         files = [self._replicas.ref(batch.record.file) for batch in batches]
         sections = await fetch_many(self._peers, files, None, sum(file.size for file in files))
 
-        def cut() -> dict[int, list[pa.Buffer]]:
-            pieces = zip(map(read_piece, sections), batches, strict=True)
-            parts: dict[int, list[pa.Buffer]] = {}
-            for rows in writes.label([(rows, batch.created, batch.record.origin) for rows, batch in pieces]):
-                rows = rows.gather(np.argsort(rows.full[HASH].to_numpy(), kind="stable"))
-                offsets = partition_offsets(rows.full[HASH].to_numpy(), partitions)
-                for index in np.flatnonzero(np.diff(offsets)).tolist():
-                    own = rows[offsets[index] : offsets[index + 1]]
-                    parts.setdefault(index, []).append(encode_table(own.folded()))
-            return parts
+        def in_order() -> list[Ragged]:
+            pieces = [
+                (
+                    decode_table(own[0]) if batch.record.bulk else read_piece(own),
+                    batch.created,
+                    batch.record.origin,
+                )
+                for own, batch in zip(sections, batches, strict=True)
+            ]
+            return [
+                rows.gather(np.argsort(rows.full[HASH].to_numpy(), kind="stable"))
+                for rows in writes.label(pieces)
+            ]
 
-        return await asyncio.to_thread(cut)
+        return await asyncio.to_thread(in_order)
 
 
-def _weights_after(head: Head, layout: Layout, sealed: Sequence[_Sealed]) -> Weights:
+def _most_rows(batch: Batch, schema: Schema) -> int:
+    vector = 0 if batch.kind == "delete" else schema.dim * np.dtype(schema.vector_type).itemsize
+    return batch.file.size // (_LEAST_KEY_BYTES + vector)
+
+
+def _weights_after(head: Head, layout: Layout, sealed: Sequence[Built]) -> Weights:
     """Rows from before they were noted count at the mean width."""
     before = head.weights or Weights(round(head.rows * mean_width([each for each, _ in layout.stored()])))
-    died = sum(item.built.died_bytes for item in sealed)
-    live = before.live + sum(item.built.born_bytes for item in sealed) - died
-    tombstones = before.tombstones + sum(item.built.tombstone_bytes for item in sealed)
+    died = sum(item.died_bytes for item in sealed)
+    live = before.live + sum(item.born_bytes for item in sealed) - died
+    tombstones = before.tombstones + sum(item.tombstone_bytes for item in sealed)
     return Weights(max(live, 0), before.died + died, tombstones)
 
 
-def _with_segments(layout: Layout, sealed: Sequence[_Sealed], epoch: int) -> Layout | None:
-    """None if compaction has meanwhile replaced a segment that the seal folded."""
-    partitions = list(layout.tablets)
-    for index, folded, file, built in sealed:
+def _with_segments(sealed: dict[Span, _Sealed], epoch: int, layout: Layout) -> Layout | None:
+    tablets = {tablet.span: tablet for tablet in layout.tablets}
+    for span, (folded, file, built) in sealed.items():
         if not built.versions:
             continue
-        old = partitions[index]
+        if (old := tablets.get(span)) is None:
+            return None
         kept = len(old.segments) - len(folded)
         if [s.file.name for s in old.segments[kept:]] != [s.file.name for s in folded]:
             return None
         first_epoch = folded[0].first_epoch if folded else epoch
         segment = Segment(file, built.versions, first_epoch, tombstones=built.tombstones)
-        partitions[index] = msgspec.structs.replace(
-            old.plus(Tally((built.gained,), (built.checksum,))),
-            segments=(*old.segments[:kept], segment),
-            changed=epoch,
+        tablets[span] = replace(
+            old.plus(built.change), segments=(*old.segments[:kept], segment), changed=epoch
         )
-    return msgspec.structs.replace(layout, tablets=tuple(partitions))
+    return replace(layout, tablets=tuple(tablets.values()), tail_from=0)

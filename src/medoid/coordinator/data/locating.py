@@ -1,6 +1,6 @@
 """Which files have each partition of a snapshot, and which nodes should read it."""
 
-from collections import Counter
+from functools import cache
 
 from medoid.catalog.layout import Layout, Manifest, Tablet
 from medoid.coordinator.data.replicas import Replicas
@@ -22,13 +22,13 @@ async def locate(
 ) -> list[PartitionRef]:
     anywhere = tuple(target.name for target in replicas.targets(key=uid, count=3))
     files: list[tuple[FileRef, ...]] = []
-    sizes, readers = [], []
+    sizes, readers, ref = [], [], cache(replicas.ref)
     async for at, tablet in breathing(enumerate(layout.tablets)):
-        files.append(tuple(replicas.ref(each.file) for each in tablet.segments if each.first_epoch <= epoch))
-        sizes.append(sum(file.size for file in files[-1]) // tablet.span.width)
+        segments = [each for each in tablet.segments if each.first_epoch <= epoch]
+        files.append(tuple(ref(each.file) for each in segments))
+        sizes.append(sum(each.own_size for each in segments) // tablet.span.width)
         readers.append(tuple(name for name in _readers(tablet, at) if name in members.nodes) or anywhere)
     tablet_of, parts = layout.by_partition(), layout.partitions // len(manifest.rows)
-    fair, loads = -(-len(manifest.rows) // len({name for own in readers for name in own})), Counter[str]()
 
     def pieces(first: int) -> tuple[Piece, ...]:
         """One for each run of today's partitions that have the same files; and at least one."""
@@ -41,17 +41,13 @@ async def locate(
 
     refs = []
     async for index, rows in breathing(enumerate(manifest.rows)):
-        holders = readers[at := tablet_of[first := index * parts]]
-        # Tablets are too coarse to share the work out evenly, so a partition may go to another holder.
-        if layout.tablets[at].span.width > 1 and loads[holders[0]] >= fair:
-            holders = tuple(sorted(holders, key=loads.__getitem__))
-        loads[holders[0]] += 1
+        first = index * parts
         refs.append(
             PartitionRef(
                 index=index,
                 rows=rows,
                 size=sum(sizes[at] for at in tablet_of[first : first + parts]),
-                holders=holders,
+                holders=readers[tablet_of[first]],
                 epoch=epoch,
                 schema=schema,
                 pieces=pieces(first),
@@ -62,12 +58,12 @@ async def locate(
 
 def _readers(tablet: Tablet, index: int) -> tuple[str, ...]:
     """The nodes with most of the tablet on their disks: its homes, unless it is on its way to them."""
-    if not tablet.segments:
+    if not (own := [segment for segment in tablet.segments if not segment.is_tail]):
         return tablet.homes
-    largest = max(tablet.segments, key=lambda segment: segment.file.size)
+    largest = max(own, key=lambda segment: segment.own_size)
     holders = largest.file.holders
+    if set(holders) == set(tablet.homes):
+        return tablet.homes
     if largest.shared:  # its tablets take turns at being read on each holder
         return holders[index % len(holders) :] + holders[: index % len(holders)]
-    if holders == tablet.homes:
-        return holders
     return tuple(dict.fromkeys([*(name for name in tablet.homes if name in holders), *holders]))

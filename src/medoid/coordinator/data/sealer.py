@@ -84,7 +84,7 @@ class Sealer:
         return head
 
     async def seal_what_is_due(self) -> None:
-        await self._backlog.refresh()
+        await self._backlog.refresh(len(self._context.members.nodes))
         self._resting = {uid: until for uid, until in self._resting.items() if until > time.monotonic()}
         if self._backlog.batches and not await is_being_restored(self._etcd):
             now = await self._clock.now()
@@ -138,8 +138,10 @@ class Sealer:
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
         batches = [batch for batch in batches if batch.created <= through]
         sealed = [batch for batch in batches if batch.created <= head.record.sealed_through]
-        memory = min((node.memory for node in self._context.members.nodes.values() if node.memory), default=0)
-        if waiting := next_epoch(collection, batches[len(sealed) :], memory):
+        nodes, weights = self._context.members.nodes.values(), head.record.weights
+        memory = min((node.memory for node in nodes if node.memory), default=0)
+        stored = weights.live if weights else 0
+        if waiting := next_epoch(collection, batches[len(sealed) :], memory, len(nodes), stored):
             asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
             (*_, reads), unfinished = await asyncio.gather(
                 self._etcd.txn((), asked), PURGES.scan(self._etcd, uid + "/")
@@ -149,7 +151,7 @@ class Sealer:
             purges = {purge.created: purge for purge in unfinished}
             # A purge's delete starts an epoch, so that epochs tell the rows before it from those after.
             waiting = [waiting[0], *takewhile(lambda batch: batch.created not in purges, waiting[1:])]
-            if waiting[0].created in purges:
+            if is_purge := waiting[0].created in purges:
                 # It erases that epoch's tombstones, and a part's must stay to outrank lower parts.
                 waiting = list(takewhile(lambda batch: not batch.record.origin, waiting))
             if (
@@ -157,7 +159,7 @@ class Sealer:
                 and latest.record.uid == uid
                 and await self._bound(purges.get(waiting[0].created), head)
             ):
-                if await self._epochs.seal(latest.record, head.record, waiting, imports):
+                if await self._epochs.seal(latest.record, head.record, waiting, imports, is_purge):
                     sealed += waiting
                 else:
                     await self._clock.refresh()

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -52,15 +53,16 @@ class Findings:
         return [each for each in tablet.segments if each.file.name in self.files]
 
 
-def by_tablet(layout: Layout, rows: pa.Table) -> dict[int, slice]:
-    """Those of the sorted rows that each tablet has, if any."""
-    offsets = partition_offsets(rows[HASH].to_numpy(), layout.partitions)
+def by_tablet(layout: Layout, sorted_hashes: np.ndarray) -> dict[int, slice]:
+    """Those of them that each tablet has, if any."""
+    offsets = partition_offsets(sorted_hashes, layout.partitions)
     offsets = offsets[[0, *(tablet.span.stop for tablet in layout.tablets)]]
-    return {at: slice(*offsets[at : at + 2].tolist()) for at in np.flatnonzero(np.diff(offsets)).tolist()}
+    return {at: slice(*ends) for at, ends in enumerate(pairwise(offsets.tolist())) if ends[1] > ends[0]}
 
 
 def _to_search(layout: Layout, wanted: pa.Table) -> dict[int, slice]:
-    return {at: ids for at, ids in by_tablet(layout, wanted).items() if layout.tablets[at].segments}
+    parts = by_tablet(layout, wanted[HASH].to_numpy())
+    return {at: ids for at, ids in parts.items() if layout.tablets[at].segments}
 
 
 def live_at(changes: Mapping[int, int], epochs: Sequence[int]) -> list[int]:

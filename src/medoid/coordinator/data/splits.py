@@ -38,7 +38,11 @@ class Split(NamedTuple):
             replace(now, span=new.span, counts=new.counts, checksums=new.checksums, changed=new.changed)
             for now, new in zip(layout.tablets, self.counted, strict=True)
         ]
-        return Layout(_storable(tablets)).with_homes(self.placed.partition_homes(), self.placed.placed_on)
+        if not all(each.checksums for each in tablets):  # release 0.4.0 needs one for each partition
+            tablets = [part for each in tablets for part in each.cut([1] * each.span.width)]
+        return replace(layout, tablets=tuple(tablets)).with_homes(
+            self.placed.partition_homes(), self.placed.placed_on
+        )
 
 
 class Splits:
@@ -76,7 +80,3 @@ class Splits:
 
         await self._replicas.know(segment.file for segment, _ in layout.stored())
         return await all_of(map(count, layout.tablets))
-
-
-def _storable(tablets: list[Tablet]) -> tuple[Tablet, ...]:
-    return tuple(part for each in tablets for part in each.cut([1] * each.span.width))

@@ -5,9 +5,10 @@ two seldom want the same segment, and a snapshot never waits for a large merge.
 """
 
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from medoid.catalog.layout import Segment, Tablet
+from medoid.coordinator.data.tablets import USUAL_SIZE
 
 _TINY = 32 << 10  # costs no more to rewrite than to keep as a file
 _LARGE = 512 << 10
@@ -16,24 +17,33 @@ _TIER_IN_IMPORT = 32  # merging on the way would only slow an import down
 _WORTHWHILE = 8  # a whole tablet is rewritten to tidy one part in this many
 
 
-def to_fold(segments: Sequence[Segment], incoming: int) -> int:
+def to_fold(
+    segments: Sequence[Segment], incoming: int, is_open: Callable[[Segment], bool] = lambda _: False
+) -> int:
     """How many of the newest segments a seal takes into the one that it writes."""
     total, count = incoming, 0
     for segment in reversed(segments):
-        if segment.shared or segment.file.size > min(max(_TINY, 2 * total), _LARGE):
+        if not is_open(segment) and (segment.shared or segment.own_size > min(max(_TINY, 2 * total), _LARGE)):
             break
-        total, count = total + segment.file.size, count + 1
+        total, count = total + segment.own_size, count + 1
     return count
 
 
-def to_merge(tablet: Tablet, epochs: Sequence[int], quiet: bool, importing: bool) -> range:
-    """The segments that the steward should merge, if any. `epochs` are the snapshots', sorted."""
-    sizes = [segment.file.size for segment in tablet.segments]
+def to_merge(tablet: Tablet, epochs: Sequence[int], quiet: bool, importing: bool, spared: int = 0) -> range:
+    """The segments that the steward should merge, if any. `epochs` are the snapshots', sorted.
+
+    The last `spared` segments are the open tail.
+    """
+    segments = tablet.segments[: len(tablet.segments) - spared]
+    sizes = [segment.own_size for segment in segments]
     stop = len(sizes)
     while stop and not quiet and sizes[stop - 1] <= _LARGE:
         stop -= 1
-    if shared := sum(segment.shared for segment in tablet.segments):  # they are the oldest
-        return range(max(shared, stop))
+    if shared := [at for at, segment in enumerate(segments) if segment.shared]:
+        first, end = shared[0], shared[-1] + 1
+        if not all(segments[at].is_tail for at in shared):
+            return range(max(end, stop))
+        return range(first - to_fold(segments[:first], sum(sizes[first:end])), end)
     if not stop:
         return range(0)
     if not importing and quiet and _WORTHWHILE * sum(sizes[1:]) >= sizes[0]:
@@ -46,12 +56,14 @@ def to_merge(tablet: Tablet, epochs: Sequence[int], quiet: bool, importing: bool
     start = stop - 1
     while start and sizes[start - 1] <= 2 * sum(sizes[start:stop]):
         start -= 1
+    if importing and sum(sizes[start:stop]) > 2 * USUAL_SIZE:  # the tablet is cut once the import has ended
+        return range(0)
     return range(start, stop) if stop - start >= (_TIER_IN_IMPORT if importing else _TIER) else range(0)
 
 
 def dead_before(tablet: Tablet, stop: int) -> int:
     """The least that a pruning of the first segments can judge. A later version may be dead, and hide one."""
-    return tablet.dead - 2 * sum(segment.versions for segment in tablet.segments[stop:])
+    return tablet.dead - 2 * sum(segment.own_versions for segment in tablet.segments[stop:])
 
 
 def _may_shrink(tablet: Tablet, dead: int, epochs: Sequence[int], quiet: bool) -> bool:

@@ -1,4 +1,4 @@
-"""Merging large segments, and dropping the versions that no snapshot can see."""
+"""Merging segments, cutting and joining tablets, and dropping the versions that no snapshot can see."""
 
 import logging
 import time
@@ -17,23 +17,29 @@ from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.snapshots import Snapshots
+from medoid.coordinator.data.tablets import in_groups, joined, with_large_ones_cut
 from medoid.coordinator.data.tiers import dead_before, to_merge
 from medoid.coordinator.members import Members
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.protocol.files import COMPACT, COMPACT_SPAN, Compact, Target
+from medoid.protocol.files import COMPACT_SPAN, Compact, Target
+from medoid.rows.placement import Span
 
 log = logging.getLogger(__name__)
 
 _QUIET_AFTER = 15.0  # seconds without a seal
 RATE = 40e6  # bytes a second, on each box
 _REST_AFTER_FAILURE = 30.0
+_TAIL_WAITS = 4  # times as long: closing it writes a file for each tablet
+# What a merge replaces stays on the disks for a while. So in that time only this share of a collection is
+# rewritten whole, or this many bytes.
+_GARBAGE_SECONDS, _GARBAGE_SHARE, _LEAST_GARBAGE = 45.0, 0.3, 256 << 20
 
 
 class Merged(NamedTuple):
-    tablet: int
-    inputs: tuple[Segment, ...]
+    inputs: dict[Span, tuple[Segment, ...]]
+    """Of one tablet, or of neighbours that are joined."""
     output: tuple[Segment, ...]
     pruned: Pruned | None
 
@@ -49,7 +55,9 @@ class Compaction:
         self._layouts = layouts
         self._failures: dict[str, int] = {}
         self._epoch_since: dict[tuple[str, int], float] = {}
-        self._resting: dict[tuple[str, int], float] = {}
+        self._resting: dict[tuple[str, Span], float] = {}
+        self._rewritten: list[tuple[float, str, int]] = []
+        """When, in which collection, and how many bytes."""
 
     async def run(self) -> bool:
         """One wave for each collection that needs it. True if any segments were merged."""
@@ -63,6 +71,7 @@ class Compaction:
         epochs = ((uid, head.epoch) for uid, head in heads.items())
         self._epoch_since = {epoch: self._epoch_since.get(epoch, now) for epoch in epochs}
         self._resting = {key: until for key, until in self._resting.items() if until > now}
+        self._rewritten = [each for each in self._rewritten if each[0] > now - _GARBAGE_SECONDS]
         importing = {stored.key.partition("/")[0] for stored in await IMPORTS.scan(store)}
         # An import that was abandoned may still have parts to seal.
         importing |= {each.key.partition("/")[0] for each in await BATCHES.scan(store) if each.record.origin}
@@ -71,91 +80,122 @@ class Compaction:
         uncounted = {each.record.uid for each in await PURGES.scan(store) if each.record.is_uncounted}
         for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
             if (head := heads.get(uid := collection.uid)) and uid not in uncounted:
-                quiet = now - self._epoch_since[uid, head.epoch] > _QUIET_AFTER
+                idle = now - self._epoch_since[uid, head.epoch]
                 try:
-                    progress |= await self._compact(collection, head, quiet, uid in importing, stamp)
+                    progress |= await self._compact(collection, head, idle, uid in importing, stamp)
                 except Error as error:
                     log.warning("%s cannot be compacted now: %s", collection.name, error)
         return progress
 
     async def _compact(
-        self, collection: Collection, head: Head, quiet: bool, importing: bool, stamp: int
+        self, collection: Collection, head: Head, idle: float, importing: bool, stamp: int
     ) -> bool:
-        uid = collection.uid
+        uid, quiet = collection.uid, idle > _QUIET_AFTER
         layout = await self._layouts.load(uid, head)
+
+        def regrouped(now: Head, old: Layout) -> tuple[Head, Layout] | None:
+            new = old if importing else with_large_ones_cut(old)
+            if old.tail_from and now.epoch == head.epoch and idle > _TAIL_WAITS * _QUIET_AFTER:
+                new = replace(new, tail_from=0)
+            return None if new is old else (now, new)
+
+        if regrouped(head, layout):
+            return await self._layouts.update(collection, regrouped, stamp)
         epochs: list[int] = []
-        if any(tablet.dead for tablet in layout.tablets):
+        if any(tablet.dead or any(s.shared for s in tablet.segments) for tablet in layout.tablets):
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
             epochs = sorted({stored.record.epoch for stored in await self._snapshots.stored(uid)})
         failures = self._failures.get(uid, 0)
         builds = Builds(self._context.peers, self._clock, self._replicas, uid, failures)
         merged: list[Merged] = []
-        rpc = COMPACT_SPAN if head.splits else COMPACT
 
-        async def merge(index: int, tablet: Tablet, run: range, size: int) -> None:
-            inputs = tablet.segments[run.start : run.stop]
-            refs = [self._replicas.ref(segment.file) for segment in inputs]
+        async def merge(
+            tablet: Tablet, run: range, inputs: dict[Span, tuple[Segment, ...]], size: int
+        ) -> None:
+            segments = tablet.segments[run.start : run.stop]
             prune = run.start == 0 and not importing  # old versions tell which parts of it are outranked
 
             def order(name: str, targets: list[Target]) -> Compact:
                 return Compact(
-                    segments=refs,
+                    segments=[self._replicas.ref(segment.file) for segment in segments],
                     span=tablet.span,
+                    size=size,
                     epochs=epochs if prune else None,
                     name=name,
                     stamp=stamp,
                     targets=targets,
                 )
 
+            if not segments:  # of empty tablets that are joined
+                return merged.append(Merged(inputs, (), None))
             try:
-                file, built = await builds.run(tablet, rpc, order, size, holders=_holders_if_shared(tablet))
+                file, built = await builds.run(
+                    tablet, COMPACT_SPAN, order, size, holders=_holders_if_cut(tablet)
+                )
             except Error as error:
                 log.warning("%s: %s", collection.name, error)
-                self._resting[uid, index] = time.monotonic() + _REST_AFTER_FAILURE
+                self._resting[uid, tablet.span] = time.monotonic() + _REST_AFTER_FAILURE
                 self._failures[uid] = failures + 1
                 return
-            dropped = sum(segment.versions for segment in inputs) - built.versions
+            dropped = sum(segment.own_versions for segment in segments) - built.versions
             dead = max(dead_before(tablet, run.stop) - dropped, 0)
             pruned = Pruned(head.epoch, dead, bisect_left(epochs, head.epoch)) if prune else None
-            output = Segment(file, built.versions, inputs[0].first_epoch, tombstones=built.tombstones)
-            merged.append(Merged(index, inputs, (output,) if built.versions else (), pruned))
+            output = Segment(file, built.versions, segments[0].first_epoch, tombstones=built.tombstones)
+            merged.append(Merged(inputs, (output,) if built.versions else (), pruned))
+            self._rewritten.append((time.monotonic(), uid, 0 if run.start else size))
 
         work = []
-        async for index, tablet in breathing(enumerate(layout.tablets)):
-            if (run := to_merge(tablet, epochs, quiet, importing)) and (uid, index) not in self._resting:
-                size = sum(tablet.segments[at].file.size for at in run)
+        room = max(_GARBAGE_SHARE * sum(tablet.size for tablet in layout.tablets), _LEAST_GARBAGE)
+        used = sum(size for _, whose, size in self._rewritten if whose == uid)
+        async for group in breathing(([each] for each in layout.tablets) if importing else in_groups(layout)):
+            tablet = joined(group)
+            spared = sum(map(layout.is_open, tablet.segments))
+            if len(group) > 1:
+                run = range(len(tablet.segments) - spared)
+                inputs = {each.span: tuple(s for s in each.segments if not s.shared) for each in group}
+            elif run := to_merge(tablet, epochs, quiet, importing, spared):
+                inputs = {tablet.span: tablet.segments[run.start : run.stop]}
+            else:
+                continue
+            size = sum(tablet.segments[at].own_size for at in run)
+            if (uid, tablet.span) not in self._resting and (run.start or not used or used + size <= room):
+                used += 0 if run.start else size
                 box = home_box(self._context.members, tablet)
-                work.append((box, size, partial(merge, index, tablet, run, size)))
-
-        def publish(now: Head, current: Layout) -> tuple[Head, Layout] | None:
-            return _with_merged(merged, now, current) if now.splits == head.splits else None
-
+                work.append((box, size, partial(merge, tablet, run, inputs, size)))
         if not work:
             return False
         self._failures.pop(uid, None)
         await in_waves(work, RATE, lanes=1)
-        return bool(merged) and await self._layouts.update(collection, publish, stamp)
+        return bool(merged) and await self._layouts.update(collection, partial(_with_merged, merged), stamp)
 
 
-def _holders_if_shared(tablet: Tablet) -> tuple[str, ...]:
+def _holders_if_cut(tablet: Tablet) -> tuple[str, ...]:
     """A part is cut out where its parent's files are, so that only its own rows cross the network."""
-    shared = [segment.file for segment in tablet.segments if segment.shared]
+    shared = [segment.file for segment in tablet.segments if segment.shared and not segment.is_tail]
     return max(shared, key=lambda file: file.size).holders if shared else ()
 
 
 def home_box(members: Members, tablet: Tablet) -> str:
-    names = _holders_if_shared(tablet) or tablet.homes
+    names = _holders_if_cut(tablet) or tablet.homes
     return next((members.nodes[name].box for name in names if name in members.nodes), "")
 
 
 def _with_merged(merged: list[Merged], head: Head, layout: Layout) -> tuple[Head, Layout]:
-    """A merge whose inputs are no longer all there, or are shared now, is left out: its file is garbage."""
-    tablets = list(layout.tablets)
-    for index, inputs, output, pruned in merged:
-        old = tablets[index]
-        names, wanted = ([(s.file.name, s.shared) for s in run] for run in (old.segments, inputs))
-        start = names.index(wanted[0]) if wanted[0] in names else len(names)
-        if names[start : start + len(wanted)] == wanted:
-            segments = (*old.segments[:start], *output, *old.segments[start + len(wanted) :])
-            tablets[index] = replace(old, segments=segments, pruned=pruned or old.pruned)
-    return head, replace(layout, tablets=tuple(tablets))
+    """A merge whose tablets or inputs are no longer all there is left out: its file is garbage."""
+    tablets = {tablet.span: tablet for tablet in layout.tablets}
+    for inputs, output, pruned in merged:
+        if not inputs.keys() <= tablets.keys():
+            continue
+        old = joined([tablets[span] for span in inputs])
+        wanted = {segment.file.name for own in inputs.values() for segment in own}
+        places = [at for at, segment in enumerate(old.segments) if segment.file.name in wanted]
+        start = min(places, default=0)
+        older, newer = old.segments[:start], old.segments[start + len(wanted) :]
+        # New segments of a join's parts would overlap in their epochs, by which a loss is bounded.
+        if places == list(range(start, start + len(wanted))) and (
+            len(inputs) == 1 or (not older and all(map(layout.is_open, newer)))
+        ):
+            for span in inputs:
+                del tablets[span]
+            tablets[old.span] = replace(old, segments=(*older, *output, *newer), pruned=pruned or old.pruned)
+    return head, replace(layout, tablets=tuple(tablets[span] for span in sorted(tablets)))

@@ -162,8 +162,9 @@ class Erasure:
                     tablets[index] = tablets[index].plus(traces.live, -1)
                     changes.update(traces.changes)
                     checksum = (checksum + traces.checksum) % MODULUS
-        if (layout := replace(found.layout, tablets=tuple(tablets))) != found.layout:
-            # A file from before a split is listed in both forms, until each of its parts has had its turn.
+        if tuple(tablets) != found.layout.tablets:
+            layout = replace(found.layout, tablets=tuple(tablets), tail_from=0)
+            # A shared file is listed in both forms, until each of its parts has had its turn.
             listed = {each.file.name for each, _ in layout.stored()}
             files |= {
                 each.file.name: None for each, _ in found.layout.stored() if each.file.name not in listed
@@ -203,7 +204,8 @@ class Erasure:
 
 def without(found: Findings, rewritten: Rewritten, layout: Layout) -> Layout:
     """A later layout than the one that was searched, with as many of the rewritten segments as is safe."""
-    return replace(layout, tablets=tuple(_without(found, rewritten, each) for each in layout.tablets))
+    tablets = tuple(_without(found, rewritten, each) for each in layout.tablets)
+    return replace(layout, tablets=tablets, tail_from=0)  # a seal could not fold one that is in both forms
 
 
 def _without(found: Findings, rewritten: Rewritten, tablet: Tablet) -> Tablet:

@@ -43,7 +43,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter
 from medoid.coordinator.steward.losses.finding import Missing
 from medoid.coordinator.steward.losses.relisting import relist
-from medoid.coordinator.steward.losses.segments import remainder, without_doubtful
+from medoid.coordinator.steward.losses.segments import Doubt, remainder, without_doubtful
 from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.coordinator.upgrade import require_finished
@@ -137,7 +137,7 @@ class _Steps:
         head, layout, whole = old.record, found.layout, found.whole
         async with data.clock.stamp() as stamp:
             if found.unproven:
-                doubts = dict.fromkeys(found.unproven, head.epoch + 1)
+                doubts = dict.fromkeys(found.unproven, Doubt(head.epoch + 1))
                 left = await without_doubtful(
                     data, collection, head, layout, list(layout.tablets), doubts, bool(purges), stamp
                 )

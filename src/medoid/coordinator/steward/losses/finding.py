@@ -54,12 +54,13 @@ class Missing:
         """At most so many sealed rows are in the files, or may have been deleted or replaced by them."""
         if self.layout is None:
             return self.head.record.rows * self.has_layout_file
-        total = 0
+        in_tail = (each for each in self.layout.tail() if each.file.name in self.segments)
+        total = sum(each.versions for each in in_tail)
         for tablet in self.layout.tablets:
             at = [n for n, each in enumerate(tablet.segments) if each.file.name in self.segments]
-            if at:
+            if not all(tablet.segments[n].is_tail for n in at):
                 total += min(tablet.rows, sum(each.versions for each in tablet.segments[: at[-1] + 1]))
-        return total
+        return min(total, self.head.record.rows)
 
 
 async def find_missing(store: Etcd, survey: Survey, listing: Listing) -> list[Missing]:

@@ -66,7 +66,7 @@ async def relist(
 
     async def best_guess(index: int) -> Tablet:
         bare = Tablet(Span.of(index, count), (0,), changed=head.epoch)
-        guesses = (replace(bare, segments=_as_segments(chain)) for chain in _chains(files[index], head.epoch))
+        guesses = (replace(bare, segments=tuple(chain[::-1])) for chain in _chains(files[index], head.epoch))
         for guess in itertools.chain([likeliest := next(guesses)], guesses):
             if await fits(guess):
                 return guess
@@ -136,7 +136,9 @@ def _by_partition(extents: dict[File, dict[int, Extent]], partitions: int) -> li
         versions = sum(each.versions for each in parts.values())
         tombstones = sum(each.tombstones for each in parts.values())
         for index, own in parts.items():
-            segment = Segment(file, versions, own.first_epoch, len(parts) > 1, tombstones)
+            segment = Segment(
+                file, versions, own.first_epoch, len(parts) > 1, tombstones, own.versions / versions
+            )
             found[index].append(_Found(segment, own.last_epoch, own.versions))
     return [sorted(own, key=lambda f: (-f.last_epoch, f.segment.first_epoch, -f.versions)) for own in found]
 
@@ -156,9 +158,3 @@ def _chains(files: list[_Found], epoch: int) -> Iterator[list[Segment]]:
     for length in range(len(longest), -1, -1):
         yield (newer := longest[:length])
         yield from ([*newer, oldest] for oldest in older_than(newer)[1:])
-
-
-def _as_segments(chain: list[Segment]) -> tuple[Segment, ...]:
-    """Oldest first. Compaction expects the shared ones to be the oldest."""
-    shared = itertools.accumulate((each.shared for each in chain), max)
-    return tuple(replace(each, shared=flag) for each, flag in zip(chain, shared, strict=True))[::-1]

@@ -15,11 +15,18 @@ from medoid.coordinator.data.recounts import Recounter, tally_at
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import lay_out
 from medoid.protocol.files import SEAL_SPAN, Built, Seal, Target
-from medoid.rows.digest import MODULUS, Tally
+from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
 from medoid.storage import writes
 
-_DROPPED_AT_ONCE = 8  # tablets, whose IDs pass through this process
+_DROPPED_AT_ONCE = 4  # tablets, whose IDs pass through this process
+
+
+class Doubt(NamedTuple):
+    """A tablet's live rows from before an epoch may be outdated: all, or those with these fingerprints."""
+
+    before: int
+    fingerprints: bytes | None = None
 
 
 class Remainder(NamedTuple):
@@ -52,7 +59,7 @@ class Remainder(NamedTuple):
                 return None
             segments = tuple(moved.get(each, each) for each in own.segments)
             tablets[at] = replace(own, homes=now.homes, segments=segments)
-        return replace(later, tablets=tuple(tablets))
+        return replace(later, tablets=tuple(tablets), tail_from=0)
 
 
 async def remainder(
@@ -66,7 +73,7 @@ async def remainder(
     )
     found = {at: sum(tally_at(own).counts) for at, own in zip(harmed, totals, strict=True)}
     rest = await without_doubtful(
-        data, collection, head, layout, left, _doubts(old, lost, found), purging, stamp
+        data, collection, head, layout, left, _doubts(layout, lost, found), purging, stamp
     )
     return rest._replace(doubtful=sum(rows - rest.layout.tablets[at].rows for at, rows in found.items()))
 
@@ -77,17 +84,19 @@ async def without_doubtful(
     head: Head,
     layout: Layout,
     left: list[Tablet],
-    doubts: dict[int, int],
+    doubts: dict[int, Doubt],
     purging: bool,
     stamp: int,
 ) -> Remainder:
-    """What is `left` of the layout's tablets, less each one's rows from before its epoch in `doubts`.
+    """What is `left` of the layout's tablets, less the rows that are in doubt.
 
     Those get tombstones, so that the snapshots from before the loss keep them. While the collection is
-    `purging`, their segments go instead: a tombstone could keep a purged ID.
+    `purging`, their segments go instead: a tombstone could keep a purged ID. That cannot happen under
+    the tail, which has no purge's tombstone.
     """
     epoch, old = head.epoch + 1, layout.tablets
-    for index, before in doubts.items() if purging else ():
+    unlisted = {at: each.before for at, each in doubts.items() if purging and each.fingerprints is None}
+    for index, before in unlisted.items():
         newer = tuple(each for each in left[index].segments if each.first_epoch > before)
         left[index] = replace(left[index], segments=newer)
     counted = await Recounter(data.context.peers, data.replicas).recount(left, [head.epoch])
@@ -96,7 +105,8 @@ async def without_doubtful(
     touched = [at for at in gone if gone[at] or at in doubts]
     for at in touched:
         left[at] = replace(left[at].with_tally(tally_at(counted[at])), changed=epoch, pruned=Pruned())
-    dropped = [] if purging else await _drop(data, collection, head, left, doubts, stamp)
+    doubts = {at: each for at, each in doubts.items() if at not in unlisted}
+    dropped = await _drop(data, collection, head, left, doubts, stamp)
     rows = sum(each.rows for each in left)
     width = sum(each.widths[0] for each in totals) - sum(each.died_bytes for each in dropped)
     weights = head.weights or Weights(width)
@@ -114,40 +124,44 @@ async def without_doubtful(
         ),
     )
     whole_before = min((each.first_epoch for at in touched for each in gone[at]), default=math.inf)
-    return Remainder(new, replace(layout, tablets=tuple(left)), touched, whole_before)
+    return Remainder(new, replace(layout, tablets=tuple(left), tail_from=0), touched, whole_before)
 
 
-def _doubts(tablets: tuple[Tablet, ...], lost: set[str], found: dict[int, int]) -> dict[int, int]:
-    """For each tablet that may have outdated rows, the epoch before which they were written.
+def _doubts(layout: Layout, lost: set[str], found: dict[int, int]) -> dict[int, Doubt]:
+    """For each tablet that may have outdated rows. `found` are the live rows that each is left with.
 
     A lost version accounts for at most one of the rows that are missing, and for none if it deleted or
     replaced a row that survives. So if there are as many missing rows as lost versions, none is outdated.
     """
-    sharing = defaultdict[tuple[Segment, ...], list[int]](list)
+    tablets, sharing = layout.tablets, defaultdict[tuple[Segment, ...], list[int]](list)
     for index, tablet in enumerate(tablets):
-        if own := tuple(each for each in tablet.segments if each.file.name in lost):
+        if own := tuple(replace(each, share=1.0) for each in tablet.segments if each.file.name in lost):
             sharing[own].append(index)
     doubts = {}
     for own, indexes in sharing.items():
-        if sum(tablets[at].rows - found[at] for at in indexes) != sum(each.versions for each in own):
-            for at in indexes:
-                segments = tablets[at].segments
-                if any(each not in own for each in segments[: segments.index(own[-1])]):
-                    doubts[at] = own[-1].first_epoch
+        prints = None
+        if all(each.is_tail for each in own):
+            prints = b"".join(layout.outdated[each.first_epoch] for each in own)
+        elif sum(tablets[at].rows - found[at] for at in indexes) == sum(each.versions for each in own):
+            continue
+        for at in indexes if prints != b"" else ():
+            names = [each.file.name for each in tablets[at].segments]
+            if not lost.issuperset(names[: names.index(own[-1].file.name)]):
+                doubts[at] = Doubt(own[-1].first_epoch, prints)
     return doubts
 
 
 async def _drop(
-    data: Data, collection: Collection, head: Head, left: list[Tablet], doubts: dict[int, int], stamp: int
+    data: Data, collection: Collection, head: Head, left: list[Tablet], doubts: dict[int, Doubt], stamp: int
 ) -> list[Built]:
     """Seal a delete of the doubtful rows into each of those tablets, in `left`."""
     recounter, turns = Recounter(data.context.peers, data.replicas), asyncio.Semaphore(_DROPPED_AT_ONCE)
     builds = Builds(data.context.peers, data.clock, data.replicas, collection.uid)
 
-    async def drop(index: int, before: int) -> Built:
+    async def drop(index: int, doubt: Doubt) -> Built:
         tablet = left[index]
         async with turns:
-            if not tablet.rows or not (ids := await recounter.live_ids(tablet, before)):
+            if not tablet.rows or not (ids := await recounter.live_ids(tablet, *doubt)):
                 return Built(versions=0)
             (deletes,) = writes.label([(ids, 0, 0)])
             table = encode_table(deletes.folded())
@@ -160,6 +174,7 @@ async def _drop(
                     schema=head.schema,
                     batches=[],
                     size=0,
+                    rows=len(ids),
                     inline=[len(table)],
                     segments=[data.replicas.ref(each.file) for each in tablet.segments],
                     fold=0,
@@ -171,9 +186,7 @@ async def _drop(
 
             file, built = await builds.run(tablet, SEAL_SPAN, order, len(table), lay_out([table]))
         segment = Segment(file, built.versions, head.epoch + 1, tombstones=built.tombstones)
-        left[index] = replace(
-            tablet.plus(Tally((built.gained,), (built.checksum,))), segments=(*tablet.segments, segment)
-        )
+        left[index] = replace(tablet.plus(built.change), segments=(*tablet.segments, segment))
         return built
 
-    return await all_of(drop(index, before) for index, before in doubts.items())
+    return await all_of(drop(index, doubt) for index, doubt in doubts.items())
