@@ -93,6 +93,12 @@ async def test_a_hung_disk_is_not_waited_for_again_until_it_has_stored_a_copy():
     assert await nodes.write(10) == on("a1", "b1", "c1")
 
 
+async def test_a_spare_comes_from_another_rack_if_that_has_one_that_works():
+    targets = [Target(name, name, name, name[0]) for name in ("a1", "b1", "c1", "a2", "b2", "c2")]
+    assert await Nodes(targets, failing={"c1"}).write(10) == on("a1", "b1", "c2")
+    assert await Nodes(targets, failing={"c1"}, silent={"c2"}).write(10) == on("a1", "b1", "a2")
+
+
 async def test_two_nodes_of_one_machine_are_not_enough():
     with pytest.raises(Unavailable, match=r"2 machines: .*no room"):
         await Nodes(failing={"b1", "c1", "d1", "e1"}).write(10)
@@ -123,7 +129,7 @@ def test_nodes_that_seem_down_are_named_from_every_machine():
 
 @pytest.mark.parametrize("count", [3, 6, 24, 25, 26, 800])
 def test_no_run_of_a_third_of_the_names_has_three_neighbours_of_the_order(count):
-    order = [int(name[4:]) for name in far_apart(f"host{number}" for number in range(count))]
+    order = [int(name[4:]) for name in far_apart({f"host{number}": "" for number in range(count)})]
     assert sorted(order) == list(range(count))
     for at in range(count):
         three = [order[(at + step) % count] for step in range(3)]

@@ -1,45 +1,14 @@
 """The pure decisions: homes for partitions, and tiers of segments."""
 
 import math
-from collections import Counter
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from medoid.catalog.data import File
 from medoid.catalog.layout import Pruned, Segment, Tablet
-from medoid.coordinator.data.homes import deal
 from medoid.coordinator.data.tiers import to_fold, to_merge
-from medoid.protocol.files import Target
 from medoid.rows.placement import Span
-
-
-def nodes_on(machines):
-    return [Target(f"n{number}", f"m{machine}", "") for number, machine in enumerate(machines)]
-
-
-MACHINES = st.lists(st.integers(0, 6), max_size=20).map(lambda more: nodes_on([0, 1, 2, *more]))
-
-
-@settings(derandomize=True, deadline=None)
-@given(st.integers(1, 60), MACHINES, st.integers(0, 20))
-def test_homes_are_on_three_machines_and_first_choices_are_even(partitions, nodes, kept):
-    homes = [()] * partitions
-    for now in (nodes[: 3 + kept], nodes, nodes[:3] + nodes[3 + kept :]):
-        homes, machine = deal(homes, now, "seed"), {node.name: node.machine for node in now}
-        assert all(len({machine[name] for name in held}) == len(held) == 3 for held in homes)
-        firsts = Counter(held[0] for held in homes)
-        assert max(firsts.values()) - min(firsts[name] for name in machine) <= 1
-        assert deal(homes, now, "seed") == homes
-
-
-def test_a_thousand_nodes_share_evenly_and_a_lost_machine_moves_little():
-    nodes = nodes_on(number % 125 for number in range(1000))
-    homes = deal([()] * 1000, nodes, "seed")
-    assert set(Counter(name for held in homes for name in held).values()) <= {2, 3, 4}
-    assert len({held[0] for held in deal([()] * 125, nodes, "seed")}) == 125
-    after = deal(homes, [node for node in nodes if node.machine != "m7"], "seed")
-    assert sum(len(set(new) - set(old)) for old, new in zip(homes, after, strict=True)) <= 2 * 24
 
 
 def tablet(segments, rows, **more):

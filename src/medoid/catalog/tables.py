@@ -85,6 +85,11 @@ class Table(Generic[T]):
     def read(self, key: str) -> Op:
         return etcd.read(self.prefix + key)
 
+    def read_if_newer(self, known: Stored[T]) -> Op:
+        """For a large record that is polled, and never deleted."""
+        (span,) = self.read(known.key).values()
+        return {"request_range": {**span, "min_mod_revision": known.revision + 1}}
+
     def read_under(self, under: str, limit: int = 0) -> Op:
         return etcd.read(self.prefix + under, prefix=True, limit=limit)
 

@@ -215,6 +215,7 @@ def coordinator(
 @_place_options(NODE_PORT)
 @_tls_option
 @_machine_option
+@click.option("--rack", metavar="LABEL", help="No two copies share a rack, where there are three or more.")
 @click.option(
     "--name",
     help="The nodes are called NAME-0, NAME-1 and so on.  [default: as their folders, or --machine]",
@@ -237,6 +238,7 @@ def node(
     make_config = functools.partial(
         NodeConfig,
         machine=machine,
+        rack="" if options["rack"] is None else _label(options["rack"]),
         box_dir=data_dir / "box",
         coordinators=tuple(
             each.url(_Place(each, each).encrypts(tls)) for each in _addresses(coordinators, COORDINATOR_PORT)

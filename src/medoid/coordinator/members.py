@@ -5,6 +5,7 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -13,13 +14,17 @@ from medoid.catalog import etcd
 from medoid.catalog.clock import TIME
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.least_release import LEAST_RELEASE
+from medoid.catalog.placement import ABSENCES, TRIPLES, Absences, Triples
 from medoid.catalog.tables import InBackup, Stored, Table
+from medoid.catalog.turns import Turns
 from medoid.errors import Conflict, Error, NotFound
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
 from medoid.protocol.nodes import WHO, Join, NodeInfo
 from medoid.protocol.release import LEAST_BESIDE, RELEASE, WHICH_RELEASE
+
+T = TypeVar("T")
 
 KEEP_CONNECTIONS = 600.0
 NODES = Table("nodes/", NodeInfo, InBackup.REBUILT)
@@ -39,6 +44,10 @@ def _twin_key(node: NodeInfo) -> str:
     return f"{node.name}/{node.origin}"
 
 
+def _latest(*versions: Stored[T]) -> Stored[T]:
+    return max(versions, key=lambda each: each.revision)
+
+
 class Members:
     def __init__(self, store: Etcd, peers: Peers) -> None:
         self._etcd = store
@@ -48,7 +57,10 @@ class Members:
         self._asked: dict[str, float] = {}
         self.least_release = 0
         self._stored: list[Stored[NodeInfo]] = []
+        self._reading = Turns()
         self.nodes: dict[str, NodeInfo] = {}
+        self.triples = Stored("", Triples(), 0, 0)
+        self.absences = Stored("", Absences(), 0, 0)
 
     def is_up(self, name: str) -> bool:
         node = self.nodes.get(name)
@@ -56,17 +68,24 @@ class Members:
 
     async def refresh(self) -> None:
         reads = [etcd.read(CHANGED), LEAST_RELEASE.read("")]
-        changed, least = (await self._etcd.txn((), reads)).reads
+        reads += [TRIPLES.read_if_newer(self.triples), ABSENCES.read_if_newer(self.absences)]
+        changed, least, triples, absences = (await self._etcd.txn((), reads)).reads
         self.least_release = max([self.least_release, *(LEAST_RELEASE.decode(each).record for each in least)])
         if changed and changed[0].revision > self._revision:
-            stored = await NODES.scan(self._etcd)
-            if changed[0].revision > self._revision:
-                self._stored, self._revision = stored, changed[0].revision
-                self.nodes = {each.key: self._as_used(each.record) for each in stored}
-                machines = defaultdict[str, list[str]](list)
-                for node in self.nodes.values():
-                    machines[node.machine].append(node.url)
-                self._peers.kin = {node.url: machines[node.machine] for node in self.nodes.values()}
+            async with self._reading:  # while machines join by the hundred, one reading serves many callers
+                if changed[0].revision > self._revision:
+                    await self._read_nodes()
+        self.triples = _latest(self.triples, *map(TRIPLES.decode, triples))
+        self.absences = _latest(self.absences, *map(ABSENCES.decode, absences))
+
+    async def _read_nodes(self) -> None:
+        ((changed,),) = (await self._etcd.txn((), [etcd.read(CHANGED)])).reads
+        self._stored, self._revision = await NODES.scan(self._etcd), changed.revision
+        self.nodes = {each.key: self._as_used(each.record) for each in self._stored}
+        crews = defaultdict[int, list[str]](list)
+        for node in self.nodes.values():
+            crews[node.crew].append(node.url)
+        self._peers.kin = {node.url: crews[node.crew] for node in self.nodes.values()}
 
     def _as_used(self, node: NodeInfo) -> NodeInfo:
         """One of too early a release counts as down. A coordinator of 0.3.0 lets in any."""
@@ -129,8 +148,8 @@ class Members:
     async def is_displaced(self, node: NodeInfo, _: object = None) -> bool:
         def seems_so() -> bool:
             known = self.nodes.get(node.name)
-            if known and known.release < node.release:  # an earlier coordinator has recorded it
-                return True
+            if known and (known.release < node.release or (node.rack and not known.rack)):
+                return True  # an earlier coordinator has recorded it
             return bool(known and known.url and not known.has_address_of(node))
 
         if seems_so():  # every node asks, so only a yes is worth a read

@@ -16,6 +16,7 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 class NodeConfig:
     name: str
     machine: str
+    rack: str = ""
     origin: str
     """The URL of the port on which the other processes reach this node."""
     data_dir: Path

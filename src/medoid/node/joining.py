@@ -90,6 +90,7 @@ def _introduction(config: NodeConfig, process: str) -> Join:
     return Join(
         name=config.name,
         machine=config.machine,
+        rack=config.rack,
         box=config.box,
         cores=config.cores,
         memory=config.memory,

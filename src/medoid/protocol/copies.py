@@ -64,7 +64,7 @@ class Copier:
 
     @contextlib.contextmanager
     def _writing(self, send: Send, targets: Sequence[Target], copies: int) -> Iterator["_Writing"]:
-        writing = _Writing(send, targets, copies, self._hung)
+        writing = _Writing(send, targets, copies, self._hung, self._works)
         try:
             yield writing
         finally:
@@ -99,7 +99,15 @@ class Copier:
 class _Writing:
     """The attempts at one file's copies."""
 
-    def __init__(self, send: Send, targets: Sequence[Target], copies: int, hung: set[str]) -> None:
+    def __init__(
+        self,
+        send: Send,
+        targets: Sequence[Target],
+        copies: int,
+        hung: set[str],
+        works: Callable[[Target], bool],
+    ) -> None:
+        self._works = works
         self._send = send
         self._targets = targets
         self._copies = copies
@@ -118,7 +126,9 @@ class _Writing:
             if not (free := [target for target in self._unused if target.machine not in covered]):
                 break
             slow = {target.machine for target, _ in self.sending.values()}
-            self._unused.remove(target := min(free, key=lambda target: target.machine in slow))
+            racks = {"", *(target.rack for target in (*self.stored.values(), *self._under_way(late_after)))}
+            target = min(free, key=lambda t: (t.machine in slow, t.rack in racks or not self._works(t)))
+            self._unused.remove(target)
             self.sending[attempt := asyncio.ensure_future(self._copy_to(target))] = target, time.monotonic()
             attempt.add_done_callback(lambda attempt: attempt.cancelled() or attempt.exception())
             covered.add(target.machine)

@@ -65,6 +65,7 @@ class Target(msgspec.Struct, frozen=True, array_like=True):
     name: str
     machine: str
     url: str
+    rack: str = ""
 
 
 class Put(msgspec.Struct, frozen=True):

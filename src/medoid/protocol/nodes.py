@@ -23,6 +23,8 @@ class NodeInfo(StatesRelease, frozen=True, kw_only=True, dict=True):
     name: str
     machine: str
     """The unit of failure: copies go on different machines."""
+    rack: str = ""
+    """A coordinator of release 0.4.0 drops it. The node then joins again."""
     box: str
     """The unit of cores and memory. It differs from `machine` only where one box plays several machines."""
     cores: int

@@ -1,15 +1,12 @@
 """How a collection's partitions are grouped into tablets. No result depends on it."""
 
-import asyncio
 import itertools
 from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
 from medoid.catalog.layout import Layout, Segment, Tablet, empty_layout
-from medoid.coordinator.data.homes import deal, fingerprint
 from medoid.coordinator.data.replicas import Replicas
-from medoid.errors import Unavailable
 from medoid.rows.placement import Span
 
 USUAL_SIZE = 256 << 20
@@ -18,11 +15,8 @@ _MOST_JOINED = 128  # files in one merge
 
 async def homed(replicas: Replicas, uid: str, tablets: Sequence[Tablet]) -> Layout:
     """A layout in which each tablet has homes, and those that had some mostly keep them."""
-    if not (nodes := replicas.open_nodes()):
-        raise Unavailable("the cluster has no node that takes files")
     layout = Layout(tuple(tablets))
-    homes = await asyncio.to_thread(deal, layout.partition_homes(), nodes, uid)
-    return layout.with_homes(homes, fingerprint(nodes))
+    return layout.with_homes(*await replicas.homes(uid, layout.partition_homes()))
 
 
 def first_tablets(partitions: int, is_upgraded: bool) -> Sequence[Tablet]:

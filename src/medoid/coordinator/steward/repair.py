@@ -1,4 +1,4 @@
-"""Repair and rebalancing: every file gets its copies on different machines, and a segment's are at home."""
+"""Repair and rebalancing: every file gets its copies on a triple, and a segment's are at home."""
 
 import asyncio
 import logging
@@ -17,12 +17,14 @@ from medoid.catalog.data import BATCHES, BLOBS, HEADS, Batch, Collection, File, 
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import Layout
 from medoid.catalog.mends import MENDS, mend_name
+from medoid.catalog.placement import TRIPLES, Triples
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.homes import deal, fingerprint
+from medoid.coordinator.data.homes import Placement
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.targets import hash_of
 from medoid.coordinator.data.whereabouts import identify
 from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.reach import uncleared
@@ -30,13 +32,12 @@ from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.coordinator.steward.throttle import in_waves, pace
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.protocol.copies import COPIES, copies_of
+from medoid.protocol.copies import COPIES, QUORUM, copies_of
 from medoid.protocol.fetching import deadline
 from medoid.protocol.files import COPY, Copy
 
 log = logging.getLogger(__name__)
 
-GIVE_UP_AFTER = 60.0  # seconds of silence before a node's copies are made again elsewhere
 _RATE = 100e6
 _LANES = 4
 _MOST_PLANNED = 20_000
@@ -62,14 +63,17 @@ class Repair:
         self._survey = survey
         self._failed: dict[tuple[str, str], float] = {}
         """When a node last failed to copy a file."""
+        self._placement = Placement([])
 
     async def run(self, listing: Listing) -> bool:
         """One wave of work, the files with the fewest copies first. True if it got anything done."""
-        gone, recent = self._gone(), time.monotonic() - _OTHERS_FIRST
+        gone, recent = self._context.members.absences.record.gone, time.monotonic() - _OTHERS_FIRST
         self._failed = {pair: when for pair, when in self._failed.items() if when > recent}
-        rehomed = await self._rehome(listing, gone)
-        plans = []
+        if not (listing.files or listing.exposed):
+            return False
+        self._placement, plans = await self._replicas.placement(), []
         machines = len({node.machine for node in self._replicas.open_nodes() if node.name not in gone})
+        rehomed = await self._rehome(listing) if machines >= COPIES and listing.layouts else []
         async for listed in breathing(listing.files):
             if listed.homes and listed.record in rehomed:
                 continue
@@ -116,20 +120,14 @@ class Repair:
                     )
         return progress
 
-    def _gone(self) -> set[str]:
-        limit = time.monotonic() - GIVE_UP_AFTER
-        return {name for name, held in self._survey.holdings.items() if held.silent_since < limit}
-
-    async def _rehome(self, listing: Listing, gone: set[str]) -> list[Collection]:
-        silent = {name for name, held in self._survey.holdings.items() if not held.answers}
-        rehomed = []
+    async def _rehome(self, listing: Listing) -> list[Collection]:
+        members, placement, rehomed = self._context.members, self._placement, []
+        if placement.is_binding and placement.triples != members.triples.record.triples:
+            put = TRIPLES.put("", Triples(placement.triples))
+            await self._context.etcd.txn([TRIPLES.unchanged(members.triples)], [put])
         for collection, layout in listing.layouts:
-            # A silent node keeps its partitions for a while, but is given none.
-            left_out = silent and gone | silent.difference(*(p.homes for p in layout.tablets))
-            nodes = [node for node in self._replicas.open_nodes() if node.name not in left_out]
-            placed_on = fingerprint(nodes)
-            if layout.placed_on != placed_on and len({node.machine for node in nodes}) >= COPIES:
-                homes = await asyncio.to_thread(deal, layout.partition_homes(), nodes, collection.uid)
+            if layout.placed_on != placement.fingerprint:
+                homes, placed_on = await self._replicas.homes(collection.uid, layout.partition_homes())
                 async with self._clock.stamp() as stamp:
                     if await self._update(
                         collection, partial(Layout.with_homes, homes=homes, placed_on=placed_on), stamp
@@ -141,9 +139,14 @@ class Repair:
         file, survey = listed.file, self._survey
         return (
             len(file.holders) == survey.copies(file) == max(COPIES, min(copies_of(file.name), machines))
-            and (not listed.homes or set(listed.homes) == set(file.holders))
+            and (set(listed.homes) == set(file.holders) if listed.homes else self._may_stay(listed))
             and not any(survey.nodes[name].draining for name in file.holders)
         )
+
+    def _may_stay(self, listed: Listed) -> bool:
+        """A batch will be sealed before it is worth moving."""
+        is_batch = isinstance(listed.record, Stored) and isinstance(listed.record.record, Batch)
+        return is_batch or self._placement.has_triple(listed.file.holders)
 
     def _sources(self, file: File) -> list[str]:
         survey = self._survey
@@ -156,19 +159,21 @@ class Repair:
             file
         )
 
-    def _nodes_to_ask(self, listed: Listed, gone: set[str]) -> _Asked:
+    def _nodes_to_ask(self, listed: Listed, gone: frozenset[str]) -> _Asked:
         file, survey = listed.file, self._survey
-        wanted: dict[str, str] = {}
+        wanted, answering = dict[str, str](), list[str]()
         # Silent holders get their time, unless that would leave the file unreadable beside unlisted copies.
         awaited = file.holders if survey.copies(file) else ()
+        is_last = survey.copies(file) == 1  # so it gets a second at once, if need be beside a silent holder
+        homes = listed.homes or self._placement.homes_near(file.holders, hash_of(file.name))
 
         def spares() -> Iterator[str]:
-            yield from (target.name for target in self._replicas.targets(key=file.name))
+            yield from (target.name for target in self._replicas.targets(homes, key=file.name))
             yield from survey.nodes  # those few may all be full
 
         def in_order() -> Iterator[str]:
             failed = []
-            for name in chain(listed.homes, file.holders, spares()):
+            for name in chain(homes, file.holders, spares()):
                 if (name, file.name) in self._failed:
                     failed.append(name)
                 else:
@@ -179,13 +184,18 @@ class Repair:
             node, held = survey.nodes.get(name), survey.holdings.get(name)
             if node is None or held is None or node.draining or name in gone:
                 continue
-            if (file.name in held.names or not held.full) if held.answers else name in awaited:
+            if not held.answers:
+                if name in awaited:
+                    wanted.setdefault(node.machine, name)
+            elif file.name in held.names or not held.full:
+                is_second = is_last and all(survey.nodes[each].machine != node.machine for each in answering)
+                if node.machine not in wanted or (is_second and len(answering) < QUORUM):
+                    answering.append(name)
                 wanted.setdefault(node.machine, name)
-            if len(wanted) == copies_of(file.name):
+            if len(wanted) >= copies_of(file.name) and len(answering) >= QUORUM:
                 break
-        answering = [name for name in wanted.values() if survey.holdings[name].answers]
         needy = [name for name in answering if name not in file.holders or not survey.has(name, file)]
-        if len(answering) == len(wanted) >= COPIES and set(answering) != set(file.holders):
+        if answering == [*wanted.values()] and len(wanted) >= COPIES and set(answering) != set(file.holders):
             # A holder is dropped only once three or more others have just verified their copies.
             return _Asked(needy + [name for name in answering if name not in needy], are_all=True)
         return _Asked(needy)

@@ -16,6 +16,7 @@ from medoid.catalog.tables import InBackup, Mirror, Table
 from medoid.catalog.turns import Turns
 from medoid.coordinator.data.lost_catalogs import lost_catalogs
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.steward.absences import record_absences
 from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
@@ -126,6 +127,7 @@ class Steward:
             if not self._survey.hears_enough:
                 return await self._resign()
             rest = _rest_since(start, max(1, len(self._survey.nodes) / _NODES_A_SECOND))
+            await record_absences(self._context, self._survey, await self._clock.now())
             await self._losses.tend(listing)
             busy = await self._repair.run(listing)
             unseen = await keep_unseen(self._data, self._held, self._survey, listing)

@@ -1,0 +1,48 @@
+"""What the steward does, and when, about machines that are down. It runs only when it is stepped."""
+
+import asyncio
+
+import pytest
+
+from tests.data.helpers import Tracked
+from tests.support.stepping import tick
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=10, coordinators=1)
+
+
+def mend(steward, after=0):
+    """A new steward's rounds, so many seconds later. Returns each file with its copies in reach."""
+
+    async def rounds():
+        async with steward.steward() as (data, acting):
+            await tick(data, after)
+            for _ in range(4):
+                await acting._mend()
+            files, placement = (await acting._survey.take()).files, await data.replicas.placement()
+            return {each.file: acting._survey.copies(each.file) for each in files}, placement
+
+    return asyncio.run(rounds())
+
+
+def test_a_last_copy_does_not_wait_and_the_wait_of_others_outlasts_stewards(cluster, steward):
+    points = Tracked(cluster, partitions=10, dim=64)
+    points.insert(range(40_000))
+    points.snapshot("v1")
+    files, _ = mend(steward)
+    *dead, _ = next(file.holders for file in files if "-segment-" in file.name)
+    cluster.kill(*dead)
+    assert min(mend(steward)[0].values()) == 2
+    assert min(mend(steward, after=40)[0].values()) == 2
+    files, placement = mend(steward, after=25)
+    assert min(files.values()) == 3
+    assert all(placement.has_triple(file.holders) and not {*dead} & {*file.holders} for file in files)
+    points.check("v1")
+
+    cluster.up()
+    files, placement = mend(steward)
+    assert all(placement.has_triple(file.holders) for file in files)
+    assert set(dead) <= set(placement.machine_of)
+    points.check("v1")
