@@ -440,7 +440,7 @@ def test_a_job_is_repeatable_only_while_its_snapshot_is_there(cluster, steward):
         picks = jobs[-1].wait().ids
     whole, retired = jobs
     retired.keep()
-    lose(tracked, tracked.layout().partitions[0].segments[1].file)
+    lose(tracked, tracked.layout().tablets[0].segments[1].file)
     accept(tracked)
     assert [said_repeatable(cluster, job) for job in jobs] == [{True}, {False}]
     assert cluster.client().job(retired.id).wait().ids == picks
