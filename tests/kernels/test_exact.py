@@ -133,7 +133,7 @@ def test_enough_pairs_for_narrow_screens(make, request_, monkeypatch):
     seen = set()
     for kernel in KERNELS[:-1]:
         monkeypatch.setenv("MEDOID_KERNEL", kernel)
-        threads = 1 if kernel == "vnni" else 2  # with more, so few pairs would not be worth a sketch
+        threads = 1 if kernel in ("amx", "vnni") else 2  # with more, so few pairs are not worth a sketch
         result = cover(objective_of(request_), points, picks, weights, threads)
         np.testing.assert_allclose(result.gains, expected, 1e-9, 1e-12)
         seen.add(result.gains.tobytes() + result.nearest.tobytes())

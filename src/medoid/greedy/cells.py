@@ -9,8 +9,8 @@ from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Hubs
 from medoid.greedy.tuning import TUNING
 from medoid.greedy.urn import Urn
-from medoid.kernels import search
-from medoid.kernels.codes import Codes, scramble, spread
+from medoid.kernels import search, sketches
+from medoid.kernels.codes import Codes, Sketch, scramble, spread
 from medoid.kernels.search import Probes
 
 _MOST_CELLS = 4096
@@ -31,6 +31,10 @@ class Search:
     centres: Codes | None = None
     visits: tuple[np.ndarray, ...] = ()
     """Each point's nearest cell; and the cell and the point of each visit."""
+    sketch: Sketch | None = None
+    """The centres lie on its axes."""
+    is_sure: bool = False
+    """Whether a sketch may hide no pair."""
 
     @staticmethod
     def of(points: Codes, sites: Codes, pairs: float, threads: int) -> "Search":
@@ -39,11 +43,13 @@ class Search:
         count = min(_cell_count(points, sites, pairs), int(TUNING.visits / max(share, 1e-9)))
         if share >= TUNING.dense_share or count < 2:
             return Search(points, threads)
+        sketch = sites.sketch or points.sketch
+        rough, sites = (sketches.narrow(each, sketch, threads) for each in (points, sites))
         centres = k_means(sites, count, threads)
         visits = max(round(share * len(centres) * (1 - TUNING.cell_share)), 1)
-        visited = search.top(points, centres, visits, threads)[0]
+        visited = search.top(rough, centres, visits, threads)[0]
         visitor = np.arange(len(points), dtype=np.int32).repeat(visits)
-        return Search(points, threads, centres, (visited[:, 0].copy(), visited.ravel(), visitor))
+        return Search(points, threads, centres, (visited[:, 0].copy(), visited.ravel(), visitor), sketch)
 
     @staticmethod
     def within(
@@ -53,14 +59,17 @@ class Search:
 
         It takes more if most of a hub's rows would not meet it otherwise, be they made up or real.
         """
+        is_sure = hubs.radius > 0 or not demand.objective.smooth  # a pair at a threshold gains as much as any
+        sketch = None if is_sure else demand.codes.sketch
+        plain = Search(demand.codes, threads, None, (), sketch, is_sure)
         points, radius = demand.codes, hubs.radius if hubs.places else 0
         size, trial = len(points) * len(sites), spread(np.flatnonzero(limit > 0), _TRIAL_ROWS)
         count = min(_cell_count(points, sites, pairs), math.isqrt(TUNING.visits * len(sites) // 2))
         is_cheap = size <= min(pairs / TUNING.dense_share, math.inf if radius else TUNING.least_pairs / 4)
         if is_cheap or count < 2 or not len(trial):
-            return Search(points, threads)
-        centres, rows = k_means(sites, count, threads), points[trial]
-        to_cells = search.distances(centres, rows)
+            return plain
+        centres, rows = k_means(plain._narrow(sites), count, threads), points[trial]
+        to_cells = search.distances(centres, plain._narrow(rows))
         limit = np.minimum(limit, to_cells.max())
         stretches = _stretches(to_cells, limit[trial])
         ordered = np.sort(stretches, axis=None)
@@ -75,7 +84,7 @@ class Search:
             stretch = max(stretch, needed(*spokes(sites, radius), np.float32(radius)))
             if ordered.searchsorted(stretch) <= TUNING.dense_share * len(ordered):
                 if (real := _real_spokes(demand, limit, sites, hubs, threads)) is None:
-                    return Search(points, threads)
+                    return plain
                 if len(real[0]):
                     stretch = max(stretch, needed(sites[real[0]], points[real[1]], limit[real[1]]))
         else:
@@ -83,24 +92,29 @@ class Search:
             # A few edges of each row, or those with very many would decide.
             site, distance = search.top(rows, some, _TRIAL_EDGES, threads)
             is_edge = distance < limit[trial, None]
-            needs = stretches[search.nearest(some, centres, threads)[0][site[is_edge]], is_edge.nonzero()[0]]
+            cell = search.nearest(plain._narrow(some), centres, threads)[0]
+            needs = stretches[cell[site[is_edge]], is_edge.nonzero()[0]]
             if np.count_nonzero(needs) >= _NEIGHBOURS:
                 stretch = min(stretch, enough(needs, TUNING.edge_recall))
         if ordered.searchsorted(stretch) > TUNING.dense_share * len(ordered):
-            return Search(points, threads)
+            return plain
         slack, cells = limit * np.float32(2 * stretch), np.arange(len(centres))
-        visits = search.near_groups(points, centres, cells, float(stretch), slack, threads)
-        return Search(points, threads, centres, visits)
+        visits = search.near_groups(plain._narrow(points), centres, cells, float(stretch), slack, threads)
+        return replace(plain, centres=centres, visits=visits)
 
     def meeting(self, sites: Codes, site: np.ndarray) -> "Search":
-        """In which each point is sure to meet that one of the sites."""
+        """In which each point is sure to meet that one of the sites. The visits must be in order of cell."""
         if self.centres is None:
             return self
         home, visited, visitor = self.visits
-        cell = search.nearest(sites, self.centres, self.threads)[0][site]
+        cell = search.nearest(self._narrow(sites), self.centres, self.threads)[0][site]
         lacking = np.delete(np.arange(len(site), dtype=np.int32), visitor[visited == cell[visitor]])
-        order = (visitor := np.append(visitor, lacking)).argsort(kind="stable")
-        return replace(self, visits=(home, np.append(visited, cell[lacking])[order], visitor[order]))
+        lacking = lacking[search.sort_by_cell(cell[lacking], len(self.centres))]
+        places = _keys(visited, visitor).searchsorted(_keys(cell[lacking], lacking))
+        return replace(
+            self,
+            visits=(home, np.insert(visited, places, cell[lacking]), np.insert(visitor, places, lacking)),
+        )
 
     def probes(self, sites: Codes, own: np.ndarray | None = None) -> Probes | None:
         """`own` has the point that each site was made from, or -1."""
@@ -111,17 +125,26 @@ class Search:
         cell, is_new = self.visits[0][own], (own < 0) | (self.points.scale[own] != sites.scale)
         if sites.values.dtype != np.int8:
             is_new |= self.points.values[own, 0] != sites.values[:, 0]
+        rough = self._narrow(sites)
         if 4 * np.count_nonzero(is_new) > 3 * len(sites):
-            cell = search.nearest(sites, self.centres, self.threads)[0]
+            cell = search.nearest(rough, self.centres, self.threads)[0]
         else:
-            cell[is_new] = search.nearest(sites[np.flatnonzero(is_new)], self.centres, self.threads)[0]
+            cell[is_new] = search.nearest(rough[np.flatnonzero(is_new)], self.centres, self.threads)[0]
         # No cell can part copies of one point, and one of them does for all.
         crowd = np.flatnonzero(np.bincount(cell)[cell] > _CROWDED * (len(sites) // cells + 1))
         cell[np.delete(crowd, _first_copies(sites[crowd]))] = cells
         return Probes(cells, cell, *self.visits[1:])
 
     def top(self, sites: Codes, count: int) -> tuple[np.ndarray, np.ndarray]:
-        return search.top(self.points, sites, count, self.threads, self.probes(sites))
+        top = search.top if self.is_sure else sketches.top
+        return top(self.points, sites, count, self.threads, self.probes(sites))
+
+    def _narrow(self, codes: Codes) -> Codes:
+        return sketches.narrow(codes, self.sketch, self.threads)
+
+
+def _keys(cell: np.ndarray, point: np.ndarray) -> np.ndarray:
+    return cell.astype(np.int64) << 32 | point
 
 
 def _cell_count(points: Codes, sites: Codes, pairs: float) -> int:

@@ -6,7 +6,7 @@ import numpy as np
 
 from medoid.greedy.cells import Search
 from medoid.greedy.demand import Demand
-from medoid.kernels import reference_search, search
+from medoid.kernels import reference_search, search, sketches
 from medoid.kernels._native import loops
 from medoid.kernels.codes import Codes, Traced, total
 from medoid.kernels.threads import map_in_threads
@@ -60,7 +60,10 @@ class Graph:
         own_row, owned = np.full(len(candidates), -1, np.int32), np.flatnonzero(demand.own >= 0)
         own_row[demand.own[owned]] = owned
         probes, threads = near.probes(codes, own_row := own_row[sites]), near.threads
-        if (pairs := search.pairs(demand.codes, codes, limit, room, probes, threads, own_row)) is None:
+        screen = None if near.is_sure else sketches.screen(demand.codes, codes, limit, probes)
+        if (
+            pairs := search.pairs(demand.codes, codes, limit, room, probes, threads, own_row, screen)
+        ) is None:
             return None
         graph, own_edges = Graph(*pairs[:4]), pairs[4]
         if is_sharp:

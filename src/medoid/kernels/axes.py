@@ -17,12 +17,13 @@ _OFFSET = np.float32(2.5)  # more than twice any cosine
 _BLOCK = 4096
 
 
-def main_axes(codes: Codes) -> Codes:
+def main_axes(codes: Codes, most: int = WIDTHS[-1], rounds: int = _ROUNDS) -> Codes:
     """Of int8 codes, largest first, by orthogonal iteration. There are none if the codes are short or few."""
-    count = max((width for width in WIDTHS if 2 * width <= min(codes.values.shape[1], len(codes))), default=0)
+    most = min(most, codes.values.shape[1] // 2, len(codes) // 2)
+    count = max((width for width in WIDTHS if width <= most), default=0)
     rows = spread(codes.values, _FITTED_ROWS).astype(np.float64)
     axes = rows[:count]
-    for _ in range(_ROUNDS * (count > 0)):
+    for _ in range(rounds * (count > 0)):
         axes = _integers(_integers(axes @ rows.T) @ rows)
         for place in range(count):
             done = axes[:place]
@@ -44,8 +45,8 @@ def narrowed(codes: Codes, axes: Codes, threads: int) -> Codes:
         found = space.encode(
             search.distances(Codes(rows.values, rows.scale / length, np.full_like(length, _OFFSET)), axes)
         )
-        square = np.einsum("ij,ij->i", found.values, found.values, dtype=np.int32).astype(np.float32)
-        scale = length / np.sqrt(np.maximum(square, 1))
+        square = found.norm / np.maximum(found.scale * found.scale, np.float32(1e-36))
+        scale = length / np.sqrt(np.maximum(square := np.rint(square), 1))
         return Codes(found.values, scale, square * (scale * scale))
 
     return Codes.concatenate(map_in_threads(of_block, range(0, max(len(codes), 1), _BLOCK), threads))

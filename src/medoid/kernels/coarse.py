@@ -4,7 +4,7 @@ import numpy as np
 
 from medoid.kernels import reference
 from medoid.kernels._native import loops
-from medoid.kernels.codes import Codes
+from medoid.kernels.codes import Codes, on_lines
 
 # The even steps that round a normal number best, in standard deviations. Rotated rows are nearly normal.
 _STEP = {4: 0.335, 2: 0.996}
@@ -28,7 +28,7 @@ def unpack(packed: np.ndarray, size: int, bits: int) -> np.ndarray:
     """The values of codes, from the first `size` bytes of each row."""
     if bits not in _STEP:
         return np.ascontiguousarray(packed[:, :size]).view(np.int8 if bits == 8 else np.float32)
-    values = np.empty((len(packed), size * 8 // bits), np.int8)
+    values = on_lines(len(packed), size * 8 // bits)
     loops(reference).unpack(packed, bits, values)
     return values
 

@@ -2,9 +2,10 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from medoid import splitmix
 from medoid.kernels import reference
@@ -20,14 +21,18 @@ class Codes:
     values: np.ndarray
     scale: np.ndarray
     norm: np.ndarray
+    sketch: "Sketch | None" = field(default=None, kw_only=True)
 
     def __len__(self) -> int:
         return len(self.values)
 
     def __getitem__(self, rows: np.ndarray | slice) -> "Codes":
+        sketch = self.sketch and replace(self.sketch, codes=self.sketch.codes[rows])
         if isinstance(rows, slice) or rows.dtype == bool:
-            return Codes(*(np.ascontiguousarray(array[rows]) for array in self.arrays))
-        return Codes(*(array.take(rows, axis=0) for array in self.arrays))
+            return Codes(*(np.ascontiguousarray(array[rows]) for array in self.arrays), sketch=sketch)
+        scale, norm = self.scale.take(rows), self.norm.take(rows)  # these check the rows
+        values = on_lines(len(rows), self.values.shape[1], self.values.dtype)
+        return Codes(self.values.take(rows, 0, values, "wrap"), scale, norm, sketch=sketch)
 
     @property
     def arrays(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -76,6 +81,16 @@ class Codes:
 
 
 @dataclass(frozen=True)
+class Sketch:
+    """The same rows on a few main axes, where a search rules out most pairs: see `kernels.sketches`."""
+
+    codes: Codes
+    axes: Codes
+    stretch: float
+    """The most that they overstate a near pair's squared distance, for nearly all such pairs."""
+
+
+@dataclass(frozen=True)
 class Traced(Codes):
     """Int8 codes that know the vectors that they were rounded from."""
 
@@ -84,7 +99,8 @@ class Traced(Codes):
     origin: np.ndarray
 
     def __getitem__(self, rows: np.ndarray | slice) -> "Traced":
-        return Traced(*super().__getitem__(rows).arrays, self.vectors, self.unit, self.origin[rows])
+        some = super().__getitem__(rows)
+        return Traced(*some.arrays, self.vectors, self.unit, self.origin[rows], sketch=some.sketch)
 
     def exact(self, rows: np.ndarray) -> Codes:
         return Space(self.unit, None).encode(self.vectors.take(self.origin[rows], axis=0))
@@ -143,6 +159,14 @@ class Space:
         return _quantise(vectors, unit, self.centre, _signs(_width(vectors.shape[1])), threads)
 
 
+def on_lines(rows: int, width: int, dtype: DTypeLike = np.int8) -> np.ndarray:
+    """An empty matrix. A large one begins on a cache line, so that a row of 64 bytes takes one and not two."""
+    if rows < 1024:
+        return np.empty((rows, width), dtype)
+    spare = np.empty(rows * width + 64, dtype)
+    return spare[-spare.ctypes.data % 64 // spare.itemsize :][: rows * width].reshape(rows, width)
+
+
 def embed(vectors: np.ndarray, unit: bool, threads: int = 1) -> np.ndarray:
     """The vectors as an objective sees them: float32, and of length 1 if `unit`."""
     out = np.empty(vectors.shape, np.float32)
@@ -196,7 +220,7 @@ def _width(dim: int) -> int:
 
 def _quantise(vectors: np.ndarray, unit: bool, centre: np.ndarray, signs: np.ndarray, threads: int) -> Codes:
     rows, dim = vectors.shape
-    codes = Codes(np.empty((rows, _width(dim)), np.int8), *np.empty((2, rows), np.float32))
+    codes = Codes(on_lines(rows, _width(dim)), *np.empty((2, rows), np.float32))
     loops(reference).encode(_stored(vectors), unit, centre, signs, *codes.arrays, threads)
     return codes
 

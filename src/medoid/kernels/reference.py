@@ -175,13 +175,18 @@ def gains(*arguments: Any) -> None:
 
 
 def row_distances(*arguments: ndarray) -> None:
-    """(codes, other codes, out)"""
-    values, scale, norm, other_values, other_scale, other_norm, out = arguments
-    if values.dtype == np.int8:
-        dots = (values.astype(np.int32) * other_values).sum(axis=1).astype(np.float32)
-        out[:] = np.maximum((norm + other_norm) - dots * (scale * (2 * other_scale)), 0)
-    else:
-        out[:] = np.square(values - other_values).cumsum(axis=1)[:, -1]
+    """(codes, other codes, listed, out, threads)"""
+    *codes, listed, out, _ = arguments
+    for column, others in enumerate(listed.T):
+        out[:, column] = _row_by_row(*codes[:3], *(each[others] for each in codes[3:]))
+
+
+def _row_by_row(*codes: ndarray) -> ndarray:
+    values, scale, norm, other_values, other_scale, other_norm = codes
+    if values.dtype != np.int8:
+        return np.square(values - other_values).cumsum(axis=1)[:, -1]
+    dots = (values.astype(np.int32) * other_values).sum(axis=1).astype(np.float32)
+    return np.maximum((norm + other_norm) - dots * (scale * (2 * other_scale)), 0)
 
 
 def top(*arguments: ndarray) -> None:
@@ -215,12 +220,19 @@ def top_in_cells(*arguments: ndarray) -> None:
 
 
 def pairs(*arguments: ndarray) -> int:
-    """(both codes, cell_start, visited, visitor, limit, own, begin, end, point, distance, threads)"""
-    *probed, limit, own, begin, end, point, distance, _ = arguments
+    """(both codes, cell_start, visited, visitor, limit, both full codes, full_rows, full_limit, own, begin,
+    end, point, distance, threads)
+    """
+    probed, limit, full = list(arguments[:9]), arguments[9], arguments[10:16]
+    full_rows, full_limit, own, begin, end, point, distance, _ = arguments[16:]
     used, wanted = 0, own.copy()
     own[:] = -1
     for sites, visitors, block in _meetings(probed):
         near = block < limit[visitors]
+        if len(full_limit):
+            others, rows = full_rows[sites[near.nonzero()[0]]], visitors[near.nonzero()[1]]
+            block[near] = _row_by_row(*(a[rows] for a in full[:3]), *(a[others] for a in full[3:]))
+            near &= block < full_limit[visitors]
         counts = near.sum(axis=1)
         found = slice(used, used + int(counts.sum()))
         if found.stop > len(point):

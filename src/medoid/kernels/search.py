@@ -9,6 +9,7 @@ from medoid.kernels._native import loops
 from medoid.kernels.codes import Codes
 
 _USUAL_VISITS = 128  # room that is not used is never touched
+_NO_CODES = Codes(np.empty((0, 4), np.int8), *np.empty((2, 0), np.float32))
 
 
 @dataclass(frozen=True)
@@ -26,6 +27,15 @@ class Probes:
         """The sites that can be met, by cell, and where each cell's start."""
         start = np.append(0, np.bincount(self.cell, minlength=self.cells)[: self.cells].cumsum())
         return sort_by_cell(self.cell, self.cells)[: start[-1]], start
+
+
+@dataclass(frozen=True)
+class Screen:
+    """Cheaper codes of the points and sites. A pair counts only if it is within this limit on them too."""
+
+    points: Codes
+    sites: Codes
+    limit: np.ndarray
 
 
 def nearest(
@@ -96,8 +106,15 @@ def gains(
 
 def row_distances(first: Codes, second: Codes) -> np.ndarray:
     """The squared distance from each row of the first to the same row of the second."""
-    out = np.empty(len(first), np.float32)
-    loops(reference).row_distances(*_arrays(first, second), out)
+    return listed_distances(first, second, np.arange(len(second))[:, None])[:, 0]
+
+
+def listed_distances(points: Codes, sites: Codes, listed: np.ndarray, threads: int = 1) -> np.ndarray:
+    """The squared distance from each point to the sites in its row of `listed`."""
+    out = np.empty(listed.shape, np.float32)
+    loops(reference).row_distances(
+        *_arrays(points, sites), np.ascontiguousarray(listed, np.int32), out, threads
+    )
     return out
 
 
@@ -109,6 +126,7 @@ def pairs(
     probes: Probes | None = None,
     threads: int = 1,
     own: np.ndarray | None = None,
+    screen: Screen | None = None,
 ) -> tuple[np.ndarray, ...] | None:
     """The pairs whose squared distance is below the point's limit, or None if there are more than `room`.
 
@@ -122,10 +140,17 @@ def pairs(
     order, start = probes.arranged()
     room, runs = min(room, len(points) * len(sites)), np.empty((2, len(order)), np.int64)
     point, distance = np.empty(room, np.int32), np.empty(room, np.float32)
-    arrays, limit = _arrays(points, sites[order]), np.ascontiguousarray(limit, np.float32)
+    limit = np.ascontiguousarray(limit, np.float32)
+    full = *_arrays(_NO_CODES, _NO_CODES), order[:0].astype(np.int32), limit[:0]
+    if screen:
+        full = *_arrays(points, sites), order.astype(np.int32), limit
+        points, sites, limit = screen.points, screen.sites, screen.limit.astype(np.float32)
+    arrays = _arrays(points, sites[order])
     visits = probes.visited, probes.visitor
     own = np.full(len(order), -1) if own is None else own[order].astype(np.int64)
-    count = loops(reference).pairs(*arrays, start, *visits, limit, own, *runs, point, distance, threads)
+    count = loops(reference).pairs(
+        *arrays, start, *visits, limit, *full, own, *runs, point, distance, threads
+    )
     if count < 0:
         return None
     begin, end = np.zeros((2, len(sites)), np.int64)

@@ -17,6 +17,7 @@ from medoid.greedy.settle import edges_within, rescuers
 from medoid.greedy.shortlist import Effort, hub_rows, possible_hubs, shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels.codes import Codes
+from medoid.kernels.sketches import sketched
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
@@ -72,6 +73,8 @@ def offers(
 ) -> Offers:
     opening, space = sample.demand(problem, twins)
     codes, threads, count = problem.encode(space, candidates.vectors), problem.threads, wanted.count
+    sampled, codes = sketched(opening.codes, codes, 3 * len(codes) * TUNING.merger_pairs, threads)
+    opening = replace(opening, codes=sampled)
     demand = replace(opening, loss=np.minimum(sample.rows["ceiling"], opening.loss))
     scale = opening.unit / wanted.unit
     hubs = wanted.hubs(wanted.hub / scale)

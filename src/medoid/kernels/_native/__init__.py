@@ -23,4 +23,5 @@ def loops(reference: ModuleType) -> ModuleType:
     """The loops of the kernel in use. `reference` has the same functions in NumPy."""
     end_if_stopped()
     name = kernel()
-    return reference if name == "numpy" else getattr(_loops, name)
+    _loops.use_amx(name == "amx")
+    return reference if name == "numpy" else getattr(_loops, "vnni" if name == "amx" else name)

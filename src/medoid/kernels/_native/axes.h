@@ -157,7 +157,7 @@ struct Source {
   MEDOID_INLINE void round(const Axes& axes, float* row, int32_t place, float coarser, Codes& rungs) const {
     round_row(row, rungs.code(place), rungs.width, rungs.box);
     std::fill(rungs.code(place) + rungs.width, rungs.code(place + 1), 0);
-    const float projecting = gridded.lengths[place] / coarser * axes.error() + 1e-3f;
+    const float projecting = (gridded.lengths[place] * axes.error() + Grid::kReadError) / coarser + 1e-3f;
     float squares[4] = {}, *error = &rungs.errors[place * rungs.widths.size()];
     int64_t i = 0;
     for (int32_t width : rungs.widths) {

@@ -29,14 +29,7 @@ MEDOID_INLINE Doubles to_doubles(const float* from, int half) {
 }
 MEDOID_INLINE Doubles to_doubles(const uint16_t* from, int half) { return to_doubles(to_floats(from), half); }
 
-// The sum of the lanes, folded in halves.
-template <int Stride, class Vector, int... Lane>
-MEDOID_INLINE auto fold(Vector sums, std::integer_sequence<int, Lane...> lanes) {
-  if constexpr (Stride == 0) return sums[0];
-  else return fold<Stride / 2>(sums + Vector{sums[Lane ^ Stride]...}, lanes);
-}
-
-// The same for 2 * Stride registers at once, each into a lane.
+// `fold` for 2 * Stride registers at once, each into a lane.
 template <int Stride, class Vector, int... Lane>
 MEDOID_INLINE Vector fold_each(Vector* sums, std::integer_sequence<int, Lane...> lanes) {
   if constexpr (Stride == 0) return sums[0];

@@ -12,6 +12,7 @@
 #include <memory>
 #include <numeric>
 
+#include "amx.h"
 #include "exact.h"
 
 MEDOID_BEGIN
@@ -19,7 +20,7 @@ MEDOID_BEGIN
 // AVX2 sums products of bytes in 16 bits, which leaves 7 bits for a code. Bytes are taken two words at a time.
 constexpr int kSmallBox = 63, kBox = kLanes == 8 ? kSmallBox : 127, kStepsAtOnce = sizeof(Part) == 1 ? 2 : 1;
 
-constexpr int kTilePicks = 4;  // that the screen reads at once, also at the end of the codes
+constexpr int kTilePicks = 4;  // that the screen reads at once, or with AMX kAmxRows, also at the end of the codes
 
 using Rows = std::vector<int32_t>;
 
@@ -57,7 +58,7 @@ struct Codes {
 
   Codes(int64_t count, const Rows& widths, double step, int box)
       : widths(widths), width(widths.back()), stride(divide_up(width, sizeof(Ints)) * sizeof(Ints)), step(step), box(box),
-        values(allocate((count + kTilePicks) * stride)), errors(count * widths.size()) {}
+        values(allocate((count + kAmxRows) * stride)), errors(count * widths.size()) {}
   int64_t count() const { return errors.size() / widths.size(); }
   int8_t* code(int64_t place) const { return values.get() + place * stride; }
   const float* error(int64_t place) const { return errors.data() + place * widths.size(); }  // in steps, on each rung
@@ -71,6 +72,11 @@ struct Gridded : Codes {
   Gridded(const Rows& rows, int64_t width, double step)
       : Codes(rows.size(), {int32_t(width)}, step, kBox), index(rows), lengths(rows.size()) {}
 };
+
+MEDOID_INLINE void prefetch(const void* start, int64_t bytes) {
+  for (int64_t byte = 0; byte < std::min<int64_t>(bytes, 2048); byte += 64)
+    __builtin_prefetch(static_cast<const char*>(start) + byte);
+}
 
 MEDOID_INLINE float length(const float* row, int64_t size) {
   Floats sums[4] = {};
@@ -87,7 +93,15 @@ MEDOID_INLINE float nearest_whole(float value) { return (value + 0x1.8p23f) - 0x
 
 // Clips and rounds a row that is measured in steps, and leaves in it what rounding moved.
 MEDOID_INLINE void round_row(float* __restrict row, int8_t* __restrict code, int64_t width, float box) {
-  for (int64_t i = 0; i < width; i++) {
+  int64_t i = 0;
+#if defined(MEDOID_VNNI)
+  for (; i + kLanes <= width; i += kLanes) {
+    const Floats clipped = _mm512_range_ps(load(row + i), splat(box), 2);
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(code + i), _mm512_cvtepi32_epi8(_mm512_cvtps_epi32(clipped)));
+    store(row + i, _mm512_reduce_ps(clipped, 8));
+  }
+#endif
+  for (; i < width; i++) {
     const float clipped = row[i] > box ? box : row[i] < -box ? -box : row[i];
     const float rounded = nearest_whole(clipped);
     code[i] = int32_t(rounded);
@@ -124,6 +138,10 @@ inline double step_for(double length, int64_t width, int box, double deviations)
 
 class Grid {
  public:
+  // With the centre within so many steps, `read` rounds to float32 four times. That moves a vector by less than
+  // kReadError steps, and 2^-22 of its length.
+  static constexpr float kNearCentre = 1 << 15, kReadError = 1e-2f;
+
   // Fits the grid to `rows` of the points. It is wide enough to reach the nearest of the picks `nearby`.
   template <class Stored>
   Grid(const Vectors<Stored>& points, const Rows& rows, const Vectors<Stored>& picks, const Rows& nearby)
@@ -142,6 +160,8 @@ class Grid {
     for (int32_t pick : nearby) to_pick = std::min(to_pick, from_centre(picks, pick));
     radius_ = std::max({quantile(values, 0.9), to_pick, 1e-100});
     step_ = step_for(radius_, width_, kBox, 3);
+    if (std::inner_product(centre_.begin(), centre_.end(), centre_.begin(), 0.0) < kNearCentre * kNearCentre * step_ * step_)
+      for (double place : centre_) centre_in_steps_.push_back(place / step_);
   }
 
   // About nine in ten of the points lie within this distance of the centre.
@@ -157,13 +177,14 @@ class Grid {
       float* row = buffer.data();
       for (int64_t task; tasks.next(task);)
         for (int64_t place = task * kRows; place < std::min(count, (task + 1) * kRows); place++) {
+          prefetch(vectors.row(rows[std::min(place + 2, count - 1)]), dim_ * sizeof(Stored));
           read(vectors, rows[place], row);
           std::fill(row + dim_, row + width_, 0);
           const float size = out.lengths[place] = length(row, width_);
           mixer_.mix(row);
           round_row(row, out.code(place), width_, kBox);
           std::fill(out.code(place) + width_, out.code(place) + out.stride, 0);
-          out.errors[place] = length(row, width_) * 1.001f + size * Mixer::kError + 1e-3f;
+          out.errors[place] = length(row, width_) * 1.001f + size * Mixer::kError + kReadError;
         }
     });
     return out;
@@ -173,12 +194,18 @@ class Grid {
   template <class Stored>
   MEDOID_INLINE void read(const Vectors<Stored>& vectors, int32_t index, float* row) const {
     const int64_t dim = dim_;
-    const float* from = floats(vectors.row(index), dim, row);
-    const double* __restrict centre = centre_.data();
     const double factor = vectors.factor(index), per_step = 1 / step_;
-    // This first, wider box keeps an outlier's float32 rounding small.
-    const float outer = 128 * std::sqrt(float(width_));
-    MEDOID_PRAGMA(GCC ivdep) for (int64_t i = 0; i < dim; i++) {
+    const Stored* const stored = vectors.row(index);
+    const float outer = outer_;
+    int64_t done = 0;
+    if (const double scale = factor * per_step; !centre_in_steps_.empty() && 1e-30 < scale && scale < 1e30)
+      for (const float* centre = centre_in_steps_.data(); done + kLanes <= dim; done += kLanes) {
+        const Floats offset = to_floats(stored + done) * float(scale) - load(centre + done);
+        store(row + done, lesser(greater(offset, splat(-outer)), splat(outer)));
+      }
+    const float* from = floats(stored + done, dim - done, row + done) - done;
+    const double* __restrict centre = centre_.data();
+    MEDOID_PRAGMA(GCC ivdep) for (int64_t i = done; i < dim; i++) {
       const float offset = float((from[i] * factor - centre[i]) * per_step);
       row[i] = offset > outer ? outer : offset < -outer ? -outer : offset;
     }
@@ -198,6 +225,8 @@ class Grid {
   int64_t dim_, width_;
   Mixer mixer_;
   Aligned<double> centre_;
+  Aligned<float> centre_in_steps_;  // none if it is too far away for float32
+  const float outer_ = 128 * std::sqrt(float(width_));  // a first, wider box, which keeps an outlier's float32 rounding small
   double radius_, step_;
 };
 

@@ -47,7 +47,7 @@ constexpr int kShift = kWordParts == 4 ? kBox + 1 : 0;
 // rungs, and only those can be checked.
 struct Picks {
   const Codes& codes;
-  const int64_t first, last, rows = last - first + kTilePicks, stride = codes.stride / kWordParts;
+  const int64_t first, last, rows = last - first + kAmxRows, stride = codes.stride / kWordParts;
   const bool paired = pairing_pays() && codes.box == kSmallBox, crossed = codes.width <= kMostCrossed;
   Rows ends{0};  // of each level, in words
   int levels, lowest;

@@ -106,11 +106,16 @@ struct Marks {
   }
 };
 
-// Adds the squared gaps between a register of each of two codes, in shares among the lanes. Small codes have 7 bits.
-template <bool Small>
-MEDOID_INLINE Ints add_squared_gaps(Ints sum, const int8_t* x, const int8_t* s) {
+// What is summed for a pair: the squared gaps between codes of 8 or of 7 bits, or with VNNI a tile's products.
+enum class Form { kGaps, kSmallGaps, kProducts };
+
+// Adds that for a register of each of two codes, in shares among the lanes.
+template <Form Sum>
+MEDOID_INLINE Ints add_register(Ints sum, const int8_t* x, const int8_t* s) {
 #if defined(MEDOID_VNNI)
+  constexpr bool Small = Sum == Form::kSmallGaps;
   const __m512i a = _mm512_load_si512(x), b = _mm512_load_si512(s);
+  if (Sum == Form::kProducts) return multiply_add(sum, (Ints)(in_parts(kBox + 1) - (Parts)a), (Ints)b);
   const Ints gap = (Ints)(Small ? _mm512_abs_epi8(_mm512_sub_epi8(a, b))
                                 : _mm512_sub_epi8(_mm512_max_epi8(a, b), _mm512_min_epi8(a, b)));
   // Otherwise a gap needs all 8 bits, and one side of a product has a sign: g * g = g * (g - 128) - g * -128.
@@ -134,17 +139,17 @@ struct Pair {
   int32_t term;
 };
 
-// A bit for each of kLanes pairs of codes: whether their squared distance and their term add up to less than 0.
-template <bool Small, class PairAt>
+// A bit for each of kLanes pairs of codes: whether their sum and their term add up to less than 0.
+template <Form Sum, class PairAt>
 MEDOID_INLINE unsigned near_pairs(int64_t stride, PairAt pair_at) {
   Pair pairs[kLanes];
   Ints sums[kLanes];
   MEDOID_UNROLL for (int i = 0; i < kLanes; i++) {
     const auto [x, s, term] = pair_at(i);
-    pairs[i].x = x, pairs[i].s = s, sums[i] = add_squared_gaps<Small>(Ints{term}, x, s);
+    pairs[i].x = x, pairs[i].s = s, sums[i] = add_register<Sum>(Ints{term}, x, s);
   }
   for (int64_t at = sizeof(Ints); at < stride; at += sizeof(Ints))
-    MEDOID_UNROLL for (int i = 0; i < kLanes; i++) sums[i] = add_squared_gaps<Small>(sums[i], pairs[i].x + at, pairs[i].s + at);
+    MEDOID_UNROLL for (int i = 0; i < kLanes; i++) sums[i] = add_register<Sum>(sums[i], pairs[i].x + at, pairs[i].s + at);
   return negative(fold_each<kLanes / 2>(sums, std::make_integer_sequence<int, kLanes>{}));
 }
 

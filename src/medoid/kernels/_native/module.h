@@ -131,6 +131,9 @@ void parallel(int64_t count, int threads, Worker worker) {
   if (failure) std::rethrow_exception(failure);
 }
 
+// Whether the VNNI loops multiply with AMX. It may change at any time, as it changes no result.
+inline std::atomic<bool> uses_amx{false};
+
 // Declaring one of these adds functions to the submodule of an instruction set: see MEDOID_BIND.
 struct Binding {
   Binding(const char* instruction_set, void (*bind)(nb::module_&));

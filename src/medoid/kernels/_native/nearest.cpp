@@ -182,20 +182,23 @@ void gains(In<Code, 2> site_values, In<float> site_scale, In<float> site_norm, I
   scan<Gains>(sites, rows, threads, limit.data(), slope.data(), float(span), out.data());
 }
 
+// From each row to those of the others that are `listed` for it.
 template <class Code>
 void row_distances(In<Code, 2> values, In<float> scale, In<float> norm, In<Code, 2> other_values, In<float> other_scale,
-                   In<float> other_norm, Out<float> out) {
+                   In<float> other_norm, In<int32_t, 2> listed, Out<float, 2> out, int threads) {
+  constexpr int64_t kRows = 4096;
   const Codes<Code> a(values, scale, norm), b(other_values, other_scale, other_norm);
-  require(a.rows == b.rows && a.width == b.width && int64_t(out.size()) == a.rows, "wrong shape");
-  for (int64_t row = 0; row < a.rows; row++) {
-    const Code *x = a.row(row), *y = b.row(row);
-    std::conditional_t<kQuantised<Code>, int32_t, float> sum = 0;
-    for (int64_t i = 0; i < a.width; i++) sum += kQuantised<Code> ? x[i] * y[i] : (x[i] - y[i]) * (x[i] - y[i]);
-    if constexpr (kQuantised<Code>)
-      out(row) = std::max(0.0f, (a.norm[row] + b.norm[row]) - float(sum) * (a.scale[row] * (2 * b.scale[row])));
-    else
-      out(row) = sum;
-  }
+  const int64_t each = listed.shape(1);
+  require(int64_t(listed.shape(0)) == a.rows && a.width == b.width && out.size() == listed.size(), "wrong shape");
+  require(within(listed.data(), listed.size(), 0, b.rows), "no such row");
+  parallel(divide_up(a.rows, kRows), threads, [&](Tasks& tasks) {
+    for (int64_t task; tasks.next(task);)
+      for (int64_t row = task * kRows; row < std::min(a.rows, (task + 1) * kRows); row++)
+        for (int64_t i = row * each; i < (row + 1) * each; i++) {
+          b.prefetch(listed.data()[std::min(i + 4, a.rows * each - 1)]);
+          out.data()[i] = pair_distance(a, row, b, listed.data()[i]);
+        }
+  });
 }
 
 MEDOID_END

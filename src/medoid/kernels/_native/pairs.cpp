@@ -6,6 +6,7 @@
 MEDOID_BEGIN
 
 constexpr int kAhead = 64;  // visits between a prefetch and its use
+constexpr int kSiftedAtOnce = 4096;
 
 // Who meets whom. Sites are sorted by cell, and in visit i the point `visitor[i]` meets the cell `visited[i]`.
 struct Meetings {
@@ -110,10 +111,10 @@ struct Sheet {
   }
 };
 
-// Stops early once there are more than `room` pairs.
-template <class Code>
+// Stops early once there are more than `room` pairs. `sift(first)` may drop some of those from the first on.
+template <class Code, class Sift>
 void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, const int32_t* visitors, int64_t count,
-            const Facts* facts, int64_t room, Found& found) {
+            const Facts* facts, int64_t room, Found& found, Sift sift) {
   const Code* const values = strip.codes.values;
   const int64_t width = strip.codes.width;
   panel.fill(From{run.first}, run.count);
@@ -121,13 +122,18 @@ void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, co
   for (int lane = run.count; lane % kBlock; lane++) panel.hide(lane);
   Sheet sheet;
   int32_t last[kStrip + kAhead];  // the last visitors, of which the very last repeats
-  found.count = 0;
-  for (int64_t at = 0; at < count && found.count <= room; at += kStrip) {
+  int64_t sifted = found.count = 0;
+  for (int64_t at = 0; at < count && sifted <= room; at += kStrip) {
     const int32_t* next = visitors + at;
     if (at + kStrip + kAhead > count) {
       for (int i = 0; i < kStrip + kAhead; i++) last[i] = visitors[std::min(at + i, count - 1)];
       next = last;
     }
+    const auto row = [&](int i) MEDOID_LAMBDA {
+      int64_t point = next[i];
+      __asm__("" : "+r"(point));  // or GCC 12 computes the addresses in vectors, at more cost
+      return std::pair(values + point * width, facts + point);
+    };
     const Code* rows[kStrip];
     MEDOID_UNROLL for (int i = 0; i < kStrip; i++) rows[i] = values + next[i] * width, strip.facts[i] = facts[next[i]];
     strip.set(rows);
@@ -149,17 +155,43 @@ void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, co
     while (first + kLanes < run.count) tile(std::integral_constant<int, 2>{});
     if (first < run.count) tile(std::integral_constant<int, 1>{});
     if (sheet.tiles * kBlock + run.count > Sheet::kTiles * kBlock) sheet.collect(found);
+    if (found.count > sifted + kSiftedAtOnce) sift(sifted), sifted = found.count;
   }
-  sheet.collect(found);
+  sheet.collect(found), sift(sifted);
+}
+
+// Measures the pairs from the `first` on again on other codes, and keeps those within the limit.
+void measure_again(const Codes<int8_t>& points, const Codes<int8_t>& sites, const int32_t* site_rows, const float* limit,
+                   Found& found, int64_t first) {
+  Found::Pair* const pairs = found.pairs.data();
+  uint8_t* const lanes = found.lanes.data();
+  int64_t kept = first;
+  for (int64_t i = first, ahead = first, count = found.count; i < count;) {
+    for (int rows = 0; rows < (i > first ? 1 : 8) && ahead < count; rows++) {
+      const int32_t later = pairs[ahead].point;
+      points.prefetch(later), __builtin_prefetch(limit + later);
+      while (++ahead < count && pairs[ahead].point == later) {}
+    }
+    for (const int32_t point = pairs[i].point; i < count && pairs[i].point == point; i++) {
+      const float distance = pair_distance(points, point, sites, site_rows[lanes[i]]);
+      pairs[kept] = {point, distance}, lanes[kept] = lanes[i];
+      kept += distance < limit[point];
+    }
+  }
+  found.count = kept;
 }
 
 // The pairs that are nearer than the point's limit. Site s gets the places from begin[s] up to end[s], in order
 // of point. Returns how many pairs there are, or -1 if they do not fit. `own` names a point for each site, and is given
 // the place of that pair, or -1.
+// Unless `full_limit` is empty, those codes only screen the pairs, and the full ones decide. There site s has the row
+// full_rows[s].
 template <class Code>
 int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_norm, In<Code, 2> site_values,
               In<float> site_scale, In<float> site_norm, In<int64_t> cell_start, In<int32_t> visited,
-              In<int32_t> visitor, In<float> limit, Out<int64_t> own, Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out,
+              In<int32_t> visitor, In<float> limit, In<int8_t, 2> full_values, In<float> full_scale, In<float> full_norm,
+              In<int8_t, 2> full_site_values, In<float> full_site_scale, In<float> full_site_norm, In<int32_t> full_rows,
+              In<float> full_limit, Out<int64_t> own, Out<int64_t> begin, Out<int64_t> end, Out<int32_t> point_out,
               Out<float> distance_out, int threads) {
   const Codes<Code> points(point_values, point_scale, point_norm), sites(site_values, site_scale, site_norm);
   const int64_t room = point_out.size();
@@ -167,6 +199,11 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
   require(int64_t(limit.size()) == points.rows, "one limit for each point");
   require(int64_t(begin.size()) == sites.rows && end.size() == begin.size() && own.size() == begin.size() &&
               distance_out.size() == point_out.size(), "wrong output shape");
+  const Codes<int8_t> full(full_values, full_scale, full_norm), full_sites(full_site_values, full_site_scale, full_site_norm);
+  const bool is_screen = full_limit.size();
+  require(!is_screen || (full_limit.size() == limit.size() && full.rows == points.rows && full.width == full_sites.width &&
+                         full_rows.size() == begin.size() && within(full_rows.data(), sites.rows, 0, full_sites.rows)),
+          "wrong full codes");
   const Meetings meetings(cell_start, visited, visitor, points.rows, sites.rows, panel_rows(sites.rows, threads));
 
   Aligned<Facts> facts(points.rows);
@@ -180,7 +217,9 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
     for (int64_t task; tasks.next(task);) {
       const Meetings::Run run = meetings.runs[task];
       const int32_t* visitors = meetings.begin(run);
-      search(run, panel, strip, visitors, meetings.end(run) - visitors, facts.data(), room - used, found);
+      search(run, panel, strip, visitors, meetings.end(run) - visitors, facts.data(), room - used, found, [&](int64_t first) {
+        if (is_screen) measure_again(full, full_sites, full_rows.data() + run.first, full_limit.data(), found, first);
+      });
       int64_t at = used.fetch_add(found.count);
       if (at + found.count > room) return tasks.cancel();
 

@@ -8,11 +8,6 @@ MEDOID_BEGIN
 // kTilePicks picks against kTileVectors registers of points is what the registers hold.
 constexpr int kTileVectors = kLanes == 16 ? 4 : 2, kTilePoints = kTileVectors * kLanes, kMostRun = 512;
 
-MEDOID_INLINE void prefetch(const void* start, int64_t bytes) {
-  for (int64_t byte = 0; byte < std::min<int64_t>(bytes, 2048); byte += 64)
-    __builtin_prefetch(static_cast<const char*>(start) + byte);
-}
-
 #define MEDOID_EACH_SUM MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++) MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++)
 
 struct Tile {
@@ -66,7 +61,12 @@ struct Tile {
   }
 
   // Sets bit pick * kTilePoints + lane of the `marks` if that pair is below the bar, for `count` picks from `first` on.
-  MEDOID_INLINE void mark(int64_t first, int count, int32_t* marks) const {
+  MEDOID_INLINE void mark(int64_t first, int count, int32_t* marks, const Amx& amx) const {
+#if defined(MEDOID_VNNI)
+    // Only the last level is followed by zeros.
+    if (amx.is_on && count > kTilePicks && (level + 1 == picks.levels || picks.ends[level] % kAmxWords == 0))
+      return advance_by_amx(first, count, marks);
+#endif
 #if defined(MEDOID_AVX2)
     if (picks.crossed) return advance_crossed(first, count, marks);
     Ints kept[kMostRun * kTileVectors];
@@ -82,10 +82,11 @@ struct Tile {
 #endif
   }
 
+  MEDOID_INLINE int32_t* terms(int level) const { return words + (picks.ends.back() + level) * kTilePoints; }
+
  private:
   static constexpr int32_t kHighest = 1 << 29;  // beyond any sum, and still in range when doubled
 
-  MEDOID_INLINE int32_t* terms(int level) const { return words + (picks.ends.back() + level) * kTilePoints; }
   MEDOID_INLINE int32_t* errors(int level) const { return terms(picks.levels + level); }
 
   template <int Paired>
@@ -147,6 +148,26 @@ struct Tile {
         store_signs(reinterpret_cast<uint8_t*>(marks) + pick * (kTilePoints / 8) + i * kLanes / 8, sums + i);
     }
   }
+
+#if defined(MEDOID_VNNI)
+  // Some picks' sums are compared while the next picks are multiplied.
+  __attribute__((noinline)) void advance_by_amx(int64_t first, int count, int32_t* marks) const {
+    const int64_t stride = picks.stride, stop = picks.ends[level];
+    const int32_t *const points = words, *rows = picks.words(first), *term = &picks.terms[level * picks.rows + first - picks.first];
+    volatile uint16_t* to = reinterpret_cast<uint16_t*>(marks);
+    alignas(64) int32_t sums[kAmxRows * kTilePoints];
+    Ints bars[kTileVectors];
+    MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) bars[v] = bar(v * kLanes, level) - load(terms(level) + v * kLanes);
+    Amx::start(rows, stride, points, stop);
+    for (int pick = 0; pick < count; pick += kAmxRows) {
+      Amx::take(sums);
+      if (pick + kAmxRows < count) Amx::start(rows += kAmxRows * stride, stride, points, stop);
+      MEDOID_UNROLL for (int i = 0; i < kAmxRows; i++)
+        MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++)
+          *to++ = _mm512_cmplt_epi32_mask((__m512i)(load(sums + i * kTilePoints + v * kLanes) + term[pick + i]), (__m512i)bars[v]);
+    }
+  }
+#endif
 
 #if defined(MEDOID_AVX2)
   // For each of the 16 lanes of two registers, or else for its Neighbour: the low Half, the high, or each in turn.

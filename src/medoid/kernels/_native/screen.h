@@ -18,17 +18,17 @@ struct Visitor {
   Hit* sift(const int32_t*, Hit*, Hit* end) const { return end; }
 };
 
-// Costs are in dimensions of one screened pair, which take longer without VNNI.
-constexpr double kSlowerWork = kLanes == 16 ? 1 : 0.4;
-inline double check_cost(int64_t width) { return kSlowerWork * (300 + 20 * width); }
+// Costs are in dimensions of one screened pair, which take longer without VNNI, and less with AMX.
+inline double slower_work() { return has_amx() ? 2.5 : kLanes == 16 ? 1 : 0.4; }
+inline double check_cost(int64_t width) { return slower_work() * (300 + 20 * width); }
 
 // One thread's working set: a batch of points that stays in cache while the picks stream past.
 class Screen {
  public:
   Screen(const Codes& points, const Picks& picks, int64_t batch)
       : points_(points), picks_(picks), has_rungs_(picks.lowest + 1 < picks.levels),
-        longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kTilePicks * picks.ends.back()), 1, kMostRun / kTilePicks) * kTilePicks),
-        words_(batch / kTilePoints * Tile::size(picks)), reaches_(batch),
+        longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kAmxRows * picks.ends.back()), 1, kMostRun / kAmxRows) * kAmxRows),
+        words_(batch / kTilePoints * Tile::size(picks) + kAmxWords * kTilePoints), reaches_(batch),
         hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.last - picks.first) * kTilePoints]) {
     for (int64_t i = 0; i < batch / kTilePoints; i++)
       tiles_.push_back({picks, &words_[i * Tile::size(picks)], &reaches_[i * kTilePoints], (picks.lowest + picks.levels) / 2, {}});
@@ -97,10 +97,11 @@ class Screen {
     Tile& tile = tiles_[lane / kTilePoints];
     const int last = picks_.levels - 1, pairs = count * kTilePoints;
     const auto add = [&](uint32_t pair) { *hits++ = {int32_t(lane + pair % kTilePoints), int32_t(first + pair / kTilePoints)}; };
-    tile.mark(first, count, marks_.words);
+    tile.mark(first, count, marks_.words, amx_);
     if (!has_rungs_) return marks_.each_set(pairs, add), hits;
     const int listed = marks_.list(pairs, listed_);
-    const int kept = points_.box == kSmallBox ? check<true>(tile, first, listed) : check<false>(tile, first, listed);
+    const int kept = points_.box == kSmallBox ? check<Form::kSmallGaps>(tile, first, listed)
+                                              : check<kLanes == 16 ? Form::kProducts : Form::kGaps>(tile, first, listed);
     std::for_each(listed_, listed_ + kept, add);
 
     // The next run goes a level further, or less far, if that would be cheaper. Both costs are in dimensions.
@@ -113,18 +114,21 @@ class Screen {
   }
 
   // Keeps the listed pairs that pass the last level too, and returns how many.
-  template <bool Small>
+  template <Form Sum>
   __attribute__((noinline)) int check(const Tile& tile, int64_t first, int listed) {
     const int8_t* const picks = picks_.codes.code(first);
     const int64_t stride = points_.stride;
     int32_t terms[kTilePoints], kept = 0;
-    for (int lane = 0; lane < kTilePoints; lane += kLanes) store(terms + lane, -2 * tile.bar(lane, picks_.levels - 1));
+    const int last = picks_.levels - 1;
+    const int32_t* their_terms = &picks_.terms[last * picks_.rows + first - picks_.first];
+    for (int lane = 0; lane < kTilePoints; lane += kLanes)
+      store(terms + lane, Sum == Form::kProducts ? load(tile.terms(last) + lane) - tile.bar(lane, last) : -2 * tile.bar(lane, last));
     store(listed_ + listed, Ints{});
     for (int next = 0; next < listed; next += kLanes) {
       const int32_t* pairs = listed_ + next;
-      unsigned near = near_pairs<Small>(stride, [&](int i) MEDOID_LAMBDA {
-        const uint64_t pair = uint32_t(pairs[i]), lane = pair % kTilePoints;
-        return Pair{tile.codes[lane], picks + pair / kTilePoints * stride, terms[lane]};
+      unsigned near = near_pairs<Sum>(stride, [&](int i) MEDOID_LAMBDA {
+        const uint64_t pair = uint32_t(pairs[i]), lane = pair % kTilePoints, pick = pair / kTilePoints;
+        return Pair{tile.codes[lane], picks + pick * stride, terms[lane] + (Sum == Form::kProducts ? their_terms[pick] : 0)};
       });
       for (near &= (1u << std::min(listed - next, kLanes)) - 1; near; near &= near - 1)
         listed_[kept++] = pairs[__builtin_ctz(near)];
@@ -148,6 +152,7 @@ class Screen {
   const Codes& points_;
   const Picks& picks_;
   const bool has_rungs_;
+  const Amx amx_{!picks_.paired, kAmxRows};
   const double per_step_ = 1 / points_.step;
   const int64_t longest_run_;
   Aligned<int32_t> words_;

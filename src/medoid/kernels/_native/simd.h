@@ -81,6 +81,13 @@ MEDOID_INLINE Ints splat(int32_t value) { return value - Ints{}; }
 #define MEDOID_SHUFFLE(a, b, ...) __builtin_shuffle(a, b, decltype((a) < (b)){__VA_ARGS__})
 #endif
 
+// The sum of the lanes, folded in halves.
+template <int Stride, class Vector, int... Lane>
+MEDOID_INLINE auto fold(Vector sums, std::integer_sequence<int, Lane...> lanes) {
+  if constexpr (Stride == 0) return sums[0];
+  else return fold<Stride / 2>(sums + Vector{sums[Lane ^ Stride]...}, lanes);
+}
+
 // Swaps the blocks of Stride lanes that lie off the diagonal, and then smaller ones.
 template <int Stride, int... Lane>
 MEDOID_INLINE void transpose(Ints (&rows)[kLanes], std::integer_sequence<int, Lane...> lanes) {

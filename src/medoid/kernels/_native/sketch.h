@@ -9,7 +9,7 @@
 
 MEDOID_BEGIN
 
-inline double hit_cost(int64_t width) { return kSlowerWork * (3000 + 15 * width); }
+inline double hit_cost(int64_t width) { return slower_work() * (3000 + 15 * width); }
 
 // Which widths would pay, judged by some points' distances to some picks on the first axes.
 class Trial {
@@ -68,7 +68,7 @@ class Trial {
 
   // For each pair: projecting, and setting up each stage, during which other threads wait.
   static double overhead(int64_t width, int64_t full, double points, double picks, int threads) {
-    return kSlowerWork * (kRowCost * threads + kProjectionCost * width * full) * (1 / points + 1 / picks);
+    return slower_work() * (kRowCost * threads + kProjectionCost * width * full) * (1 / points + 1 / picks);
   }
 
  private:
@@ -83,8 +83,8 @@ class Sketch {
                                                const Source<Stored>& picks, int64_t first, int threads,
                                                MakeJudge make_judge) {
     const int64_t last = picks.gridded.count(), ahead = last - first, full = points.gridded.width;
-    const int64_t unit = std::max<int64_t>(full / 192, 1) * 8, rungs = columns.shape(1) / unit;
-    if (!rungs || std::min<int64_t>(ahead, open.size()) < Trial::kPicks) return nullptr;
+    const int64_t unit = has_amx() ? 4 * kAmxWords : std::max<int64_t>(full / 192, 1) * 8, rungs = columns.shape(1) / unit;
+    if (!rungs || unit >= full || std::min<int64_t>(ahead, open.size()) < Trial::kPicks) return nullptr;
     if (double(open.size()) * ahead < kTrialPairs * rungs * unit) return nullptr;
     if (Trial::overhead(unit, full, open.size(), ahead, threads) > 0.8 * full) return nullptr;
 
@@ -188,7 +188,7 @@ class Sketch {
       const int64_t stride = points.stride;
       Hit* kept = hits;
       for (int64_t next = 0; next < count; next += kLanes) {
-        const unsigned near = near_pairs<kBox == kSmallBox>(stride, [&](int i) MEDOID_LAMBDA {
+        const unsigned near = near_pairs<kBox == kSmallBox ? Form::kSmallGaps : Form::kGaps>(stride, [&](int i) MEDOID_LAMBDA {
           const Hit hit = hits[std::min(next + i, count - 1)];
           const int32_t place = places[hit.lane];
           return Pair{point_codes + place * stride, pick_codes + hit.pick * stride, ~states[place].limit};

@@ -3,7 +3,7 @@
 // A panel is transposed so that each SIMD lane holds one of its rows, and stays in cache while strips stream
 // past it. No sum crosses lanes, so the lane count cannot change a bit of any result.
 #pragma once
-#include "simd.h"
+#include "amx.h"
 
 namespace medoid {
 
@@ -33,6 +33,10 @@ struct Codes {
   Codes(const Code* values, const float* scale, const float* norm, int64_t rows, int64_t width)
       : values(values), scale(scale), norm(norm), rows(rows), width(width) {}
   const Code* row(int64_t index) const { return values + index * width; }
+  __attribute__((always_inline)) void prefetch(int64_t index) const {
+    for (int64_t i = 0; i < width; i += 64 / sizeof(Code)) __builtin_prefetch(row(index) + i, 0, 2);
+    __builtin_prefetch(row(index + 1) - 1, 0, 2), __builtin_prefetch(scale + index), __builtin_prefetch(norm + index);
+  }
 };
 
 }  // namespace medoid
@@ -73,6 +77,7 @@ struct Strip {
   const int64_t steps;  // words in a row
   Aligned<PartOf<Code>> parts;
   const bool paired = kQuantised<Code> && can_pair(codes.width) && pairing_pays();
+  const Amx amx{kQuantised<Code> && can_pair(codes.width) && !paired, kStrip};  // a single span gains nothing
   Facts facts[kStrip];
   int32_t bias[kStrip];  // takes a paired row's own term out again
 
@@ -178,6 +183,31 @@ struct Panel {
   }
 };
 
+// One pair alone, with the bits that a tile gives it, but not below 0.
+template <class Code>
+MEDOID_INLINE float pair_distance(const Codes<Code>& a, int64_t row, const Codes<Code>& b, int64_t other) {
+  const Code *x = a.row(row), *y = b.row(other);
+  std::conditional_t<kQuantised<Code>, int32_t, float> sum = 0;
+  int64_t i = 0;
+  if constexpr (kQuantised<Code> && kShift) {
+    Ints sums{}, shifts{};
+    for (; i + 4 * kLanes <= a.width; i += 4 * kLanes) {
+      const Ints u = load(reinterpret_cast<const int32_t*>(x + i)), v = load(reinterpret_cast<const int32_t*>(y + i));
+#if defined(MEDOID_AVX2)
+      sums += join_halves((Ints)_mm256_maddubs_epi16(_mm256_abs_epi8((__m256i)u), _mm256_sign_epi8((__m256i)v, (__m256i)u)));
+#else
+      sums = multiply_add(sums, u ^ (Ints)in_parts(128), v), shifts = multiply_add(shifts, (Ints)in_parts(128), v);
+#endif
+    }
+    sum = fold<kLanes / 2>(sums - shifts, std::make_integer_sequence<int, kLanes>{});
+  }
+  for (; i < a.width; i++) sum += kQuantised<Code> ? x[i] * y[i] : (x[i] - y[i]) * (x[i] - y[i]);
+  if constexpr (kQuantised<Code>)
+    return std::max(0.0f, (a.norm[row] + b.norm[other]) - float(sum) * (a.scale[row] * (2 * b.scale[other])));
+  else
+    return sum;
+}
+
 #define MEDOID_EACH_DOT MEDOID_UNROLL for (int i = 0; i < kStrip; i++) MEDOID_UNROLL for (int half = 0; half < Halves; half++)
 
 // distance[i][half]: of strip row i to the panel rows from `first + half * kLanes` on. They are symmetric to the bit,
@@ -224,6 +254,13 @@ MEDOID_INLINE void distance_tile(const Panel<int8_t>& panel, int first, const St
                                        : multiply_add(multiply_add(dot[i][half], one, even[half]), other, odd[half]);
       }
     } while ((step += 2) < steps);
+#if defined(MEDOID_VNNI)
+  } else if (strip.amx.is_on) {
+    alignas(64) int32_t sums[kStrip * kBlock];
+    Amx::multiply_strip(rows, block, steps, sums);
+    for (; step < steps; step += kLineSteps) at_line(step * 4);
+    MEDOID_EACH_DOT dot[i][half] += load(sums + i * kBlock + half * kLanes);
+#endif
   } else {
     do add_line();
     while (step < steps);

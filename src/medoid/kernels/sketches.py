@@ -1,0 +1,99 @@
+"""Narrow twins of long codes. A search meets most pairs only there, and measures the few near ones in full.
+
+So every distance that it reports is true, and it misses only a few faint pairs. journal/sketches.md has the trials.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from medoid.kernels import search
+from medoid.kernels.axes import WIDTHS, main_axes, narrowed
+from medoid.kernels.codes import Codes, Sketch, spread
+from medoid.kernels.search import Probes, Screen
+
+_LEAST_WORK = 1 << 35  # pairs times dimensions that pay for the axes and the trial
+_FITTED_ROWS, _ROUNDS, _MOST_AXES = 4096, 2, 256
+_LEAST_AXES = 128  # cells on 64 lose up to 0.008 of the gain
+_TRIAL_ROWS, _TRIAL_SITES, _NEIGHBOURS = 256, 2048, 4
+_RECALL = 0.95  # of the pairs at a row's very limit, which gain nothing. Nearer ones are far surer
+_EDGE_SHARE = 1 / 200  # of the pairs in a usual search
+
+
+def sketched(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Codes]:
+    """Both with sketches, if a trial says that searches of so many pairs in all would gain."""
+    dim, count = sites.values.shape[1], len(sites) + len(rows) * (rows is not sites)
+    is_short = pairs * dim < _LEAST_WORK or min(len(rows), len(sites)) < _TRIAL_SITES
+    if is_short or dim < 3 * _LEAST_AXES or sites.values.dtype != np.int8 or sites.sketch:
+        return [rows, sites]
+    axes = main_axes(_spread(sites, _FITTED_ROWS), min(dim // 3, _MOST_AXES), _ROUNDS)
+    tried, others = _spread(rows, _TRIAL_ROWS), _spread(sites[1:], _TRIAL_SITES)
+    near, distance = search.top(tried, others, _NEIGHBOURS, threads)
+    best, least = None, 0.75 * (dim + 64)
+    for width in (width for width in WIDTHS if _LEAST_AXES <= width <= len(axes) and distance.any()):
+        seen = search.distances(*(narrowed(each, axes[:width], threads) for each in (tried, others)))
+        shares = np.sort(
+            np.take_along_axis(seen, near, 1)[distance > 0] / distance[distance > 0].astype(float)
+        )
+        most = shares[int(_RECALL * len(shares))]
+        passing = np.count_nonzero(seen <= most * distance[:, -1:]) / distance.size * _EDGE_SHARE
+        cost = width + 64 + passing * _pair_cost(dim) + (width + 64) * dim * count / pairs
+        if cost < least:
+            best, least = Sketch(axes[:0], axes[:width], float(most)), cost
+    if best is None:
+        return [rows, sites]
+    twin = replace(sites, sketch=replace(best, codes=narrow(sites, best, threads)))
+    return [
+        twin if rows is sites else replace(rows, sketch=replace(best, codes=narrow(rows, best, threads))),
+        twin,
+    ]
+
+
+def narrow(codes: Codes, sketch: Sketch | None, threads: int) -> Codes:
+    """As that sketch's rows are, if there is one."""
+    if sketch is None:
+        return codes
+    if codes.sketch and codes.sketch.axes is sketch.axes:
+        return codes.sketch.codes
+    return narrowed(codes, sketch.axes, threads)
+
+
+def screen(points: Codes, sites: Codes, limit: np.ndarray, probes: Probes | None) -> Screen | None:
+    """For `search.pairs`, unless too many would pass."""
+    if not (sketch := points.sketch) or (pairs := _pairs(points, sites, probes)) < 1 << 20:
+        return None
+    others, limit = narrow(sites, sketch, 1), limit * np.float32(sketch.stretch)
+    tried = spread(np.arange(len(points)), _TRIAL_ROWS)
+    passes = search.distances(others[spread(np.arange(len(sites)), 1021)], sketch.codes[tried]) < limit[tried]
+    # About half of those lie in cells that are visited.
+    passing = np.count_nonzero(passes) / passes.size * max(len(points) * len(sites) / 2, pairs)
+    dim, width = points.values.shape[1], len(sketch.axes)
+    return Screen(sketch.codes, others, limit) if passing * _pair_cost(dim) < pairs * (dim - width) else None
+
+
+def top(
+    points: Codes, sites: Codes, count: int, threads: int, probes: Probes | None
+) -> tuple[np.ndarray, np.ndarray]:
+    """As `search.top`, but it may miss a site that is only a little nearer than others."""
+    sketch, dim, listed = points.sketch, points.values.shape[1], 2 * count + 1
+    saved = _pairs(points, sites, probes) * (dim - len(sketch.axes)) if sketch else 0
+    if not sketch or saved <= 2 * listed * len(points) * _pair_cost(dim):
+        return search.top(points, sites, count, threads, probes)
+    index = search.top(sketch.codes, narrow(sites, sketch, threads), listed, threads, probes)[0]
+    distance = search.listed_distances(points, sites, np.maximum(index, 0), threads)
+    distance[index < 0] = np.inf
+    order = distance.argsort(axis=1, kind="stable")[:, :count]
+    return np.take_along_axis(index, order, 1), np.take_along_axis(distance, order, 1)
+
+
+def _pair_cost(dim: int) -> int:
+    """Of measuring one pair by itself, in dimensions of a pair in a tile. Most of it is waiting for memory."""
+    return 2000 + 8 * dim
+
+
+def _pairs(points: Codes, sites: Codes, probes: Probes | None) -> float:
+    return len(sites) * (len(probes.visited) / probes.cells if probes else len(points))
+
+
+def _spread(codes: Codes, count: int) -> Codes:
+    return codes[spread(np.arange(len(codes)), count)]

@@ -1,0 +1,53 @@
+import numpy as np
+import pytest
+
+from medoid.kernels import search, sketches
+from medoid.kernels._native import KERNELS
+from medoid.kernels.codes import Space
+
+MANY_PAIRS = 1e9
+
+
+def encoded(vectors):
+    codes = Space.around(vectors, True).encode(vectors)
+    return codes[:2500], codes[2500:]
+
+
+@pytest.fixture(scope="module")
+def topics():
+    rng = np.random.default_rng(0)
+    vectors = rng.normal(size=(600, 452))[rng.integers(600, size=6500)] + 0.7 * rng.normal(size=(6500, 452))
+    rows, sites = sketches.sketched(*encoded(vectors / np.sqrt(4 + np.arange(452))), MANY_PAIRS, 2)
+    assert rows.sketch and sites.sketch
+    return rows, sites[np.arange(len(sites))[::-1]]
+
+
+def edges(rows, sites, limit, screen, threads=1):
+    begin, end, row, distance, _ = search.pairs(rows, sites, limit, 10**5, None, threads, None, screen)
+    places, site = search.places_of_runs(begin, end), np.arange(len(sites)).repeat(end - begin)
+    return set(zip(site.tolist(), row[places].tolist(), distance[places].tolist(), strict=True))
+
+
+def test_a_screen_lists_only_true_edges_and_nearly_all_of_the_gain(topics, monkeypatch):
+    limit = search.top(*topics, 4)[1][:, -1]
+    screen, true = sketches.screen(*topics, limit, None), edges(*topics, limit, None)
+    found = edges(*topics, limit, screen)
+    assert screen and found < true
+    gains = [sum(limit[row] - distance for _, row, distance in each) for each in (found, true)]
+    assert gains[0] > 0.97 * gains[1]
+    for threads, kernel in enumerate(KERNELS, 1):
+        monkeypatch.setenv("MEDOID_KERNEL", kernel)
+        assert edges(*topics, limit, screen, threads) == found
+
+
+def test_the_nearest_sites_by_a_sketch_have_their_true_distances(topics):
+    rows, sites = topics
+    (index, distance), true = sketches.top(rows, sites, 2, 2, None), search.top(rows, sites, 2)[1]
+    np.testing.assert_array_equal(distance, np.take_along_axis(search.distances(rows, sites), index, 1))
+    assert true.sum() < distance.sum() < 1.005 * true.sum()
+
+
+def test_rows_without_main_axes_and_copies_get_no_sketch():
+    noise = np.random.default_rng(1).normal(size=(5000, 256))
+    for vectors in noise, noise[np.arange(5000) % 7]:
+        assert not sketches.sketched(*encoded(vectors), MANY_PAIRS, 1)[0].sketch
