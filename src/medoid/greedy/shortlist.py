@@ -90,12 +90,16 @@ def _rivals(
         kept = len(sites) // TUNING.cut
         if kept < 2 * count or len(sample) >= min(demand.urn.count, TUNING.rows_per_entry * count):
             kept = count
-        step = min(max(places / kept, TUNING.least_step), len(sample) / (4 * kept), 1)
-        index = graph.greedy(sample.weight, sample.loss, kept, effort.threads, ROUGH, step).index
+        index = best_rivals(graph, sample, places, kept, effort.threads)
         if kept == count or len(index) <= count:
             return sites[index], has_seen_all
         sites = np.sort(sites[index])
     return sites[:0], has_seen_all
+
+
+def best_rivals(graph: Graph, sample: Demand, places: int, count: int, threads: int) -> np.ndarray:
+    step = min(max(places / count, TUNING.least_step), len(sample) / (4 * count), 1)
+    return graph.greedy(sample.weight, sample.loss, count, threads, ROUGH, step).index
 
 
 def possible_hubs(
