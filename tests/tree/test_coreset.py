@@ -6,6 +6,7 @@ import pytest
 
 import medoid
 from bench.corpus import Corpus
+from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.kernels import coarse, search
 from medoid.kernels.codes import Space, embed
@@ -15,7 +16,7 @@ from medoid.rows.schema import Schema
 from medoid.tree import finalists, wire
 from medoid.tree.coreset import ROW, Candidates, Role, Sample
 from medoid.tree.frame import Frame, fit_frame
-from medoid.tree.leaf import LeafBudget, coreset
+from medoid.tree.leaf import LeafBudget, coreset, leaf_picks
 from medoid.tree.problem import Problem
 from medoid.tree.root import Judges
 
@@ -139,3 +140,18 @@ def test_the_trace_says_what_each_level_sent_and_why():
 @pytest.mark.parametrize("given", [0, 0.4, 0.6])
 def test_what_the_given_points_earn_does_not_count_toward_half(given):
     assert not Evidence(Cosine(), 100, 0.1, given).is_safe
+
+
+def test_a_first_cut_finds_picks_as_good_as_one_long_search(monkeypatch):
+    codes = SPACE.encode(Corpus(160_000)[np.random.default_rng(2).permutation(160_000)])
+    share, others, problem = codes[:80_000], codes[80_000:], Problem(Cosine(), 50_000, 0, None, 1)
+    left = Demand.of(Cosine(), others).served(share[:2500], 1)
+
+    def picks(rows):
+        return rows[leaf_picks(problem, rows, Demand.of(Cosine(), rows).paired(1e-4), 500, 10_000)[0]]
+
+    cut = picks(share)
+    assert len(picks(share[np.arange(80_000) % 3])) == len(cut) == 500
+    monkeypatch.setattr("medoid.tree.leaf._LEAST_CUT", np.inf)
+    gain, usual = (left.left - left.served(each, 1).left for each in (cut, picks(share)))
+    assert gain != usual and gain > 0.95 * usual

@@ -8,7 +8,7 @@ import numpy as np
 
 from medoid.greedy.cells import k_means
 from medoid.greedy.demand import Demand
-from medoid.greedy.shortlist import Effort, best_rivals, sampled_graph, shortlist
+from medoid.greedy.shortlist import Effort, shortlist
 from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, spread, total
@@ -21,22 +21,10 @@ _DENSE = 1 / 4  # edges of a row to k candidates. With fewer the gain is in smal
 def raced_shortlist(candidates: Codes, demand: Demand, k: int, count: int, effort: Effort) -> np.ndarray:
     """The `shortlist` for all k places. After a race, a part of its effort is enough."""
     kept = max(3 * count, 16 * k + 512)
-    if not _can_race(candidates, demand, k, kept):
+    if k > TUNING.few_picks or len(candidates) <= kept or k * _edge_share(candidates, demand) < _DENSE:
         return shortlist(candidates, demand, k, count, effort)
     sites = raced(candidates, demand, k, kept, effort := effort.times(1 / _CUT))
     return sites[shortlist(candidates[sites], demand.among(sites, len(candidates)), k, count, effort)]
-
-
-def first_cut(candidates: Codes, demand: Demand, k: int, count: int, effort: Effort) -> np.ndarray:
-    """About `count` candidates for k places, in order, from one rough look at all of them."""
-    if _can_race(candidates, demand, k, count):
-        return raced(candidates, demand, k, count, effort.times(1 / _CUT))
-    sample, graph = sampled_graph(candidates, np.arange(len(candidates)), demand, effort)
-    return np.sort(best_rivals(graph, sample, k, count, effort.threads))
-
-
-def _can_race(candidates: Codes, demand: Demand, k: int, count: int) -> bool:
-    return k <= TUNING.few_picks and len(candidates) > count and k * _edge_share(candidates, demand) >= _DENSE
 
 
 def raced(candidates: Codes, demand: Demand, k: int, count: int, effort: Effort) -> np.ndarray:

@@ -90,14 +90,22 @@ def _rivals(
         kept = len(sites) // TUNING.cut
         if kept < 2 * count or len(sample) >= min(demand.urn.count, TUNING.rows_per_entry * count):
             kept = count
-        index = best_rivals(graph, sample, places, kept, effort.threads)
+        index = _best(graph, sample, places, kept, effort.threads)
         if kept == count or len(index) <= count:
             return sites[index], has_seen_all
         sites = np.sort(sites[index])
     return sites[:0], has_seen_all
 
 
-def best_rivals(graph: Graph, sample: Demand, places: int, count: int, threads: int) -> np.ndarray:
+def first_cut(candidates: Codes, demand: Demand, places: int, count: int, effort: Effort) -> np.ndarray:
+    """Up to `count` rivals, in order of number, from one rough look at all the candidates."""
+    if not demand.urn.count:
+        return np.empty(0, np.int32)
+    sample, graph = sampled_graph(candidates, np.arange(len(candidates)), demand, effort)
+    return np.sort(_best(graph, sample, places, count, effort.threads))
+
+
+def _best(graph: Graph, sample: Demand, places: int, count: int, threads: int) -> np.ndarray:
     step = min(max(places / count, TUNING.least_step), len(sample) / (4 * count), 1)
     return graph.greedy(sample.weight, sample.loss, count, threads, ROUGH, step).index
 

@@ -34,15 +34,16 @@ class Tuning:
     least_step: float = 1 / 8
     """So no place draws more than eight rivals while others have none."""
 
-    # A leaf that sends few of its rows. journal/leaves-in-two-steps.md has the trials.
+    # A leaf that sends few of its rows, for a large k. journal/leaves-in-two-steps.md has the trials.
     rows_per_sent: int = 128
-    """From here on a first cut pays."""
-    first_cut: tuple[int, int] = (32, 10)
-    """It keeps one row in so many, and at least so many for each that is sent."""
-    cut_pairs: tuple[int, int] = (480, 300)
-    """For each row, at most: in the first cut, and among those that it keeps. They do as well as 2,400 in one step."""
-    cut_rows: tuple[int, int] = (5, 48)
-    """The demand is one row in so many, and at least so many for each that is sent."""
+    least_cut_picks: int = 20_000
+    """From both on a first cut pays. At k = 1,000 it loses 0.03 of the gain."""
+    first_cut: int = 16
+    """It keeps one row in so many."""
+    cut_pairs: tuple[int, int] = (560, 340)
+    """For each row: in that cut, and among those that it keeps. They do as well as 2,400 in one step."""
+    cut_demand: float = 0.3
+    """Of the rows."""
 
     # Choosing k.
     shortlist_per_pick: int = 4

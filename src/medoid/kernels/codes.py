@@ -160,7 +160,7 @@ class Space:
 
 
 def on_lines(rows: int, width: int, dtype: DTypeLike = np.int8) -> np.ndarray:
-    """An empty matrix. A large one begins on a cache line, so that a row of 64 bytes takes one and not two."""
+    """An empty matrix. A large one begins on a cache line, so that a row of 64 bytes takes only one."""
     if rows < 1024:
         return np.empty((rows, width), dtype)
     spare = np.empty(rows * width + 64, dtype)

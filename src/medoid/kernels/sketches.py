@@ -1,6 +1,7 @@
 """Narrow twins of long codes. A search meets most pairs only there, and measures the few near ones in full.
 
-So every distance that it reports is true, and it misses only a few faint pairs. journal/sketches.md has the trials.
+So every distance that it reports is true, and it misses only a few faint pairs.
+journal/sketches.md has the trials.
 """
 
 from dataclasses import replace
@@ -87,7 +88,7 @@ def top(
 
 
 def _pair_cost(dim: int) -> int:
-    """Of measuring one pair by itself, in dimensions of a pair in a tile. Most of it is waiting for memory."""
+    """Of measuring one pair by itself, in dimensions of a pair in a tile. It mostly waits for memory."""
     return 2000 + 8 * dim
 
 

@@ -10,15 +10,14 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 
-from medoid.greedy.cells import near
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned
-from medoid.greedy.race import first_cut, raced_shortlist
-from medoid.greedy.shortlist import Effort, possible_hubs, shortlist, stand_ins
+from medoid.greedy.race import raced_shortlist
+from medoid.greedy.shortlist import first_cut, possible_hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
-from medoid.kernels.axes import enough_axes, narrowed
+from medoid.kernels.axes import enough_axes
 from medoid.kernels.codes import Codes, Space, spread, total
 from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
@@ -28,7 +27,6 @@ from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 _STAND_IN_COPIES = 32  # stand-ins hide their own clusters, so the leaves send this many leaves' worth of them
-_CUT_AXES = 128  # enough for a first cut, with twice the pairs
 _LEAST_CUT = 50_000  # rows
 
 
@@ -88,18 +86,13 @@ def coreset(
     codes, trial, rest = opening.codes, opening.take(held_out, times), opening.weight.copy()
     rest[held_out] = 0
     demand = replace(opening, weight=rest).paired(1 / budget.leaves)
-    is_cut = problem.objective.smooth and size >= max(GREEDY.rows_per_sent * budget.picks, _LEAST_CUT)
-    placed, rough = _on_axes(frame, demand, is_cut, threads) if space is frame.space else (None, codes)
+    placed, rough = _on_axes(frame, demand, threads) if space is frame.space else (None, codes)
 
     # A share that is sent whole still needs a good set, to tell what one is worth.
     count = budget.picks if budget.picks < size else size // 4 + 1
-    fine = codes if placed is None else rough
-    if is_cut:
-        picks, finalist, sites = _cut_picks(problem, fine, replace(demand, codes=rough), count, budget.leaves)
-    else:
-        picks, finalist, sites = leaf_picks(problem, fine, replace(demand, codes=fine), count, budget.leaves)
+    picks, finalist, sites = leaf_picks(problem, rough, replace(demand, codes=rough), count, budget.leaves)
     screen = screen or Screen.of(np.ones(size, bool))
-    picks, finalist, sites = screen.mended(fine, threads, picks, usual := finalist, sites)
+    picks, finalist, sites = screen.mended(rough, threads, picks, usual := finalist, sites)
     # A share that sends every row that passes hides no hub, however little those earn.
     tried = finalist if len(picks) == count else usual
     share = earned(codes[np.sort(tried[~np.isin(tried, held_out)])], trial, threads)
@@ -113,7 +106,7 @@ def coreset(
     elif evidence.radius and not is_unsearched:
         effort = problem.effort(_pairs(problem.k, size, budget.leaves))
         found = possible_hubs(codes, demand, finalist, evidence.hubs(opening.left), effort)
-        picks = _distinct([picks, *screen.mended(fine, threads, found), finalist], size)
+        picks = _distinct([picks, *screen.mended(rough, threads, found), finalist], size)
 
     urn = opening.fair_urn(problem.k, threads, rough)
     wanted = evidence.rows(4 * GREEDY.rows_per_hub)
@@ -129,7 +122,7 @@ def coreset(
     rows, home = np.zeros(len(sampled), ROW), slice(len(draws[0][0]))
     rows["number"], rows["role"][home.stop :] = np.arange(len(rows)) * leaves + leaf, Role.JUDGE
     rows["weight"], rows["opening"] = opening.weight[sampled] * times * opening.unit, opening.loss[sampled]
-    rows["ceiling"][home] = ceilings(opening, fine, sampled[home], sites, problem.k, budget.depth, threads)
+    rows["ceiling"][home] = ceilings(opening, rough, sampled[home], sites, problem.k, budget.depth, threads)
     twins = np.full(size, NO_TWIN, np.uint32)
     twins[sampled[home]] = np.where(times[home] > 1, rows["number"][home], NO_TWIN)
 
@@ -144,8 +137,8 @@ def coreset(
     return Coreset(picks, finalist, sample, sampled, twins, bits, evidence, opening, placed, is_unsearched)
 
 
-def _on_axes(frame: Frame, demand: Demand, is_cut: bool, threads: int) -> tuple[Codes | None, Codes]:
-    """The rows as the frame places them, if those are a rough search's codes; and that search's codes."""
+def _on_axes(frame: Frame, demand: Demand, threads: int) -> tuple[Codes | None, Codes]:
+    """The rows as the frame places them, if that will do for a rough search; and that search's codes."""
     codes, axes = demand.codes, frame.axes
     if not len(axes):
         return codes, codes
@@ -153,65 +146,33 @@ def _on_axes(frame: Frame, demand: Demand, is_cut: bool, threads: int) -> tuple[
     if not len(axes):
         return None, codes
     # Scaled, so that losses keep their meaning.
-    axes = axes[:_CUT_AXES] if is_cut else axes
-    placed, factor = narrowed(codes, axes, threads), np.float32(1 / math.sqrt(ratio))
-    rough = Codes(placed.values, placed.scale * factor, placed.norm * (factor * factor))
-    return placed if len(axes) == len(frame.axes) else None, rough
+    placed, factor = frame.placed(codes, threads), np.float32(1 / math.sqrt(ratio))
+    return placed, Codes(placed.values, placed.scale * factor, placed.norm * (factor * factor))
 
 
 def leaf_picks(
     problem: Problem, candidates: Codes, demand: Demand, count: int, leaves: int, least_pairs: float = 0
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """`count` picks or all; the best k; and those that greedy chose on merit, best first."""
-    k = problem.k
+    k, everything = problem.k, np.arange(len(candidates))
     effort = problem.effort(_pairs(k, len(candidates), leaves)).at_least(least_pairs)
-    stand, left = stand_ins(
-        candidates, demand, _stand_in_count(k, len(candidates)), 2 * GREEDY.rows_per_entry * count, effort
-    )
-    chosen = raced_shortlist(candidates, left, k, count, effort)
-    return _lists(candidates, left, stand, chosen, k, count, leaves, effort)
-
-
-def _cut_picks(
-    problem: Problem, fine: Codes, rough: Demand, count: int, leaves: int
-) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """The same in two steps. The first looks at all rows by their rough codes, and the second at the best."""
-    k, size = problem.k, len(fine)
-    effort = problem.effort(_pairs(k, size, leaves))
-    half = effort.pairs / (1 if k <= GREEDY.few_picks else 2)  # a race divides its effort itself
-    first, second = (problem.effort(min(half, size * most)) for most in GREEDY.cut_pairs)
-    kept, rows = (max(size // share, count * each) for share, each in (GREEDY.first_cut, GREEDY.cut_rows))
-    stand, left = stand_ins(rough.codes, rough, _stand_in_count(k, size), rows, first.times(2))
-    chosen = stand[:0]
-    if left.urn.count:
-        sites = first_cut(rough.codes, left, k, kept, first.times(1 if fine is rough.codes else 2))
-        if fine is not rough.codes:
-            left = left.drawn(rows, effort.salt)
-            left = replace(left, codes=fine[left.own], loss=rough.loss[left.own])
-            left = (
-                left.capped(near(left.codes, fine[stand], first.pairs / 4, first.threads)[1])
-                if len(stand)
-                else left
-            )
-        chosen = sites[raced_shortlist(fine[sites], left.among(sites, size), k, count, second)]
-    return _lists(fine, left, stand, chosen, k, count, leaves, effort)
-
-
-def _stand_in_count(k: int, rows: int) -> int:
-    return min(k // TUNING.picks_per_stand_in, rows // GREEDY.rows_per_stand_in)
-
-
-def _lists(
-    candidates: Codes,
-    left: Demand,
-    stand: np.ndarray,
-    chosen: np.ndarray,
-    k: int,
-    count: int,
-    leaves: int,
-    effort: Effort,
-) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    best, everything = chosen, np.arange(len(candidates))
+    stand_in_count = min(k // TUNING.picks_per_stand_in, len(candidates) // GREEDY.rows_per_stand_in)
+    size = len(candidates)
+    if (
+        k >= GREEDY.least_cut_picks
+        and size >= max(GREEDY.rows_per_sent * count, _LEAST_CUT)
+        and demand.codes is candidates
+    ):
+        first, second = (problem.effort(size * pairs) for pairs in GREEDY.cut_pairs)
+        stand, left = stand_ins(
+            candidates, demand, stand_in_count, int(GREEDY.cut_demand * size), first.times(2)
+        )
+        kept = first_cut(candidates, left, k, size // GREEDY.first_cut, first)
+        chosen = kept[shortlist(candidates[kept], left.among(kept, size), k, count, second)]
+    else:
+        stand, left = stand_ins(candidates, demand, stand_in_count, 2 * GREEDY.rows_per_entry * count, effort)
+        chosen = raced_shortlist(candidates, left, k, count, effort)
+    best = chosen
     if len(chosen) > 2 * k:
         # Rivals for one place serve the same rows.
         best = chosen[
