@@ -32,7 +32,8 @@ def sketched(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Code
     near, distance = search.top(tried, others, _NEIGHBOURS, threads)
     best, least = None, 0.75 * (dim + 64)
     for width in (width for width in WIDTHS if _LEAST_AXES <= width <= len(axes) and distance.any()):
-        seen = search.distances(*(narrowed(each, axes[:width], threads) for each in (tried, others)))
+        first, second = (narrowed(each, axes[:width], threads) for each in (tried, others))
+        seen = search.distances(first, second)
         shares = np.sort(
             np.take_along_axis(seen, near, 1)[distance > 0] / distance[distance > 0].astype(float)
         )
