@@ -1,135 +1,151 @@
-"""A cost model of the main job, held against recorded runs, and its prediction for 2B x 768.
+"""The main job on 800 machines, on a simulated clock: its stages, calls, and the coordinator's own time.
 
-    python -m bench.model [--plot docs/scaling.png]
+    python -m bench.model --spread 1.5 --down 16
 
-bench/runs/scale.jsonl has the runs: lines of `bench.scale job`, with the cluster's shape added. A stage's CPU
-time and its bytes are fitted to the job's size, and then its seconds to those two. Runs that are not marked
-"fit" test the model.
+The driver, its placement, bundles and hops are real, and their CPU time passes on the clock. The plan has the
+main job's shape, and its tasks only take time. A call off the grid is one that no greeting has prepared.
 """
 
 import argparse
-import json
-from collections.abc import Callable
-from pathlib import Path
+import gc
+import heapq
+import itertools
+import random
+import time
+from collections import Counter, defaultdict
 
-import numpy as np
-from scipy.optimize import nnls
+from medoid.coordinator.jobs.bundling import Bundler, Runs
+from medoid.coordinator.jobs.crews import MOST_PACES
+from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.placement import Fleet
+from medoid.coordinator.jobs.state import Attempt, World
+from medoid.jobs.tasks import Pull, Stage, Task
+from medoid.protocol.grid import neighbours
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.tasks import Done
 
-from medoid.jobs.plan import ALGORITHM_VERSION
-from medoid.tree.tuning import TUNING
-
-RUNS = Path(__file__).with_name("runs") / "scale.jsonl"
-STAGES = ("leaf", "merge", "root", "score")
-K = 50_000
-PLANNED = {
-    "points": 2 * 10**9,
-    "dim": 768,
-    "itemsize": 2,
-    "partitions": 10_000,
-    "machines": 800,
-    "cores": 6_400,
-}
+CPU_SECONDS = {"leaf": 8_000, "merge": 1_000, "root": 1.2, "score": 11_000, "score.end": 0.4}
+CALL, SLICE, MESSAGE = 1e-3, 2e-4, 1e-3  # seconds
 
 
-def seconds_of(run: dict, stage: str) -> float:
-    """Scoring's include adding up its sums."""
-    return sum(each[2] for name, each in run["stages"].items() if name.startswith(stage))
+def stages(partitions: int, mergers: int) -> list[Stage]:
+    def stage(name: str, pulls: list[tuple[Pull, ...]], reads: bool = False, **form: bool) -> Stage:
+        each = CPU_SECONDS[name] / len(pulls)
+        tasks = (
+            Task(index=i, partition=i if reads else None, pulls=p, seconds=each) for i, p in enumerate(pulls)
+        )
+        return Stage(name=name, round=1, tasks=tuple(tasks), **form)
+
+    return [
+        stage("leaf", [()] * partitions, True, joins=True),
+        stage("merge", [(Pull("leaf", (0, partitions), (m, m + 1)),) for m in range(mergers)], joins=True),
+        stage("root", [tuple(Pull("merge", (m, m + 1), (0, 9)) for m in range(mergers))]),
+        stage("score", [(Pull("root", (0, 1)),)] * partitions, True, adds=True),
+        stage("score.end", [(Pull("score", (0, partitions), name="replies"),)]),
+    ]
 
 
-def measured(run: dict, stage: str) -> tuple[float, float, float]:
-    """Seconds, CPU seconds and bytes."""
-    return seconds_of(run, stage), run["stages"][stage][3], run["stages"][stage][5] * 1e6
+class Box:
+    """Runs as many tasks as it has cores. A task's spare threads are worth a part of an idle core."""
+
+    def __init__(self, cores: int, pace: float) -> None:
+        self.cores, self.pace = cores, pace
+        self.left: dict[Attempt, float] = {}
+
+    def work(self, seconds: float) -> list[Attempt]:
+        running = list(itertools.islice(self.left, self.cores))
+        for attempt in running:
+            threads = min(self.cores / len(running), 2 * attempt.threads)
+            self.left[attempt] -= seconds * (1 + 0.7 * (threads - 1)) / self.pace
+        return [attempt for attempt in running if self.left[attempt] <= 0 and self.left.pop(attempt) <= 0]
 
 
-def sizes(run: dict, stage: str) -> list[float]:
-    """What a stage's work should be a sum of. Past the leaves it follows k, and not the rows."""
-    rows, dim = run["points"], run["dim"]
-    picks = K * min(run["partitions"], TUNING.candidates_per_pick[1])
-    return {"merge": [1, dim, picks * dim], "root": [1, dim]}.get(stage, [rows, rows * dim])
+def run(options: argparse.Namespace, paces: dict[str, float]) -> dict[str, float]:
+    draw, cores = random.Random(options.seed), options.cores
+    boxes = {f"m{m}": Box(cores, options.spread ** draw.uniform(-0.5, 0.5)) for m in range(options.machines)}
+    down = set(draw.sample(list(boxes), options.down))
+    names = [f"{box}-{core}" for box in boxes for core in range(cores)]
+    box_of = {name: name.partition("-")[0] for name in names}
+    fleet = Fleet(
+        {n: NodeInfo(name=n, machine=b, box=b, cores=cores, url=n, algorithm=1) for n, b in box_of.items()}
+    )
+    others = [dict(zip(boxes, draw.sample(list(boxes), len(boxes)), strict=True)) for _ in range(2)]
+    homes = [(name, *(each[box_of[name]] + name[name.index("-") :] for each in others)) for name in names]
+    holders = [homes[p * len(homes) // options.partitions] for p in range(options.partitions)]
+    planned = stages(options.partitions, options.mergers)
 
+    def plan(reports):
+        return (*planned, None)[len(reports)]
 
-def fitted(runs: list[dict], terms: Callable, target: Callable) -> Callable[[dict], float]:
-    """Least relative error, with no negative coefficient."""
-    matrix = np.array([np.divide(terms(run), target(run)) for run in runs])
-    scale = matrix.max(0).clip(1e-30)
-    coefficients = nnls(matrix / scale, np.ones(len(runs)))[0] / scale
-    return lambda run: float(coefficients @ terms(run))
-
-
-class StageModel:
-    def __init__(self, stage: str, runs: list[dict]) -> None:
-        self._stage = stage
-        self.cpu = fitted(runs, lambda run: sizes(run, stage), lambda run: measured(run, stage)[1])
-        self.moved = {
-            "leaf": lambda run: 0.0,
-            "score": lambda run: run["partitions"] * K * (run["dim"] * run["itemsize"] + 8),
-        }.get(stage) or fitted(runs, lambda run: sizes(run, stage), lambda run: measured(run, stage)[2])
-        self.seconds = fitted(runs, self._loads, lambda run: measured(run, stage)[0])
-
-    def _loads(self, run: dict) -> list[float]:
-        """A core's CPU seconds, and the bytes that enter a machine."""
-        tasks = {"merge": TUNING.regions[1], "root": 1}.get(self._stage, run["partitions"])
-        machines = min(tasks, run["machines"])
-        copies = tasks if self._stage == "score" else machines  # the picks enter each machine once
-        return [self.cpu(run) / (machines * run["cores"] / run["machines"]), self.moved(run) / copies, 1]
-
-
-def plot(runs: list[dict], path: Path) -> None:
-    import matplotlib.pyplot as plt
-
-    figure, panels = plt.subplots(1, 2, figsize=(10, 3.8), layout="constrained")
-    narrow = [run for run in runs if run["dim"] == 64]
-    series = {
-        "partitions": (
-            [r for r in narrow if r["k"] == 50_000],
-            "nodes, with 200,000 points each (k = 50,000)",
-        ),
-        "k": ([r for r in narrow if r["partitions"] == 1_000], "k (200M points on 1,000 nodes)"),
-    }
-    for panel, (key, (chosen, label)) in zip(panels, series.items(), strict=True):
-        values = sorted({run[key] for run in chosen})
-        names, bottom = [f"{value:,}" for value in values], np.zeros(len(values))
-        for stage in STAGES:
-            seconds = [
-                np.median([seconds_of(run, stage) for run in chosen if run[key] == value]) for value in values
-            ]
-            panel.bar(names, seconds, 0.6, bottom, label=stage)
-            bottom += seconds
-        dots = [values.index(run[key]) for run in chosen], [run["seconds"] for run in chosen]
-        panel.plot(*dots, "k.", label="whole job, each run")
-        panel.set(xlabel=label, ylabel="seconds")
-        panel.spines[["top", "right"]].set_visible(False)
-    panels[1].legend(frameon=False)
-    figure.savefig(path, dpi=110)
+    world = World(lambda: fleet, lambda name: box_of[name] not in down, holders.__getitem__)
+    driver = Driver(
+        plan if options.plain else lambda reports: bundler.next_stage(reports), world, "job", paces
+    )
+    bundler = Bundler(plan, Runs(list(Counter(holders).values()), fleet.cores), driver.hops)
+    greeted = neighbours([crew[0].crew * (crew[0].box not in down) for crew in fleet.crews])
+    counts = defaultdict(Counter)
+    sent, order, now, busy_until, tick = [], itertools.count(), 0.0, 0.0, 0.01
+    ended, cost = [], {}
+    while not driver.finished:
+        if now >= busy_until:
+            began = time.process_time()
+            for attempt in ended:
+                driver.ended(
+                    attempt, Done(report=b"", cpu_seconds=cost[attempt] * boxes[attempt.node.box].pace), now
+                )
+            commands, ended = driver.step(now), []
+            spent = time.process_time() - began
+            counts[driver.trace[-1].name]["coordinator ms"] += round(1000 * spent)
+            busy_until = now + spent + MESSAGE
+            for command in commands:
+                heapq.heappush(sent, (busy_until, next(order), command))
+        while sent and sent[0][0] <= now:
+            if not isinstance(attempt := heapq.heappop(sent)[2], Attempt):
+                boxes[attempt.attempt.node.box].left.pop(attempt.attempt, None)
+                continue
+            crews = [crew for source in attempt.sources if not source.shared for crew in source.crews]
+            called = set(crews) - {attempt.node.crew}
+            far = called - greeted.get(attempt.node.crew, called)
+            counts[attempt.stage.partition("#")[0]].update(
+                {"calls": len(called), "off the grid": len(far), "slices": len(crews)}
+            )
+            own = 0 if attempt.task.passes_on else attempt.task.seconds * draw.uniform(0.95, 1.05)
+            cost[attempt] = boxes[attempt.node.box].left[attempt] = (
+                own + CALL * len(called) + SLICE * len(crews)
+            )
+        ended += [attempt for box in boxes.values() if box.left for attempt in box.work(tick)]
+        now += tick
+    for stage in driver.trace:
+        figures = ", ".join(f"{name} {count:,}" for name, count in counts[stage.name].items())
+        print(f"  {stage.name:<10}{stage.tasks:>7,} tasks {stage.seconds:6.2f} s; {figures}")
+    filled = sum(CPU_SECONDS.values()) / sum(
+        cores / box.pace for name, box in boxes.items() if name not in down
+    )
+    print(f"  {now:.1f} s, which is {now / filled:.2f} times the {filled:.1f} s that its tasks would fill")
+    return dict(Counter(driver.paces).most_common(MOST_PACES))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--plot", type=Path)
+    for name, default in {
+        "machines": 800,
+        "cores": 2,
+        "partitions": 10_000,
+        "mergers": 1024,
+        "seed": 0,
+    }.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--down", type=int, default=0, help="machines")
+    parser.add_argument(
+        "--spread", type=float, default=1.0, help="the slowest machine's time over the fastest's"
+    )
+    parser.add_argument("--plain", action="store_true", help="with no bundles and no hops")
     options = parser.parse_args()
-    runs = [json.loads(line) for line in RUNS.read_text().splitlines()]
-    runs = [
-        run for run in runs if run["algorithm"] == ALGORITHM_VERSION and not run.keys() & {"where", "fault"}
-    ]
-    today = [run for run in runs if run["k"] == K]
-    models = {stage: StageModel(stage, [run for run in today if run["fit"]]) for stage in STAGES}
-    print("points      dim  cores  fitted   the run and the model: seconds, CPU seconds, GB merged")
-    for run in today:
-        real = np.sum([measured(run, stage) for stage in STAGES], axis=0)
-        print(
-            f"{run['points']:<11} {run['dim']:<4} {run['cores']:<6} {run['fit']!s:<7}"
-            f"{real[0]:>7.1f} {sum(each.seconds(run) for each in models.values()):>6.1f}"
-            f"{real[1]:>9.0f} {sum(each.cpu(run) for each in models.values()):>6.0f}"
-            f"{measured(run, 'merge')[2] / 1e9:>8.1f} {models['merge'].moved(run) / 1e9:>6.1f}"
-        )
-    print(f"2B x 768 on 800 machines of 8 cores: {sum(m.seconds(PLANNED) for m in models.values()):.0f} s")
-    for stage, model in models.items():
-        print(
-            f"  {stage}: {model.seconds(PLANNED):.1f} s, {model.cpu(PLANNED):.0f} CPU s, "
-            f"{model.moved(PLANNED) / 1e9:.1f} GB"
-        )
-    if options.plot:
-        plot(runs, options.plot)
+    gc.disable()  # a busy coordinator collects only young objects
+    print("A first job:")
+    paces = run(options, {})
+    print("With the paces that it showed:")
+    run(options, paces)
 
 
 if __name__ == "__main__":

@@ -37,7 +37,7 @@ def counts(attempts):
 @pytest.mark.parametrize("slow", [f"m{box}" for box in range(BOXES)])
 def test_a_slow_box_gets_fewer_tasks_and_never_the_root(slow):
     attempts, _ = run(lambda box: 2 if box == slow else 1)
-    assert counts(attempts["score"])[slow] == 5 and max(counts(attempts["score"]).values()) == 10
+    assert counts(attempts["score"])[slow] == 5 and max(counts(attempts["score"]).values()) == 9
     assert counts(attempts["merge"])[slow] <= 1
     assert slow not in counts(attempts["root"])
     assert not counts(attempts["root"]).keys() & counts(attempts["merge"])

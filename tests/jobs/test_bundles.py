@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from medoid.coordinator.jobs import bundling
+from medoid.coordinator.jobs import bundling, hops
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
@@ -16,6 +16,7 @@ from medoid.jobs import bundles, local, plan
 from medoid.net.loops import running
 from medoid.node.box.board import Board
 from medoid.node.tasks import cache, runner
+from medoid.protocol import grid
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.tasks import Order, Start, output_key, pack_relays, pack_rows
 from tests.support.room import with_little_room
@@ -57,7 +58,13 @@ async def on_one_node(job, tables, runs, folder, draw):
 
     tasks._opened, tasks._attachment = lambda *_: contextlib.nullcontext(read), attachment
     world = World(partial(Fleet, {node.name: node}), lambda _: True, lambda _: [node.name])
-    driver = Driver(bundling.Bundler(partial(plan.next_stage, job), runs).next_stage, world, "")
+
+    def as_if_on_five(stage):
+        return hops.Hops(stage, [3 * place % 5 for place in range(len(stage.tasks))], list(range(5)), "")
+
+    driver = Driver(
+        bundling.Bundler(partial(plan.next_stage, job), runs, as_if_on_five).next_stage, world, ""
+    )
     ref = PartitionRef(index=0, rows=0, size=0, holders=(), epoch=0, schema=job.schema, pieces=())
     order = partial(
         Order,
@@ -86,8 +93,9 @@ async def on_one_node(job, tables, runs, folder, draw):
 @pytest.mark.parametrize("large", [False, True])
 @pytest.mark.parametrize("name", JOBS)
 async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, monkeypatch):
-    monkeypatch.setattr(bundling, "_MANY_CREWS", 4)
-    monkeypatch.setattr(bundling, "FAN_IN", 3)
+    monkeypatch.setattr(grid, "WIDE", 100 if name == "hash" else 4)
+    monkeypatch.setattr(hops, "_MANY_SLICES", 1)
+    monkeypatch.setattr(hops, "FAN_IN", 3)
     monkeypatch.setattr(bundling, "_LONGEST", 100)
     monkeypatch.setattr(bundling, "_BRIEF", 0)
     if large:  # a bundle is then read, and its output kept, in parts
@@ -101,7 +109,7 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     tables["frame"] = local.frame_of(job, DATA.share, 1, None)
     right = local.run(job, DATA.share, tables, 1)
 
-    runs = bundling.Runs(draw.sample([1, 2, 3, 5, 7, 11, 19], 7), [3, 1, 0, 2, 1, 3, 0], 16 if large else 1)
+    runs = bundling.Runs(draw.sample([1, 2, 3, 5, 7, 11, 19], 7), 16 if large else 1)
     table, report, trace = await on_one_node(job, tables, runs, tmp_path, draw)
     assert (table, report) == (right.table, right.report)
     assert all(stage.done == stage.tasks for stage in trace)

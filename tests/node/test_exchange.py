@@ -19,6 +19,7 @@ from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
 from medoid.node.tasks.inbox import Inbox
+from medoid.protocol.grid import neighbours
 from medoid.protocol.outputs import KEEP, LEND, PIECE, PULL, Shared, Slice, Slices
 from medoid.protocol.tasks import Bytes
 
@@ -202,6 +203,20 @@ async def test_a_shared_table_enters_each_box_once_and_no_node_sends_much_of_it(
     assert found == [(LARGE, keeper.url) for _, keeper in pairs]
     assert max(network.sent.values()) < 5 * len(kept.data)
     assert network.sent.total() < (len(keepers) + 3) * len(kept.data)
+
+
+@pytest.mark.parametrize("dead", [(), (3, 11, 20)])
+async def test_among_many_boxes_a_shared_table_goes_along_rows_and_columns(network, dead):
+    relays = [f"{chr(0x100 + place)}0" for place in range(66)]
+    nodes = [network.add(url) for place, url in enumerate(relays) if place not in dead]
+    network.dead.update(relays[place] for place in dead)
+    kept = next(node for node in nodes if node.url == relays[19]).put("k", Output(LARGE))
+    wanted = msgspec.structs.replace(shared(kept, relays[19]), origin=19)
+    found = await asyncio.gather(*(node.broadcast.obtain(wanted, node.url, relays) for node in nodes))
+    assert found == [(LARGE, node.url) for node in nodes]
+    assert max(network.sent.values()) < (8 if dead else 4) * len(kept.data)
+    near = neighbours(relays)
+    assert dead or all(url in near[caller] for caller, url, _ in network.calls)
 
 
 async def test_pieces_of_other_bytes_are_never_put_together(network):

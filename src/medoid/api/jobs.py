@@ -89,8 +89,8 @@ class StageTrace(msgspec.Struct, kw_only=True):
 
     @staticmethod
     def of(stage: Stage) -> "StageTrace":
-        planned = {name: getattr(stage, name) for name in ("name", "round", "picks", "demand", "reason")}
-        return StageTrace(tasks=stage.size, **planned)
+        planned = {name: getattr(stage, name) for name in ("round", "picks", "demand", "reason")}
+        return StageTrace(name=stage.name.partition("#")[0], tasks=stage.size, **planned)
 
 
 class Failure(msgspec.Struct, frozen=True):

@@ -1,7 +1,7 @@
 """Running the tasks that a cluster makes out of a plan's, so that costs follow machines and not partitions.
 
 A *bundle* is the tasks of neighbouring partitions, as one. If their stage `joins`, its output is theirs end
-to end. If it `adds`, its output is their sum. A *regrouping* sorts some outputs' rows by bucket, so that a
+to end. If it `adds`, its output is their sum. A *hop* passes on rows of many outputs, so that a
 puller finds them in one place. None of this changes a result.
 """
 
@@ -51,8 +51,7 @@ def outputs(
     """A task's output. That of a bundle comes a few members at a time, if it is large."""
     inputs = _in_order(task, inputs)
     if read is None:
-        is_regrouping = bool(task.pulls) and task.pulls[0].labelled
-        yield _regrouped(task, inputs) if is_regrouping else run(stage, task, inputs)
+        yield _passed_on(task, inputs) if task.passes_on else run(stage, task, inputs)
         return
     loaded = _loaded(job, task, inputs, read)
     if task.count == 1:
@@ -131,8 +130,10 @@ def _joined(outputs: Sequence[Output]) -> Output:
     )
 
 
-def _regrouped(task: Task, inputs: Inputs) -> Output:
-    (pull,) = task.pulls
+def _passed_on(task: Task, inputs: Inputs) -> Output:
+    """Labelled rows go by their buckets. Otherwise each pull becomes a bucket."""
+    if not (pull := task.pulls[0]).labelled:
+        return Output(inputs.joined(""), offsets=np.cumsum([0, *(len(only) for (only,) in inputs.pulls(""))]))
     assert pull.buckets
     table = sorted_by(inputs.joined(pull.name), BUCKET)
     offsets = table[BUCKET].to_numpy().searchsorted(np.arange(pull.buckets[0], pull.buckets[1] + 1))

@@ -96,8 +96,10 @@ class Task(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     count: int = 1
     """It stands for so many tasks, from its index and its partition on."""
     adds: bool = False
-    near: int | None = None
-    """It is best run where this source of its first pull is."""
+    passes_on: bool = False
+    """Its output is what it pulls."""
+    near: tuple[int, ...] = ()
+    """It is best run on one of these crews."""
 
     @property
     def partitions(self) -> range:

@@ -51,12 +51,16 @@ class Shared(msgspec.Struct, frozen=True, kw_only=True):
     holder: str | None = None
     encoded: Bytes | None = None
     file: FileRef | None = None
+    origin: int = 0
+    """The holder's place in the grid."""
 
 
 class Piece(msgspec.Struct, frozen=True):
     table: Shared
     span: tuple[int, int] | None
     """Of its encoded bytes; None is all."""
+    via: str = ""
+    """The relay that gets it from the origin, unless that is the one asked."""
 
 
 PULL = Rpc("tasks.pull", Slices, list[int], many_at_once=True)

@@ -11,9 +11,11 @@ import numpy as np
 
 from medoid.jobs.tasks import Job, Task
 from medoid.protocol.files import FileRef, PartitionRef
+from medoid.protocol.grid import with_stand_ins
 
 LINE = "/rpc/tasks.line"
 LONG = "rows", "packed_relays"
+GREETING_LASTS = 20.0  # seconds
 
 Place = tuple[str, int, str]
 """An output and a node: stage, task, URL."""
@@ -38,6 +40,8 @@ class Source(msgspec.Struct, frozen=True):
     shared: bool = False
     """Many tasks need this one output whole, so it comes by way of the order's relays."""
     encoded: Bytes | None = None
+    origin: int = 0
+    """The place of its holder in the grid, if it is shared."""
 
     def packed(self) -> bytes:
         """For a long one that many tasks need: a thousand URLs are nearly alike."""
@@ -74,7 +78,7 @@ class Order(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def relays(self) -> list[str]:
-        """One node of each box that takes part in the stage."""
+        """One node of each box that takes part in the stage, by place in the grid."""
         return _unpack_relays(self.packed_relays)
 
     def unpack_job(self) -> Job:
@@ -103,7 +107,7 @@ def _unpack_rows(packed: bytes) -> tuple[int, ...]:
 
 @lru_cache(4)
 def _unpack_relays(packed: bytes) -> list[str]:
-    return msgspec.msgpack.decode(zlib.decompress(packed), type=list[str])
+    return with_stand_ins(msgspec.msgpack.decode(zlib.decompress(packed), type=list[str]))
 
 
 class Start(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -146,6 +150,12 @@ class Release(msgspec.Struct, frozen=True, tag=True):
     nodes: list[str]
 
 
+class Greet(msgspec.Struct, frozen=True, tag=True):
+    """Call these nodes. On some networks a first packet after half a minute's silence takes seconds."""
+
+    nodes: list[str]
+
+
 class Done(msgspec.Struct, frozen=True, tag=True, kw_only=True, array_like=True, gc=False):
     report: bytes
     encoded: Bytes | None = None
@@ -176,7 +186,7 @@ class Copied(msgspec.Struct, frozen=True, tag=True, array_like=True):
     output: Place
 
 
-Command = Run | Cancel | Move | Release
+Command = Run | Cancel | Move | Release | Greet
 News = Done | Lost | Failed | Copied
 
 

@@ -11,9 +11,11 @@ from medoid.coordinator.jobs.placement import Fleet
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
 from medoid.protocol.dispatch import Dispatcher, Slip
+from medoid.protocol.grid import Grid, neighbours
 from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.tasks import GREETING_LASTS, Greet
 
-_MOST_PACES = 40  # each job's record holds them
+MOST_PACES = 40  # each job's record holds them
 _FEW = 0.1  # of the machines
 _LATELY = 60.0  # seconds
 
@@ -28,6 +30,7 @@ class Crews:
         self._fleet = Fleet({})
         self._by_crew: dict[int, list[str]] = {}
         self._few = 1
+        self._next_greeting = 0.0
         self._down_since: dict[str, float] = {}
         self.paces: dict[str, float] = {}
         """The slowest boxes of the last job that showed any difference."""
@@ -72,11 +75,23 @@ class Crews:
         return node.url not in self._peers.silent or name not in self.silent()
 
     def remember(self, paces: Mapping[str, float]) -> None:
-        slowest = heapq.nlargest(_MOST_PACES, paces, key=paces.__getitem__)
+        slowest = heapq.nlargest(MOST_PACES, paces, key=paces.__getitem__)
         self.paces = {box: round(paces[box], 2) for box in slowest}
 
     def start(self, crew: int, slips: list[Slip]) -> None:
         self._dispatcher.start(self._gateway(crew) or slips[0].start.node, slips)
+
+    def greet(self) -> None:
+        """Have each machine call its row and its column, so that a job's hops will find the way open."""
+        grid = Grid(len(places := self.fleet().places))
+        if grid.height > 1 and self._fleet.boxes > grid.size // 2 and time.monotonic() >= self._next_greeting:
+            self._next_greeting = time.monotonic() + GREETING_LASTS
+            urls = [self._gateway(crew) or "" for crew in places]
+            place = {url: number for number, url in enumerate(urls)}
+            for url, others in neighbours(urls).items():
+                # Of two machines only one calls, since the answer opens the way back.
+                called = [other for other in others if _calls(place[url], place[other])]
+                self._dispatcher.connect(url).line.send(Greet(called))
 
     def release(self, job: str, nodes: Iterable[NodeInfo]) -> None:
         urls = defaultdict[int, list[str]](list)
@@ -94,3 +109,8 @@ class Crews:
         self.machines_down()  # notes since when
         for url in filter(None, map(self._gateway, self._by_crew)):
             self._dispatcher.connect(url)
+
+
+def _calls(place: int, other: int) -> bool:
+    """True for one order of any two places, and for about half of the others from each."""
+    return place != other and (place < other) == ((place + other).bit_count() % 2 == 0)

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 
 from medoid.api.jobs import StageTrace
+from medoid.coordinator.jobs.hops import Hops
 from medoid.coordinator.jobs.locations import Locations
 from medoid.coordinator.jobs.placement import Placement
 from medoid.coordinator.jobs.queues import Queues
@@ -17,6 +18,7 @@ from medoid.coordinator.jobs.stragglers import late_slots, may_be_late
 from medoid.errors import BadRequest, Busy, Error, Unavailable
 from medoid.jobs.sweep import is_adding_up
 from medoid.jobs.tasks import Pull, Reports, Stage
+from medoid.protocol.grid import with_stand_ins
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Done, Lost, Place, Source
 
@@ -88,7 +90,17 @@ class Driver:
     def result(self, index: int) -> tuple[str, str, bytes]:
         """Of a finished job's last stage: its name, and one task's holder and report."""
         slot = self._current.slot(index)
-        return self._current.trace.name, slot.holders[0], slot.report or b""
+        return self._current.name, slot.holders[0], slot.report or b""
+
+    def hops(self, ended: Stage) -> Hops:
+        nodes = (
+            slot.holders and self._locations.node_at(slot.holders[0])
+            for slot in self._stages[ended.name].slots
+        )
+        crews = (next((n.crew for n in crew if self._world.is_up(n.name)), 0) for crew in self._fleet.crews)
+        return Hops(
+            ended, [node.crew if node else 0 for node in nodes], with_stand_ins(list(crews)), self._salt
+        )
 
     def close(self) -> None:
         """Leave only the trace, so that thousands of objects need not wait for the garbage collector."""
@@ -139,7 +151,7 @@ class Driver:
         """Make again each result, from the `first` on, whose holder is down."""
         for slot in self._current.slots[first:]:
             for url in [url for url in slot.holders if not self._locations.live(url)]:
-                self.lose(slot.stage.trace.name, slot.task.index, url, now)
+                self.lose(slot.stage.name, slot.task.index, url, now)
 
     def step(self, now: float, silent: Collection[str] = ()) -> list[Attempt | Stop]:
         """What to do next; or the error that refuses the job. Call it after events, and every so often.
@@ -155,7 +167,7 @@ class Driver:
         commands: list[Attempt | Stop] = []
         if review := now >= self._next_review:
             self._next_review = now + _REVIEW_EVERY
-            for stolen in self._queues.steal(self._world.holders):
+            for stolen in self._queues.steal(self._world.holders, now):
                 self._wanted.move(stolen, State.UNPLACED)
         # The rounds of this loop walk back from a task to the lost outputs that it needs, and to theirs.
         seen: set[Slot] = set()
@@ -198,10 +210,11 @@ class Driver:
         placement = Placement(
             fleet, self._world.is_up, self._world.is_ailing, salt, len(planned.tasks), paces
         )
-        if paces and planned.tasks[0].partition is not None:
-            placement.relieve_slow_boxes(planned.tasks, self._world.holders)
+        if planned.tasks[0].partition is not None:
+            placement.even_out(planned.tasks, self._world.holders)
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
         stage = self._stages[planned.name] = StageRun(
+            name=planned.name,
             trace=StageTrace.of(planned),
             placement=placement,
             started=now,
@@ -214,10 +227,6 @@ class Driver:
         stage.slots = [Slot(stage, task) for task in planned.tasks]
         for slot in sorted(stage.slots, key=lambda slot: -slot.task.seconds):
             self._want(slot)
-            if slot.task.near is not None:
-                source = self._stages[slot.task.pulls[0].stage].slot(slot.task.near)
-                holders = filter(None, map(self._locations.live, source.holders))
-                slot.node = placement.take(slot.task, next(holders, None))
 
     def _want(self, slot: Slot) -> None:
         if slot.state is State.IDLE:
@@ -302,7 +311,7 @@ class Driver:
         # A task that had to move, or is late, holds up the whole job.
         threads = node.cores if slot.moved or slot.attempts else stage.placement.threads(task, node)
         attempt = Attempt(
-            stage=stage.trace.name,
+            stage=stage.name,
             task=task,
             node=node,
             started=now,
@@ -330,7 +339,8 @@ class Driver:
         if slot.task.count > 1 or pull.among:
             return source
         if pull in stage.shared:
-            return Source(source.holders, source.crews, shared=True, encoded=slot.encoded)
+            origin = self._fleet.places.get(source.crews[0], 0)
+            return Source(source.holders, source.crews, shared=True, encoded=slot.encoded, origin=origin)
         return self._locations.on_crew(slot, node.crew) or source
 
     def _review(self, now: float, silent: Collection[str]) -> Iterator[Attempt]:

@@ -29,6 +29,7 @@ from medoid.net.lines import BEAT
 from medoid.net.loops import all_of, every, running
 from medoid.protocol.dispatch import Slip
 from medoid.protocol.files import FileRef, PartitionRef
+from medoid.protocol.grid import WIDE
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.outputs import Slice, Slices, pull_slices
 from medoid.protocol.tasks import (
@@ -126,8 +127,8 @@ class Execution:
 
     async def __aenter__(self) -> Self:
         await self._locate()
-        runs = Runs.of(self._partitions, self._crews.fleet())
-        self._bundler: Bundler = Bundler(partial(next_stage, self._work.job), runs)
+        runs = Runs.of(self._partitions, self._crews.fleet().cores)
+        self._bundler: Bundler = Bundler(partial(next_stage, self._work.job), runs, self.driver.hops)
         self._digest = digest_of(self._work.digest, runs)  # other runs would make other tasks
         return self
 
@@ -139,6 +140,7 @@ class Execution:
         if self.driver.paces and self._kind.shows_paces:
             self._crews.remember(self.driver.paces)
         self.driver.close()
+        self._bundler.close()
         if not self.keep_outputs:  # the result goes out first
             asyncio.get_running_loop().call_later(
                 0.1, self._crews.release, self._work.id, self._used.values()
@@ -207,6 +209,8 @@ class Execution:
                 beat, packed = min(BEAT * max(1, len(orders) / _FEW), _SLOWEST_BEAT), dict[int, bytes]()
                 for attempts in orders.values():
                     self._start(attempts, BEAT if attempts[0].task.partition is None else beat, packed)
+                if len(self._used) >= WIDE:
+                    self._crews.greet()
                 if self.driver.finished:
                     return
                 is_stalled = self._work.is_query and self.driver.stalled_for(now) > HAND_OVER_SECONDS

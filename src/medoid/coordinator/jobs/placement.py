@@ -4,16 +4,19 @@ import heapq
 import itertools
 import math
 import random
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Mapping, Sequence
-from functools import partial
+from functools import cache, partial
 
+from medoid.coordinator.data.levelling import level
 from medoid.jobs.tasks import Stage, Task
+from medoid.protocol.grid import Grid
 from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import NodeInfo
 
 _MANY_BOXES = 16  # from this many on, a stage can spare a few
 _LEAST_GAIN = 0.02  # seconds, for which a task leaves the node that has just read its partition
+_LEVELLED_FROM = 0.25  # seconds of each core
 _SET_ASIDE = 2  # boxes: one for a lone task, and one for its twin
 
 
@@ -28,7 +31,10 @@ class Fleet:
         for _, node in sorted(nodes.items()):
             crews[node.crew].append(node)
         self.crews = list(crews.values())
-        self.cores = sum({node.box: node.cores for node in nodes.values()}.values()) or 1
+        self.places = {crew: place for place, crew in enumerate(crews)}
+        """In the grid."""
+        cores = {node.box: node.cores for node in nodes.values()}
+        self.boxes, self.cores = len(cores), sum(cores.values()) or 1
 
     def with_room(self, stage: Stage) -> "Fleet":
         """Those whose boxes can hold the stage's largest task. Raises TooLarge if there are only others."""
@@ -55,7 +61,7 @@ class Placement:
         paces: Mapping[str, float],
     ) -> None:
         """`paces` says how many times slower than usual some boxes have been in this job."""
-        self._paces = defaultdict(lambda: 1.0, paces)
+        self.paces = defaultdict(lambda: 1.0, paces)
         self._moved: dict[int, NodeInfo] = {}
         self._nodes = fleet.nodes
         self._is_up = is_up
@@ -69,12 +75,16 @@ class Placement:
         self._loads = dict.fromkeys(self._crews, 0.0)
         self._usual_cores = fleet.cores / max(len(self._crews), 1)
         self.is_wide = len(self._crews) >= _MANY_BOXES
-        self._preferred = sorted(self._crews, key=self._paces.__getitem__)
+        self.is_levelled = False
+        self._preferred = sorted(self._crews, key=self.paces.__getitem__)
         if self.is_wide and tasks > 1:  # a lone task's inputs are then not lost with its own machine
             del self._preferred[:_SET_ASIDE]
         self._keepers: dict[str, NodeInfo] = {}
-        self.relays: list[str] = []
-        """A node of each box that has any."""
+        self._by_crew = {crew[0].crew: crew for crew in fleet.crews}
+        self._given = Counter[int]()
+        self._places = fleet.places if Grid(len(self._crews)).height > 1 else {}
+        self.relays = [""] * len(self._places)
+        """A node of each box in use. Many keep their places in the grid, and other places are empty."""
 
     def admit(self, fleet: Fleet, memory: int) -> None:
         """Take in the nodes that have joined, or been upgraded, since the stage began."""
@@ -86,25 +96,54 @@ class Placement:
             self._loads.setdefault(node.box, 0.0)
             self._turns.pop(node.box, None)
 
-    def relieve_slow_boxes(self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]) -> None:
+    def even_out(self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]) -> None:
+        """Choose other holders for some tasks, so that no box ends long after the others."""
+        is_long = sum(task.seconds for task in tasks) >= _LEVELLED_FROM * self._usual_cores * len(self._crews)
+        self.is_levelled = self.is_wide and is_long
+        if self.is_levelled:
+            self._level(tasks, holders)
+        if any(pace != 1 for pace in self.paces.values()):
+            self._relieve_slow_boxes(tasks, holders)
+
+    def _level(self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]) -> None:
+        @cache
+        def by_box(names: tuple[str, ...]) -> dict[str, NodeInfo]:
+            nodes: dict[str, NodeInfo] = {}
+            for node in self.well(names):
+                nodes.setdefault(node.box, node)
+            return nodes
+
+        able = [by_box(tuple(holders(task.partition or 0))) for task in tasks]
+        speeds = {box: crews[0][0].cores / self.paces[box] for box, crews in self._crews.items()}
+        boxes = level(list(map(tuple, able)), {box: speeds[box] for nodes in able for box in nodes})
+        self._moved = {
+            task.index: nodes[box] for task, nodes, box in zip(tasks, able, boxes, strict=True) if box
+        }
+
+    def _relieve_slow_boxes(self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]) -> None:
         """Give tasks of the box that would end last to other holders, for as long as the stage gains."""
         ends, given = defaultdict[str, float](float), defaultdict[str, list[Task]](list)
 
         def cost(task: Task, node: NodeInfo) -> float:
-            return _seconds(task) * self._paces[node.box] / node.cores
+            return _seconds(task) * self.paces[node.box] / node.cores
 
         def end_with(move: tuple[Task, NodeInfo]) -> float:
             return ends[move[1].box] + cost(*move)
 
         def nodes_of(task: Task) -> list[NodeInfo]:
-            return [self._nodes[name] for name in holders(task.partition or 0) if name in self._nodes]
+            """First the one that is to run it."""
+            nodes = [self._nodes[name] for name in holders(task.partition or 0) if name in self._nodes]
+            first = self._moved.get(task.index)
+            return [first, *(node for node in nodes if node is not first)] if first else nodes
 
         for task in tasks:
             for node in nodes_of(task)[:1]:
                 ends[node.box] += cost(task, node)
                 given[node.box].append(task)
         while last := max(given, key=ends.__getitem__, default=None):
-            moves = ((task, node) for task in given[last] for node in nodes_of(task)[1:])
+            moves = (
+                (task, node) for task in given[last] for node in nodes_of(task)[1:] if self._is_well(node)
+            )
             move = min(moves, key=end_with, default=None)
             if not move or end_with(move) > ends[last] - _LEAST_GAIN:
                 return
@@ -121,9 +160,11 @@ class Placement:
         `avoid` names nodes, and `full` boxes."""
         first = self._moved.get(task.index) or (self._nodes.get(holders[0]) if holders else None)
         if not (again or avoid or full) and (
-            chosen := self.take(task, first if holders else self._idlest(task))
+            chosen := self._take(task, first if holders else self._nearest(task) or self._idlest(task))
         ):
             return chosen
+        if full and (near := self._nearest(task, full)) and near.name not in avoid:
+            return self._take(task, near)
 
         def usable(node: NodeInfo) -> bool:
             return node.name not in avoid and node.box not in full and self._is_up(node.name)
@@ -133,7 +174,7 @@ class Placement:
             self.assign(task, chosen)
         return chosen
 
-    def take(self, task: Task, node: NodeInfo | None) -> NodeInfo | None:
+    def _take(self, task: Task, node: NodeInfo | None) -> NodeInfo | None:
         """That node, if it will do."""
         if not (node and node.name in self._nodes and self._is_well(node)):
             return None
@@ -144,7 +185,17 @@ class Placement:
         return self._is_up(node.name) and not self._is_ailing(node.name)
 
     def _end_with(self, task: Task, box: str) -> float:
-        return (self._loads[box] + _seconds(task) / self._usual_cores) * self._paces[box]
+        return (self._loads[box] + _seconds(task) / self._usual_cores) * self.paces[box]
+
+    def _nearest(self, task: Task, full: Collection[str] = ()) -> NodeInfo | None:
+        """On the least busy of the crews that it should be near. A crew's nodes take turns."""
+        crews = filter(None, map(self._by_crew.get, task.near))
+        for crew in sorted(crews, key=lambda crew: self._end_with(task, crew[0].box)):
+            node = crew[self._given[crew[0].crew] % len(crew)]
+            self._given[node.crew] += 1
+            if node.box not in full and not node.draining and self._is_well(node):
+                return node
+        return None
 
     def _idlest(self, task: Task) -> NodeInfo | None:
         """Without sorting hundreds of boxes for each task."""
@@ -155,7 +206,7 @@ class Placement:
             if (now := self._end_with(task, box)) > end:
                 heapq.heapreplace(heap, (now, rank, box))
             elif node := self._next_on(box, self._is_well):
-                heapq.heapreplace(heap, (now + _seconds(task) / node.cores * self._paces[box], rank, box))
+                heapq.heapreplace(heap, (now + _seconds(task) / node.cores * self.paces[box], rank, box))
                 return node
             else:
                 heapq.heappop(heap)
@@ -180,15 +231,17 @@ class Placement:
             chosen = next(filter(None, (self._next_on(box, usable) for box in boxes)), None)
         return chosen
 
-    def idle_holder(self, holders: Sequence[str], is_idle: Callable[[NodeInfo], bool]) -> NodeInfo | None:
-        nodes = (self._nodes[name] for name in holders if name in self._nodes)
-        return next((node for node in nodes if is_idle(node) and self._is_well(node)), None)
+    def well(self, names: Sequence[str]) -> list[NodeInfo]:
+        return [node for name in names if (node := self._nodes.get(name)) and self._is_well(node)]
 
     def assign(self, task: Task, node: NodeInfo) -> None:
         self._loads[node.box] += _seconds(task) / node.cores
         if node.box not in self._keepers:
             self._keepers[node.box] = node
-            self.relays.append(node.url)
+            if node.crew in self._places:
+                self.relays[self._places[node.crew]] = node.url
+            elif not self._places:
+                self.relays.append(node.url)
 
     def box_seconds(self, node: NodeInfo) -> float:
         """The time that the node's box needs for all that it was given."""

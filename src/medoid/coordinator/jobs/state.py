@@ -123,6 +123,7 @@ class Slot:
 
 @dataclass(eq=False)
 class StageRun:
+    name: str
     trace: StageTrace
     placement: Placement
     started: float
@@ -157,6 +158,12 @@ class StageRun:
         means = {box: statistics.fmean(each) for box, each in self.cpu_seconds.items()}
         usual = statistics.median(means.values() or [0])
         return {box: mean / usual for box, mean in means.items() if mean > usual >= _TELLING}
+
+    def pace_of(self) -> Callable[[str], float]:
+        """The same for any box, fast ones too, as far as is known while the stage runs."""
+        means = {box: sum(each) / len(each) for box, each in self.cpu_seconds.items()}
+        usual, before = statistics.median(means.values() or [0]), self.placement.paces
+        return lambda box: means[box] / usual if box in means and usual >= _TELLING else before[box]
 
     def usual_duration(self) -> float | None:
         """How long its tasks take, once half of them have shown it."""

@@ -1,15 +1,17 @@
-"""A table that every box needs. It enters each box once, in pieces, and takes two hops to get there.
+"""A table that every box needs. It enters each box once, in pieces, along the grid.
 
-The origin gives each piece to a few relays, and every box fetches it from one of those. So no machine sends
-the table more than a few times over, however many there are.
+The origin gives each piece to one relay in its row. That one gives it to its column, and each of those to its
+row. So no machine sends the table more than a few times over, however many there are.
 """
 
 import asyncio
 import contextlib
+import itertools
 import math
 from functools import partial
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.errors import NotFound, Unavailable
 from medoid.net.hedging import Hedges
@@ -19,29 +21,33 @@ from medoid.net.wire import Bytes, WithBulk
 from medoid.node.files import Files
 from medoid.node.tasks.cache import COPY, KEEP_SECONDS, Cache
 from medoid.node.tasks.encoded import Encoded
+from medoid.protocol.grid import Grid
 from medoid.protocol.outputs import KEEP, PIECE, Loan, Piece, Shared
 from medoid.rows.ipc import encode_table
 
-_LEAST_PIECE = 512 << 10
+_LEAST_PIECE = 256 << 10
 _PIECES = 16  # also for a few boxes: one connection carries a sixth of what a machine can
 _PIECE_SECONDS = 3.0
 _ATTACHMENT_SECONDS = 20  # the next job may need the same frame
 _PATIENCE, _SLOW_RATE = 0.4, 50e6  # seconds, and bytes a second, past which another relay is asked too
 
 
-def routes(size: int | None, relays: list[str], place: int) -> dict[tuple[int, int] | None, list[str]]:
-    """The pieces, and whom the box at `place` asks for each before it asks the origin."""
+def routes(wanted: Shared, relays: list[str], place: int) -> dict[tuple[int, int] | None, list[str]]:
+    """The pieces, and the relays between the box at `place` and the origin of each, nearest first."""
     if len(relays) < 2:
         return {None: []}
-    count = max(1, min(max(len(relays) // 2, _PIECES), (size or 0) // _LEAST_PIECE))
-    copies = math.ceil(math.sqrt(len(relays) / count))  # the origin and each relay then send as much
-    return {
-        (size * piece // count, size * (piece + 1) // count) if size else None: [
-            relays[(piece + count * ((place + turn) % copies)) % len(relays)]
-            for turn in range(min(copies, 2))
-        ]
-        for piece in range(count)
-    }
+    grid, size = Grid(len(relays)), wanted.encoded.size if wanted.encoded else 0
+    own, origins = (grid.row_of(each)[: grid.width] for each in (place, wanted.origin))
+    count = max(1, min(max(grid.width, _PIECES), size // _LEAST_PIECE))
+    first = wanted.origin // grid.height if grid.height > 1 else 0
+    # In a single row, a few relays share the work of each piece if there are more of them than pieces.
+    copies = math.ceil(math.sqrt(grid.width / count)) if grid.height == 1 else 1
+    ways: dict[tuple[int, int] | None, list[str]] = {}
+    for piece in range(count):
+        column = (first + piece + count * (place % copies)) % grid.width
+        span = (size * piece // count, size * (piece + 1) // count) if size else None
+        ways[span] = [url for url in dict.fromkeys((relays[own[column]], relays[origins[column]])) if url]
+    return ways
 
 
 class Broadcast:
@@ -82,7 +88,7 @@ class Broadcast:
     async def _keep(self, wanted: Shared, relays: list[str]) -> Encoded:
         async def fetch() -> Encoded:
             place = relays.index(self._url) if self._url in relays else 0
-            ways = routes(wanted.encoded.size if wanted.encoded else None, relays, place)
+            ways = routes(wanted, relays, place)
             pieces = await all_of(
                 self._fetch(Piece(wanted, span), way, len(relays)) for span, way in ways.items()
             )
@@ -100,7 +106,8 @@ class Broadcast:
         return self._held(wanted) or await self._copies.run(wanted.key, fetch)
 
     async def _fetch(self, piece: Piece, relays: list[str], boxes: int) -> Bytes:
-        asks = [partial(self._ask, url, piece) for url in relays if self._peers.answers(url)]
+        way = [*filter(self._peers.answers, relays), ""]
+        asks = [partial(self._ask, url, replace(piece, via=via)) for url, via in itertools.pairwise(way)]
         wanted = piece.table
         size = wanted.file.size if wanted.file else wanted.encoded.size if wanted.encoded else 0
         wait = _PATIENCE + size / _SLOW_RATE * (1 if piece.span else math.sqrt(boxes))
@@ -112,7 +119,7 @@ class Broadcast:
         return (await self._peers.fetch(url, PIECE, piece, (), 600))[1]
 
     async def _piece(self, piece: Piece) -> Bytes:
-        """From this node's own copy, or else from the origin: never from a relay, so no wait is circular."""
+        """From this node's own copy, or else from nearer the origin, so that no wait is circular."""
         wanted, held = piece.table, self._held(piece.table)
         if held and not piece.span:
             return held.data
@@ -120,14 +127,14 @@ class Broadcast:
             return held.data[slice(*piece.span)]
         if wanted.holder == self._url:
             raise NotFound(f"{self._url} no longer has {wanted.key}")
-        fetch = (
-            partial(self._files.read, wanted.file)
-            if wanted.file
-            else partial(self._ask, str(wanted.holder), piece)
-        )
-        return await asyncio.shield(
-            self._pieces.start((wanted.key, wanted.holder, wanted.encoded, piece.span), fetch)
-        )
+        if piece.via:
+            fetch = partial(self._fetch, replace(piece, via=""), [piece.via], 1)
+        elif wanted.file:
+            fetch = partial(self._files.read, wanted.file)
+        else:
+            fetch = partial(self._ask, str(wanted.holder), piece)
+        key = wanted.key, wanted.holder, wanted.encoded, piece.span, piece.via
+        return await asyncio.shield(self._pieces.start(key, fetch))
 
 
 def _lifetime(wanted: Shared) -> tuple[str, float]:

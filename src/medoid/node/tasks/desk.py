@@ -20,6 +20,7 @@ from medoid.protocol.tasks import (
     Copied,
     Done,
     Failed,
+    Greet,
     Move,
     News,
     Order,
@@ -71,6 +72,8 @@ class Desk:
                     self._open.pop(number).cancel()
                 case Move(number, partition) if number in self._open:
                     self._open[number].move(partition)
+                case Greet(nodes):
+                    self._runner.greet(nodes)
                 case Release(job, nodes):
                     for url in nodes:
                         if url == self._url:

@@ -15,7 +15,7 @@ from medoid.net.wire import Bytes, WithBulk
 from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.encoded import Encoded
 from medoid.protocol.fetching import lay_out
-from medoid.protocol.outputs import LEND, Slice, Slices, pull_slices
+from medoid.protocol.outputs import LEND, PULL, Slice, Slices, pull_slices
 from medoid.rows.ipc import decode_table, encode_table
 
 _LOAN_SECONDS = 2.0  # a loan keeps the memory alive, whatever its holder does
@@ -28,7 +28,13 @@ class Exchange:
         self._peers = peers
         self._cache = cache
         self._loans = Lingering[Encoded | None](_LOAN_SECONDS)
+        self._greetings = Lingering[object](1)
         self._turns = asyncio.Semaphore(_LOANS_AT_ONCE)
+
+    def greet(self, urls: list[str]) -> None:
+        """With an empty pull, which leaves a connection for the real ones."""
+        for url in urls:
+            self._greetings.start(url, partial(self._peers.call, url, PULL, Slices("", [])))
 
     async def serve_slices(self, slices: Slices, _: memoryview) -> WithBulk[list[int]]:
         found = await self.of_crew(slices)

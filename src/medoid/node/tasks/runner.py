@@ -85,6 +85,7 @@ class Runner:
         self._inboxes: dict[str, tuple[Inbox, asyncio.TimerHandle]] = {}
         self.release = self._cache.release
         self.outputs = self._exchange.of_crew
+        self.greet = self._exchange.greet
 
     def add_routes(self, app: web.Application) -> None:
         serve(app, outputs.PULL, self._exchange.serve_slices)
@@ -173,7 +174,13 @@ class Runner:
                 crews.update(zip(slices[-1], source.crews, strict=True))
                 continue
             (whole,) = slices[-1]
-            wanted = Shared(job=order.job, key=whole.key, holder=whole.holder, encoded=source.encoded)
+            wanted = Shared(
+                job=order.job,
+                key=whole.key,
+                holder=whole.holder,
+                encoded=source.encoded,
+                origin=source.origin,
+            )
             try:
                 shared[whole], keeper = await self._broadcast.obtain(wanted, order.keeper, order.relays)
             except (Unavailable, NotFound):

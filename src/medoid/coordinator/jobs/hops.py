@@ -1,0 +1,200 @@
+"""Short stages that bring outputs together along the rows of the grid, for a task in the same column.
+
+Without them each puller would call every machine: 640,000 calls among 800. With them a machine calls 56.
+"""
+
+import math
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from medoid.catalog.layout import digest_of
+from medoid.jobs.sweep import FAN_IN
+from medoid.jobs.tasks import Pull, Stage, Task
+from medoid.protocol.grid import Grid
+
+T = TypeVar("T")
+_MANY_SLICES = 30_000
+_MOST_READERS = 8  # of the same rows. More would overload the few that hold them once they are regrouped
+_SECONDS, _SLICE_SECONDS = 0.01, 3e-4
+
+_Buckets = tuple[int, int]
+
+
+class Hop(NamedTuple):
+    first: Stage
+    then: Stage
+    """The planned stage, which now pulls from the first."""
+
+
+def parts(items: Sequence[T], count: int) -> list[Sequence[T]]:
+    return [items[len(items) * part // count : len(items) * (part + 1) // count] for part in range(count)]
+
+
+class Hops:
+    """From the outputs of a stage that has ended."""
+
+    def __init__(self, source: Stage, held_by: Sequence[int], crews: Sequence[int], salt: str) -> None:
+        """`held_by` has the crew of each output, and `crews` that in each place of the grid."""
+        self._source, self._crews, self._grid = source, crews or [0], Grid(len(crews) or 1)
+        self._hub = zlib.crc32(salt.encode())
+        """The column in which this job's lone tasks run."""
+        places = {crew: place for place, crew in enumerate(crews)}
+        self._held = defaultdict[int, list[int]](list)
+        for task, crew in zip(source.tasks, held_by, strict=True):
+            self._held[places.get(crew, 0)].append(task.index)
+        self._mark = digest_of(held_by, crews)[:16]
+
+    def sums(self, end: Stage) -> Iterator[Stage]:
+        """Adds up on each machine, then in each row, and then ends."""
+        (last,), count = end.tasks, len(self._source.tasks)
+        replies, held = Pull(self._source.name, (0, self._source.size), name="replies"), dict(self._held)
+        level = 0
+        while count > FAN_IN:
+            if level == 0 and count >= 3 * len(held):  # else it would cost more than it saves
+                groups = list(held.items())
+            else:
+                hub = self._grid.column(self._hub % self._grid.width)
+                groups = [(hub[row], each) for row, each in self._by_row(held).items()]
+                if len(groups) == count:
+                    groups = [(hub[0], [index for _, (index,) in groups])]
+            tasks, held = list[Task](), defaultdict(list)
+            for place, group in sorted(groups):
+                for number, some in enumerate(parts(group, -(-len(group) // FAN_IN))):
+                    held[place].append(len(tasks))
+                    pulls = (replace(replies, among=tuple(some)),)
+                    near = (self._crews[place],) * (number == 0 or group is self._held.get(place))
+                    tasks.append(
+                        Task(index=len(tasks), pulls=pulls, memory=last.memory, seconds=_SECONDS, near=near)
+                    )
+            level, count = level + 1, len(tasks)
+            yield (stage := self._stage(level, tasks))
+            replies = Pull(stage.name, (0, count), name=replies.name)
+        ending = tuple(replies if pull.name == replies.name else pull for pull in last.pulls)
+        yield replace(end, tasks=(replace(last, pulls=ending, near=self._column(0)),))
+
+    def toward(self, stage: Stage, number: int) -> Hop | None:
+        """If the stage's pulls from the source are worth a hop."""
+        if stage.tasks[0].partition is not None:
+            return None
+        return self._regrouped(stage, number) or self._gathered(stage, number)
+
+    def _regrouped(self, stage: Stage, number: int) -> Hop | None:
+        """For pulls from all the source's tasks. Each column takes some of the buckets."""
+        source, grid, readers = self._source, self._grid, defaultdict[_Buckets, list[int]](list)
+        everyone = 0, source.size
+
+        def buckets_of(pull: Pull) -> _Buckets | None:
+            is_wide = pull.stage == source.name and pull.tasks == everyone and not pull.in_pieces
+            return pull.buckets if is_wide else None
+
+        for task in stage.tasks:
+            for buckets in filter(None, map(buckets_of, task.pulls)):
+                readers[buckets].append(task.memory)
+        wanted = {buckets: max(each) for buckets, each in readers.items() if len(each) <= _MOST_READERS}
+        if not (wanted and (self._is_spread or len(wanted) * len(source.tasks) >= _MANY_SLICES)):
+            return None
+        cuts = 1 if self._is_spread else -(-math.isqrt(min(len(wanted), len(source.tasks))) // grid.height)
+        rows = [
+            (row, tuple(some))
+            for row, own in self._by_row(self._held).items()
+            for some in parts(own, cuts)
+            if some
+        ]
+        count = -(-len(wanted) // len(rows))
+        if self._is_spread:  # twice the machines that the pullers need, so that slow ones can be left out
+            count = (
+                min(2 * count, grid.width) if count <= grid.width else grid.width * round(count / grid.width)
+            )
+        name, tasks, moved = self._name(number), list[Task](), dict[_Buckets | None, tuple[Pull, int]]()
+        for column, ranges in enumerate(_columns(sorted(wanted), count)):
+            first, stop = ranges[0][0], max(stop for _, stop in ranges)
+            cells, needs = (len(tasks), len(tasks) + len(rows)), [wanted[buckets] for buckets in ranges]
+            memory = min(2 * sum(needs) // len(rows), max(needs))
+            for row, sources in rows:
+                pull = Pull(source.name, everyone, (first, stop), among=sources, labelled=True)
+                tasks.append(self._cell(len(tasks), row, column, (pull,), len(sources), memory))
+            for a, b in ranges:
+                moved[a, b] = Pull(name, cells, (a - first, b - first), regrouped=True), column
+
+        def redirected(task: Task) -> Task:
+            pulls, near = list(task.pulls), task.near
+            for place, pull in enumerate(pulls):
+                if new := moved.get(buckets_of(pull)):
+                    pulls[place], near = new[0].named(pull.name), near or self._column(new[1])
+            return replace(task, pulls=tuple(pulls), near=near)
+
+        return Hop(self._stage(number, tasks), replace(stage, tasks=tuple(map(redirected, stage.tasks))))
+
+    def _gathered(self, stage: Stage, number: int) -> Hop | None:
+        """For a lone task that pulls other buckets from each of the source's."""
+        if len(stage.tasks) > 1 or not self._is_spread:
+            return None
+        (task,), by_row = stage.tasks, defaultdict[int, list[Pull]](list)
+        row_of = {index: row for row, own in self._by_row(self._held).items() for index in own}
+        for pull in task.pulls:
+            first, stop = pull.tasks
+            if (
+                pull.stage == self._source.name
+                and stop == first + 1
+                and first in row_of
+                and not pull.in_pieces
+            ):
+                by_row[row_of[first]].append(pull)
+        if (count := sum(map(len, by_row.values()))) < 3 * self._grid.height:
+            return None
+        name, tasks, moved = self._name(number), list[Task](), dict[Pull, Pull]()
+        for index, (row, pulls) in enumerate(sorted(by_row.items())):
+            memory = min(3 * task.memory * len(pulls) // count, task.memory)
+            tasks.append(
+                self._cell(index, row, 0, tuple(pull.named("") for pull in pulls), len(pulls), memory)
+            )
+            for bucket, pull in enumerate(pulls):
+                moved[pull] = Pull(name, (index, index + 1), (bucket, bucket + 1), name=pull.name)
+        task = replace(task, pulls=tuple(moved.get(pull, pull) for pull in task.pulls), near=self._column(0))
+        return Hop(self._stage(number, tasks), replace(stage, tasks=(task,)))
+
+    @property
+    def _is_spread(self) -> bool:
+        return 2 <= self._grid.height <= len(self._held) // 2
+
+    def _by_row(self, held: dict[int, list[int]]) -> dict[int, list[int]]:
+        rows, height = defaultdict[int, list[int]](list), self._grid.height
+        for place, indexes in sorted(held.items()):
+            rows[place % height] += indexes
+        return rows
+
+    def _column(self, number: int) -> tuple[int, ...]:
+        """Its crews, counted from the job's own column. None, if the machines are few."""
+        places = self._grid.column((self._hub + number) % self._grid.width)
+        return tuple(self._crews[places.start : places.stop]) * (len(places) > 1)
+
+    def _cell(
+        self, index: int, row: int, column: int, pulls: tuple[Pull, ...], slices: int, memory: int
+    ) -> Task:
+        near, seconds = self._column(column)[row : row + 1], _SECONDS + slices * _SLICE_SECONDS
+        return Task(index=index, pulls=pulls, memory=memory, seconds=seconds, near=near, passes_on=True)
+
+    def _name(self, number: int) -> str:
+        """Another driver of the job may find the outputs elsewhere, and its hops must not pass for these."""
+        return f"{self._source.name}.{number}#{self._mark}"
+
+    def _stage(self, number: int, tasks: list[Task]) -> Stage:
+        reason = f"brings together what {len(self._held):,} machines hold"
+        return Stage(name=self._name(number), round=self._source.round, tasks=tuple(tasks), reason=reason)
+
+
+def _columns(ranges: list[_Buckets], count: int) -> Iterator[list[_Buckets]]:
+    """More than `count` if need be, since none may take in a bucket that nobody wants."""
+    for first, *others in filter(None, parts(ranges, count)):
+        column, stop = [first], first[1]
+        for buckets in others:
+            if buckets[0] > stop:
+                yield column
+                column = []
+            column.append(buckets)
+            stop = max(stop, buckets[1])
+        yield column
