@@ -59,29 +59,27 @@ class StandIn(Runner):
     async def _record(self, job: Job, order: Order, start: Start, path: Path) -> None:
         task = start.task
         attachments = {name: await self._attachment(order, name) for name in task.attachments}
-        async with (
-            self._opened(start.partition, job) if start.partition else contextlib.nullcontext() as read
-        ):
+        pulled = [
+            [
+                self._output(order, *task_of_key(each.key)).slice(each.buckets, each.members)
+                for each in slices_of(order, pull, Source.unpacked(source))
+            ]
+            for pull, source in zip(task.pulls, start.sources, strict=True)
+        ]
+        inputs = Inputs(None, by_name(task.pulls, pulled), attachments)
 
-            def compute() -> None:
-                pulled = [
-                    [
-                        self._output(order, *task_of_key(each.key)).slice(each.buckets, each.members)
-                        for each in slices_of(order, pull, Source.unpacked(source))
-                    ]
-                    for pull, source in zip(task.pulls, start.sources, strict=True)
-                ]
-                inputs = Inputs(None, by_name(task.pulls, pulled), attachments)
-                (output,) = bundles.outputs(
-                    functools.partial(run_task, job), job, order.stage, task, inputs, read
-                )
-                files = {".table": encode_table(output.table), ".offsets": pickle.dumps(output.offsets)}
-                for suffix, data in (files | {".report": output.report}).items():
-                    (draft := path.with_suffix(f".{self._config.name}")).write_bytes(data)
-                    draft.rename(path.with_suffix(suffix))
+        def compute(read: bundles.Read | None) -> None:
+            (output,) = bundles.outputs(
+                functools.partial(run_task, job), job, order.stage, task, inputs, read
+            )
+            files = {".table": encode_table(output.table), ".offsets": pickle.dumps(output.offsets)}
+            for suffix, data in (files | {".report": output.report}).items():
+                (draft := path.with_suffix(f".{self._config.name}")).write_bytes(data)
+                draft.rename(path.with_suffix(suffix))
 
-            async with _ONE_AT_A_TIME:
-                await asyncio.to_thread(compute)
+        async with _ONE_AT_A_TIME:
+            work = functools.partial(asyncio.to_thread, compute)
+            await (self._loader(start.partition, job.rows).run(work) if start.partition else work(None))
 
     def _output(self, order: Order, stage: str, index: int) -> Output:
         return _read(self._path(order, stage, index))

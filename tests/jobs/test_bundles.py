@@ -1,6 +1,5 @@
 """However a job's tasks are bundled, added up and regrouped, it gives the bytes of the in-process mode."""
 
-import contextlib
 import random
 from functools import partial
 from types import SimpleNamespace
@@ -47,7 +46,7 @@ async def on_one_node(job, tables, runs, folder, draw):
     (node,) = make_nodes(1, per_box=1).values()
     config = SimpleNamespace(**msgspec.structs.asdict(node) | {"memory": 1 << 34, "data_dir": folder})
     board = Board(folder, 1, config.memory)
-    tasks = runner.Runner(config, SimpleNamespace(answers=lambda _: True), None, board)
+    tasks = runner.Runner(config, SimpleNamespace(answers=lambda _: True), SimpleNamespace(shelf=None), board)
 
     def read(some, sieve):
         share = DATA.table[DATA.offsets[some.start] : DATA.offsets[some.stop]]
@@ -56,7 +55,7 @@ async def on_one_node(job, tables, runs, folder, draw):
     async def attachment(_, name):
         return tables[name]
 
-    tasks._opened, tasks._attachment = lambda *_: contextlib.nullcontext(read), attachment
+    tasks._loader, tasks._attachment = lambda *_: SimpleNamespace(run=lambda work: work(read)), attachment
     world = World(partial(Fleet, {node.name: node}), lambda _: True, lambda _: [node.name])
 
     def as_if_on_five(stage):

@@ -61,7 +61,7 @@ async def node(tmp_path, monkeypatch):
         name="n", url="n", box="b", machine="m", data_dir=tmp_path, cores=2, memory=1 << 30
     )
     board = Board(tmp_path, config.cores, config.memory)
-    tasks = runner.Runner(config, None, SimpleNamespace(share=None), board)
+    tasks = runner.Runner(config, None, SimpleNamespace(shelf=None), board)
 
     def ask():
         return asyncio.create_task(

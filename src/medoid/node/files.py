@@ -47,7 +47,6 @@ class Files:
         self._board = board
         self._shares = Shares(self._shelf)
         self.shelf = self._shelf
-        self.share = self._shares.share
         self._disk = self._shelf.disk
         self._folder = config.data_dir
         self._next_rescan = 0.0

@@ -1,24 +1,73 @@
-"""The shares that a task reads."""
+"""The shares that a task reads. With a filter, only its columns are read, and then the rows that pass."""
 
-import contextlib
-from collections.abc import AsyncIterator
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
 
+import numpy as np
 import pyarrow as pa
 
-from medoid.jobs.bundles import Read, Sieve
-from medoid.jobs.tasks import Job
-from medoid.node.files import Files
-from medoid.protocol.files import PartitionRef
-from medoid.rows.placement import Span
+from medoid.errors import Unavailable
+from medoid.jobs.bundles import AT_ONCE, Read, Sieve
+from medoid.node.reading import Reading
+from medoid.node.shelf import Shelf
+from medoid.protocol.files import PartitionRef, Piece
+from medoid.rows.placement import TOPS, Span
+from medoid.storage.live import Live
+
+T = TypeVar("T")
 
 
-@contextlib.asynccontextmanager
-async def opened(files: Files, partitions: PartitionRef, job: Job) -> AsyncIterator[Read]:
-    """Nothing that was computed from them may be used unless the block ends without an error."""
+class Loader:
+    def __init__(self, shelf: Shelf, partitions: PartitionRef, rows: Sequence[int]) -> None:
+        """`rows` has the count of each of the snapshot's partitions."""
+        self._shelf = shelf
+        self._partitions = partitions
+        self._rows = rows
+        self._reading = Reading(shelf, partitions.schema.arrow().names)
+        self._loop = asyncio.get_running_loop()
+        self._has_all = False
 
-    def read(some: range, sieve: Sieve | None) -> pa.Table:
-        share = Span(some.start, some.stop, len(job.rows)).cut(whole)
-        return share if not sieve or (marks := sieve.marks(share)).all() else share.filter(marks)
+    async def run(self, work: Callable[[Read], Awaitable[T]]) -> T:
+        """What `work` makes of the shares in a thread, which must be a copy. After damage it starts over."""
 
-    async with files.share(partitions) as whole:
-        yield read
+        async def attempt() -> T:
+            files = {file for piece in self._partitions.pieces for file in piece.segments}
+            elsewhere = sum(file.size for file in files if not self._shelf.disk.has(file.name))
+            self._has_all = min(elsewhere, self._partitions.size) <= 4 * AT_ONCE
+            try:
+                await self._reading.turn_to(self._partitions.pieces if self._has_all else ())
+                return await work(self._read)
+            finally:  # also after an error, of which changed bytes may be the true cause
+                await self._shelf.work(self._reading.settle)
+
+        return await self._reading.retried(attempt)
+
+    def _read(self, some: range, sieve: Sieve | None) -> pa.Table:
+        pieces = self._pieces(some)
+        if not self._has_all:
+            asyncio.run_coroutine_threadsafe(self._reading.turn_to(pieces), self._loop).result()
+        parts = [self._reading.live(piece, self._partitions.epoch) for piece in pieces]
+        if sum(map(len, parts)) != sum(self._rows[some.start : some.stop]):
+            raise Unavailable(f"partition {some.start} no longer has the rows of that snapshot")
+        tables = []
+        for live in parts:
+            marks = sieve.marks(self._table(live, sieve.columns)) if sieve else None
+            tables.append(
+                self._table(live, rows=None if marks is None or marks.all() else np.flatnonzero(marks))
+            )
+        return tables[0] if len(tables) == 1 else pa.concat_tables(tables).combine_chunks()
+
+    def _table(
+        self, live: Live, columns: list[str] | None = None, rows: np.ndarray | None = None
+    ) -> pa.Table:
+        return live.table(self._partitions.schema, columns, rows)
+
+    def _pieces(self, some: range) -> list[Piece]:
+        """Cut down to those partitions. They may have been split since the snapshot."""
+        pieces, own = [], Span(some.start, some.stop, len(self._rows)).tops
+        for piece in self._partitions.pieces:
+            first, stop = max(piece.span.tops[0], own[0]), min(piece.span.tops[1], own[1])
+            if first < stop and piece.segments:
+                pieces.append(Piece(piece.segments, Span(first, stop, TOPS)))
+        return pieces or [Piece((), Span())]

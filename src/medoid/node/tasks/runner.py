@@ -35,7 +35,7 @@ from medoid.node.tasks.columns import attribute_bytes, with_needed_columns
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
 from medoid.node.tasks.inbox import Inbox
-from medoid.node.tasks.loading import opened
+from medoid.node.tasks.loading import Loader
 from medoid.node.tasks.meter import Account, Meter
 from medoid.node.tasks.pieces import Pieces, Unpulled
 from medoid.protocol import outputs
@@ -69,7 +69,7 @@ class Runner:
         self._config = config
         self._crew = crew_of(config.box, config.machine)
         self._peers = peers
-        self._opened = partial(opened, files)
+        self._loader = partial(Loader, files.shelf)
         self._once = WeakValueDictionary[tuple[str, str], Once]()
         self._partitions: dict[str, PartitionRef | None] = {}
         """Where the rows of each task that has begun are now."""
@@ -291,19 +291,20 @@ class Runner:
         account: Account,
         turn: contextlib.AsyncExitStack,
     ) -> int:
+        job, partition = order.unpack_job(), self._partitions.get(key, start.partition)
+
+        async def compute(read: bundles.Read | None) -> tuple[Kept, int]:
+            made = bundles.outputs(partial(run_task, job), job, order.stage, start.task, inputs, read)
+            # A copy: the table may point into a share's file, which is checked only while the task runs,
+            # or keep alive inputs that are far larger than itself.
+            return await _in_thread(
+                partial(self._cache.copy_all, made), is_quick, lambda: key in self._callers
+            )
+
         async with turn:
-            job, partition = order.unpack_job(), self._partitions.get(key, start.partition)
-            loading = self._opened(partition, job) if partition else contextlib.nullcontext()
-            async with loading as read:
-                # A copy: the table may point into a share's file, which is checked only while the task runs,
-                # or keep alive inputs that are far larger than itself.
-                output, peak = await _in_thread(
-                    lambda: self._cache.copy_all(
-                        bundles.outputs(partial(run_task, job), job, order.stage, start.task, inputs, read)
-                    ),
-                    is_quick,
-                    lambda: key in self._callers,
-                )
+            output, peak = await (
+                self._loader(partition, job.rows).run(compute) if partition else compute(None)
+            )
             output.cpu_seconds = self._meter.seconds(account)
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
             self._cache.put(key, output, order.job, _UNCLAIMED_SECONDS)
