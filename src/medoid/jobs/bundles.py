@@ -71,6 +71,7 @@ def outputs(
 def _loaded(job: Job, task: Task, inputs: Inputs, read: Read) -> Iterator[tuple[Task, Inputs]]:
     """The task in parts, each with its share."""
     sieve, shares, first = _sieve(job, task, inputs), list[pa.Table](), task.partitions.start
+    inputs = replace(inputs, all_pass=bool(sieve) and not eligible.id_lists(job))
     step = max(AT_ONCE // share_bytes(job, max(1, *(job.rows[p] for p in task.partitions))), 1)
     for start in range(0, task.count, step):
         shares.append(read(some := task.partitions[start : start + step], sieve))

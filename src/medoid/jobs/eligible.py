@@ -40,7 +40,7 @@ def weighty(job: Job, inputs: Inputs) -> np.ndarray:
 
 
 def _eligible(job: Job, inputs: Inputs) -> np.ndarray:
-    return ~listed(inputs, "exclude") & _passing(job, inputs, job.request.where)
+    return ~listed(inputs, "exclude") & _passing(job, inputs, None if inputs.all_pass else job.request.where)
 
 
 def _in_role(job: Job, inputs: Inputs, role: str) -> np.ndarray:

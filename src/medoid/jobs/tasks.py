@@ -157,6 +157,8 @@ class Inputs:
     once: Once = field(default_factory=Once)
     left_out: int = 0
     """The rows that the share of a `filtered` task lacks."""
+    all_pass: bool = False
+    """No row that fails `where` is left in it."""
 
     @property
     def scanned(self) -> int:

@@ -30,6 +30,7 @@ def preload() -> None:
     for module in ("numpy.ma", "numpy.random", "lark", "dateutil.relativedelta", "encodings.idna"):
         with contextlib.suppress(ImportError):  # Arrow uses dateutil only if it is there
             importlib.import_module(module)
+    importlib.import_module("medoid.rows.filters").columns_in("true")  # its parser takes 0.1 s to build
 
 
 def default_cores() -> int:

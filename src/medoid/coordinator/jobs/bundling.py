@@ -125,7 +125,9 @@ class Bundler:
                 for some in parts(alike, -(-len(alike) // int(most))):
                     memory, total = max(task.memory for task in some), sum(task.seconds for task in some)
                     bundles.append(
-                        replace(some[0], count=len(some), adds=stage.adds, memory=memory, seconds=total)
+                        replace(
+                            some[0], count=len(some), adds=stage.adds, memory=memory, seconds=total * passing
+                        )
                     )
         return replace(stage, tasks=tuple(bundles))
 

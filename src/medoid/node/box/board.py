@@ -224,7 +224,8 @@ class Board:
 
     def _dispatch(self, ring: bool = True) -> None:
         live = self._live()
-        admitted, short = admit(self._rows[live], self._cores, self._for_work(), self.is_starved())
+        rows = self._rows[live]
+        admitted, short = admit(rows, self._cores, self._for_work(), is_starved(rows, time.monotonic()))
         ports = set[int]()
         for index in live[admitted].tolist():
             if index in self._mine:
