@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 from medoid.errors import NotFound
+from medoid.jobs.slicing import Members
 from medoid.jobs.tasks import Output
 from medoid.net.peers import Unreachable
 from medoid.net.wire import WithBulk
@@ -139,6 +140,19 @@ async def test_a_task_pulls_once_from_each_other_crew(network, table, memory):
         "b",
         "c",
     ]
+
+
+@pytest.mark.parametrize("memory", [1 << 30, 1_000])
+async def test_a_bundles_members_are_the_same_for_its_holder_its_neighbour_and_a_stranger(network, memory):
+    nodes = [network.add(url, memory) for url in ("a0", "a1", "b0")]
+    nodes[0].put("k", Output(TABLE, offsets=[[0, 1, 3], [3, 4, 6], [6, 999, 1_000]]))
+    right = {
+        Slice("k", "a0", (1, 2), Members(0, 3)): [1, 2, 4, 5, 999],
+        Slice("k", "a0", None, Members(1, 2)): [3, 4, 5],
+    }
+    for inbox in (node.inbox() for node in nodes):
+        assert await inbox.fill("j", crews_of(*right)) == []
+        assert {each: inbox[each]["x"].to_pylist() for each in right} == right
 
 
 async def test_slices_on_few_crews_come_over_several_connections(network):

@@ -41,6 +41,8 @@ class Loan(msgspec.Struct, frozen=True):
     descriptor: tuple[int, int, str] | None
     """A process, its file descriptor, and that file's name. Without one the table is in the bulk bytes."""
     offsets: bytes | None
+    members: int
+    """The outputs that it has joined. Each has a row of the offsets."""
 
 
 class Shared(msgspec.Struct, frozen=True, kw_only=True):

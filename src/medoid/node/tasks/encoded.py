@@ -49,7 +49,9 @@ class Encoded:
     def borrowed(cls, loan: Loan, bulk: memoryview) -> Self:
         """Raises OSError if the lender has let go of it, or is out of this process's sight."""
         made = cls(_map_named(*loan.descriptor) if loan.descriptor else pa.py_buffer(bulk))
-        made._offsets = None if loan.offsets is None else np.frombuffer(loan.offsets, np.int64)
+        made._offsets = (
+            None if loan.offsets is None else np.frombuffer(loan.offsets, np.int64).reshape(loan.members, -1)
+        )
         return made
 
     @classmethod
@@ -82,7 +84,8 @@ class Encoded:
 
     def lend(self) -> WithBulk[Loan]:
         offsets = None if self._offsets is None else self._offsets.tobytes()
-        return WithBulk(Loan(self._descriptor, offsets), [] if self._descriptor else [self.data])
+        members = 1 if self._offsets is None else len(np.atleast_2d(self._offsets))
+        return WithBulk(Loan(self._descriptor, offsets, members), [] if self._descriptor else [self.data])
 
 
 def _map(number: int) -> pa.Buffer:
