@@ -29,7 +29,7 @@ class Nodes:
     def answers(self, url):
         return url not in self.silent
 
-    def doubt(self, url):
+    def suspect(self, url):
         self.doubted.add(url)
 
     async def write(self, size, copies=3):
@@ -93,6 +93,14 @@ async def test_a_hung_disk_is_not_waited_for_again_until_it_has_stored_a_copy():
     assert await nodes.write(10) == on("a1", "b1", "c1")
 
 
+async def test_a_node_whose_copies_keep_coming_last_is_known_to_lag():
+    nodes = Nodes(hung={"b1"})
+    for _ in range(3):
+        assert not nodes.copier.lags("b1")
+        await nodes.write(10)
+    assert nodes.copier.lags("b1")
+
+
 async def test_a_spare_comes_from_another_rack_if_that_has_one_that_works():
     targets = [Target(name, name, name, name[0]) for name in ("a1", "b1", "c1", "a2", "b2", "c2")]
     assert await Nodes(targets, failing={"c1"}).write(10) == on("a1", "b1", "c2")
@@ -108,7 +116,7 @@ def replicas_on(machines, down):
     """Eight nodes on each machine."""
     names = [f"{machine}{number}" for machine in machines for number in range(8)]
     nodes = {name: NodeInfo(name=name, machine=name[0], box=name[0], cores=1, url=name) for name in names}
-    peers = SimpleNamespace(is_up=lambda url: url not in down)
+    peers = SimpleNamespace(is_up=lambda url: url not in down, is_ailing=lambda _: False)
     return Replicas(SimpleNamespace(members=SimpleNamespace(nodes=nodes), peers=peers), None)
 
 

@@ -80,7 +80,7 @@ def test_random_homes_become_runs_once_the_upgrade_is_finished():
 
 
 def test_other_files_take_a_triple_that_works_and_homes_keep_their_spares():
-    peers = SimpleNamespace(is_up=lambda url: not url.startswith("host7-"))
+    peers = SimpleNamespace(is_up=lambda url: not url.startswith("host7-"), is_ailing=lambda _: False)
     members = Members(None, peers)
     members.least_release, members.nodes = (
         RELEASE,

@@ -49,6 +49,14 @@ async def peers(server):
         yield peers
 
 
+async def test_idle_connections_are_bounded(peers, server, monkeypatch):
+    monkeypatch.setattr("medoid.net.peers._MOST_IDLE", 8)
+    async with Peers(SECURITY) as other:
+        for _ in range(2):
+            await asyncio.gather(*(other.call(server.url, ECHO, 0.0) for _ in range(40)))
+            assert 0 < sum(map(len, other._session.connector._conns.values())) <= 8
+
+
 @pytest.mark.parametrize("size", [0, 5, 1 << 20, (9 << 20) + 1])
 async def test_bulk_bytes_arrive_whole_and_aligned(server, peers, size):
     sent = np.random.default_rng(size).bytes(size)

@@ -22,22 +22,28 @@ def scrape(cluster):
     return {(each.name, *each.labels.values()): each.value for family in families for each in family.samples}
 
 
-def test_metrics_and_status_follow_the_cluster(cluster):
+def test_metrics_and_status_follow_the_cluster(cluster, steward):
     fill(cluster.client(), "watched")
+    steward.do("mend")
     cluster.wait_healthy()
     for number in range(5):
         urllib3.request("GET", f"{cluster.urls[0]}/v1/jobs/job-{number}")
+    steward.do("mend")
     before = scrape(cluster)
     assert before["medoid_healthy",] == 1 and before["medoid_processes_up", "node"] == 4
     assert before["medoid_requests_total", "GET", "/v1/jobs/{job}", "401"] == 5
 
     cluster.wipe("node-1", "node-2")  # the two that are left cannot hold three copies
+    assert scrape(cluster)["medoid_processes_down", "node"] == 0  # since it asks none
+    steward.do("mend")
     during = scrape(cluster)
     assert during["medoid_healthy",] == 0 and during["medoid_processes_down", "node"] == 2
-    eventually(lambda: scrape(cluster)["medoid_missing_copies",] > 0)
+    assert during["medoid_missing_copies",] > 0
+    assert (during["medoid_safe",], during["medoid_needs_person",]) == (0, 1)
     text = cluster.run("status", code=3).stdout
     assert "node-1 (m1), node-2 (m2)" in text and "cop" in text
     cluster.up()
+    steward.do("mend", "mend")
     cluster.wait_healthy()
 
 

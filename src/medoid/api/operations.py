@@ -46,6 +46,8 @@ class Health(msgspec.Struct, kw_only=True):
 
     problems: list[str] = []
     """Any of these makes the cluster unhealthy."""
+    passing: list[str] = []
+    """Those of the problems that the cluster ends by itself."""
     notes: list[str] = []
     gauges: list[Gauge] = []
     losses: list[Loss] = []
@@ -58,16 +60,27 @@ class StatusQuery(msgspec.Struct, forbid_unknown_fields=True):
     """It is not healthy until at least this many nodes have joined."""
     wait: Annotated[float, msgspec.Meta(ge=0, le=600)] = 0
     """Answer when it is healthy, or after this many seconds."""
+    safe: bool = False
+    """Wait only until it is safe."""
 
 
 class Status(msgspec.Struct, kw_only=True):
     healthy: bool
+    """It is safe, and every process is up."""
+    safe: bool = False
+    """It serves, every file has three copies within reach, and nothing needs a person."""
+    needs_person: list[str] = []
+    """What the cluster cannot mend by itself. If there is nothing and it is not safe, it is repairing."""
     problems: list[str]
     notes: list[str]
     gauges: list[Gauge]
     processes: list[Process]
     losses: list[Loss] = []
     """The collections with files of which no node has just shown a copy."""
+
+    def is_well(self, safe: bool) -> bool:
+        """Whether it is healthy or, if that will do, `safe`."""
+        return self.healthy or (safe and self.safe)
 
 
 class CreateToken(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):

@@ -20,19 +20,21 @@ _PLURALS = {"etcd": "etcd members", "spare": "etcd spares", "coordinator": "coor
 @click.command()
 @click.option("--json", "as_json", is_flag=True, help="Print everything, each process included, as JSON.")
 @click.option("--wait", is_flag=True, help="Return once the cluster is healthy.")
+@click.option("--safe", is_flag=True, help="Processes may be down, if all data is safe without them.")
 @click.option(
     "--nodes", type=click.IntRange(min=1), metavar="N", help="It is not healthy until N nodes have joined."
 )
 @click.option(
     "--timeout", type=click.FloatRange(min=0), metavar="SECONDS", help=f"For --wait.  [default: {WAIT:.0f}]"
 )
-def status(as_json: bool, wait: bool, nodes: int | None, timeout: float | None) -> None:
+def status(as_json: bool, wait: bool, safe: bool, nodes: int | None, timeout: float | None) -> None:
     """Show what is up, and name what is wrong. Exit 3 if the cluster is not healthy."""
     if timeout is not None and not wait:
         raise BadRequest("--timeout goes with --wait")
-    found = until_healthy(lambda: look(nodes), WAIT if timeout is None else timeout) if wait else look(nodes)
+    seconds = WAIT if timeout is None else timeout
+    found = until_healthy(lambda: look(nodes), seconds if wait else 0, safe)
     click.echo(msgspec.json.format(msgspec.json.encode(found)) if as_json else describe(found))
-    if not found.healthy:
+    if not found.is_well(safe):
         raise click.exceptions.Exit(Unavailable.exit_code)
 
 
@@ -78,12 +80,18 @@ def _local_processes(home: Home, layout: Layout, seen: list[Process]) -> list[Pr
 
 def describe(found: Status) -> str:
     lines = ["Healthy" if found.healthy else "NOT HEALTHY"]
+    if found.needs_person:
+        lines.append("  It needs a person.")
+    elif not found.healthy:
+        lines.append(
+            "  It is serving, with all data safe." if found.safe else "  Nothing needs a person yet."
+        )
     for role, plural in _PLURALS.items():
         if of_role := [each for each in found.processes if role == ("spare" if each.spare else each.role)]:
             lines.append(f"  {sum(process.up for process in of_role):,} of {len(of_role):,} {plural} up")
     draining = [process.name for process in found.processes if process.draining]
     sections = {
-        "Problems": [*_outages(found.processes), *found.problems],
+        "Problems": [*_outages(found.processes), *dict.fromkeys(found.needs_person + found.problems)],
         "Notes": [*([f"draining: {some_of(draining)}"] if draining else []), *found.notes],
     }
     for title, sentences in sections.items():

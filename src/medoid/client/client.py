@@ -108,13 +108,16 @@ class Client:
         query = {"kept": True, "limit": 1_000} if kept else None
         return self._transport.call("GET", "/v1/jobs", list[JobInfo], query=query)
 
-    def status(self, *, wait: bool = False, nodes: int | None = None, timeout: float = WAIT) -> Status:
+    def status(
+        self, *, wait: bool = False, nodes: int | None = None, timeout: float = WAIT, safe: bool = False
+    ) -> Status:
         """What is up, and what is wrong. It is not healthy until `nodes` nodes have joined.
 
         With `wait`, return only once it is healthy, or raise `Unavailable` after `timeout` seconds.
+        With `safe` too, processes may stay down, if every file has its copies and nothing needs a person.
         """
-        found = until_healthy(partial(ask, self._transport, nodes), timeout if wait else 0)
-        if wait and not found.healthy:
+        found = until_healthy(partial(ask, self._transport, nodes), timeout if wait else 0, safe)
+        if wait and not found.is_well(safe):
             silent = [f"{each.name} does not answer" for each in found.processes if not each.up]
             raise Unavailable(f"the cluster is not healthy: {some_of([*found.problems, *silent])}")
         return found

@@ -18,15 +18,15 @@ def ask(transport: Transport, nodes: int | None) -> Status:
 
 
 def unreachable(why: str) -> Status:
-    return Status(healthy=False, problems=[why], notes=[], gauges=[], processes=[])
+    return Status(healthy=False, needs_person=[why], problems=[why], notes=[], gauges=[], processes=[])
 
 
-def until_healthy(look: Callable[[], Status], timeout: float) -> Status:
-    """The first healthy status, or the last one when time is up."""
+def until_healthy(look: Callable[[], Status], timeout: float, safe: bool = False) -> Status:
+    """The first status that is healthy, or `safe`; or the last one when time is up."""
     deadline = time.monotonic() + timeout
     while True:
         began = time.monotonic()
-        if (found := look()).healthy or time.monotonic() >= deadline:
+        if (found := look()).is_well(safe) or time.monotonic() >= deadline:
             return found
         # A look asks every node, so rest for longer than it took.
         time.sleep(max(0, min(0.25 + time.monotonic() - began, deadline - time.monotonic())))

@@ -21,6 +21,7 @@ from medoid.errors import Conflict, Error, NotFound
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
+from medoid.protocol.crews import MANY_NODES
 from medoid.protocol.nodes import WHO, Join, NodeInfo
 from medoid.protocol.release import LEAST_BESIDE, RELEASE, WHICH_RELEASE
 
@@ -37,6 +38,7 @@ RECORDS = "nodes"
 REFUSED = Table("refused-nodes/", str, InBackup.DROPPED)  # why, for as long as the process goes on asking
 _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
+_JOINS_AT_ONCE = 32  # or thousands would crowd out the lease and the requests
 _ASK_AGAIN = 10.0  # seconds
 
 
@@ -53,6 +55,8 @@ class Members:
         self._etcd = store
         self._peers = peers
         self._revision = 0
+        self._kept_warm: list[str] = []
+        self._joins = asyncio.Semaphore(_JOINS_AT_ONCE)
         self._warmed: dict[str, float] = {}
         self._asked: dict[str, float] = {}
         self.least_release = 0
@@ -86,6 +90,7 @@ class Members:
         for node in self.nodes.values():
             crews[node.crew].append(node.url)
         self._peers.kin = {node.url: crews[node.crew] for node in self.nodes.values()}
+        self._kept_warm = [*(map(min, crews.values()) if len(self.nodes) > MANY_NODES else self._peers.kin)]
 
     def _as_used(self, node: NodeInfo) -> NodeInfo:
         """One of too early a release counts as down. A coordinator of 0.3.0 lets in any."""
@@ -96,24 +101,31 @@ class Members:
         return etcd.at_revision(CHANGED, self._revision)
 
     async def keep_warm(self) -> None:
-        """Hold two connections to each node, for a call and its ping: a thousand handshakes take seconds."""
-        for node in list(self.nodes.values()):
-            if time.monotonic() - self._warmed.get(node.url, -math.inf) > KEEP_CONNECTIONS / 2:
-                self._warmed[node.url] = time.monotonic()
-                pings = [self._peers.call(node.url, PING, None) for _ in range(2)]
+        """Hold two connections, for a call and its ping, to each node: a thousand handshakes take seconds.
+
+        Of many nodes, that is to one on each machine.
+        """
+        for url in self._kept_warm:
+            if time.monotonic() - self._warmed.get(url, -math.inf) > KEEP_CONNECTIONS / 2:
+                self._warmed[url] = time.monotonic()
+                pings = [self._peers.call(url, PING, None) for _ in range(2)]
                 await asyncio.gather(*pings, return_exceptions=True)
 
     async def join(self, join: Join, _: memoryview) -> int | None:
+        async with self._joins:
+            return await self._record(join)
+
+    async def _record(self, join: Join) -> int | None:
         """Record a node that has started. It stays draining if it was.
 
         A join that is older than the node's record, or than a removal, may be from a process that is gone.
         """
         node = msgspec.convert(msgspec.structs.asdict(join), NodeInfo)
-        stored = await NODES.get(self._etcd, node.name)
+        found = (await self._etcd.txn((), [NODES.read(node.name), LEAST_RELEASE.read("")])).reads
+        stored, least = NODES.one(found[0]), LEAST_RELEASE.one(found[1])
         known = stored.record if stored else None
         if stored and stored.revision > join.as_of:
             return self._etcd.revision
-        least = await LEAST_RELEASE.get(self._etcd, "")
         if join.release < max(least.record if least else 0, LEAST_BESIDE):
             if stored and stored.record.has_address_of(join):  # or it would go on being sent work
                 gone_back = replace(stored.record, url="", release=join.release)

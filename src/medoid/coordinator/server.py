@@ -59,7 +59,9 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             *JobRoutes(data, executor, jobs).routes(),
         ]
         checks = [data.health, jobs.health, recovery.health, automatic.health]
-        api = PublicApi(app, data, routes, copies=steward.health, checks=checks)
+        api = PublicApi(
+            app, data, routes, copies=steward.health, last_copies=steward.last_health, checks=checks
+        )
 
         async def back_up() -> None:
             if steward.elected:

@@ -1,9 +1,10 @@
 """Find out what is up and what is wrong."""
 
 import asyncio
+import itertools
 import statistics
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -19,10 +20,12 @@ from medoid.net.addresses import Address
 from medoid.net.loops import SingleFlight
 from medoid.protocol.coordinators import is_running
 from medoid.protocol.copies import COPIES
+from medoid.protocol.crews import known_up
 
 Check = Callable[[], Awaitable[Health]]
 
 _SLOW = 0.4  # seconds beyond the median ping
+_MOST_DOWN = 0.25  # of the machines
 _ETCD_PATIENCE = 1.5
 _CATALOG_PATIENCE = 4.0
 _CHECK_PATIENCE = 8.0
@@ -36,26 +39,26 @@ class Prober:
         self._probes = SingleFlight[Status]()
         self._coordinators: list[coordinators.CoordinatorInfo] = []
 
-    async def await_health(self, checks: Sequence[Check], nodes: int, seconds: float) -> Status:
+    async def await_health(self, checks: Sequence[Check], nodes: int, seconds: float, safe: bool) -> Status:
         """The cluster cannot know how many nodes are yet to join, so the caller says."""
         deadline = time.monotonic() + seconds
         while True:
             began, found = time.monotonic(), await self.probe(checks)
             if (joined := sum(each.role == "node" for each in found.processes)) < nodes:
                 problems = [*found.problems, f"{joined:,} of {nodes:,} nodes have joined"]
-                found = replace(found, healthy=False, problems=problems)
-            if found.healthy or (now := time.monotonic()) >= deadline:
+                found = replace(found, healthy=False, safe=False, problems=problems)
+            if found.is_well(safe) or (now := time.monotonic()) >= deadline:
                 return found
             await asyncio.sleep(min(0.25 + now - began, deadline - now))
 
-    async def probe(self, checks: Sequence[Check]) -> Status:
-        """Callers at the same moment share one probe, for it asks every node."""
-        return await self._probes.run(tuple(checks), lambda: self._ask_all(checks))
+    async def probe(self, checks: Sequence[Check], ask_nodes: bool = True) -> Status:
+        """Callers at the same moment share one probe. Unasked nodes are as the steward found them."""
+        return await self._probes.run((*checks, ask_nodes), lambda: self._ask_all(checks, ask_nodes))
 
-    async def _ask_all(self, checks: Sequence[Check]) -> Status:
+    async def _ask_all(self, checks: Sequence[Check], ask_nodes: bool) -> Status:
         """Without a catalog, it still reports on the processes that this coordinator knew of."""
         (members, etcd_health), (others, catalog_health) = await asyncio.gather(
-            self._etcd(), self._processes()
+            self._etcd(), self._processes(ask_nodes)
         )
         parts = [etcd_health, catalog_health]
         if not catalog_health.problems:
@@ -65,8 +68,11 @@ class Prober:
         machines = {each.machine for each in others if each.role == "node"}
         if len(machines) < COPIES and not catalog_health.problems:
             problems.append(f"nodes have joined from {len(machines)} machines, and copies need {COPIES}")
+        passing, outages = {line for part in parts for line in part.passing}, list(_grave_outages(processes))
         return Status(
             healthy=all(process.up for process in processes) and not problems,
+            safe=not (problems or outages),
+            needs_person=[*outages, *(line for line in problems if line not in passing)],
             problems=problems,
             notes=[line for part in parts for line in part.notes],
             gauges=[gauge for part in parts for gauge in part.gauges],
@@ -74,7 +80,7 @@ class Prober:
             losses=[loss for part in parts for loss in part.losses],
         )
 
-    async def _processes(self) -> tuple[list[Process], Health]:
+    async def _processes(self, ask_nodes: bool) -> tuple[list[Process], Health]:
         context, health = self._context, Health()
         try:
             async with asyncio.timeout(_CATALOG_PATIENCE):
@@ -96,14 +102,28 @@ class Prober:
             )
             for node in context.members.nodes.values()
         ]
-        urls = [each.url for each in self._coordinators] + [n.url for n in context.members.nodes.values()]
-        delays = await asyncio.gather(*map(self._probe, processes, urls))
+        nodes = list(context.members.nodes.values())
+        urls = [each.url for each in self._coordinators] + [node.url for node in nodes]
+        if ask_nodes:
+            known = dict.fromkeys(await known_up(context.peers, nodes), True)
+        else:
+            away = context.members.absences.record.since
+            known = {node.url: bool(node.url) and node.name not in away for node in nodes}
+        asked = [(process, url) for process, url in zip(processes, urls, strict=True) if url not in known]
+        for process, url in zip(processes, urls, strict=True):
+            process.up = known.get(url, False)
+        delays = await asyncio.gather(*itertools.starmap(self._probe, asked))
         usual = statistics.median(delays or [0])
+        ailing = {
+            node.name
+            for node in nodes
+            if context.members.is_up(node.name) and context.peers.is_ailing(node.url)
+        }
         slow = [
             f"{process.name} ({delay:.1f} s)"
-            for delay, process in sorted(zip(delays, processes, strict=True), key=lambda pair: -pair[0])
-            if process.up and delay > usual + _SLOW
-        ]
+            for delay, (process, _) in sorted(zip(delays, asked, strict=True), key=lambda pair: -pair[0])
+            if process.up and delay > usual + _SLOW and process.name not in ailing
+        ] + sorted(ailing)
         other = [node.name for node in context.members.nodes.values() if node.algorithm != ALGORITHM_VERSION]
         if other and len(other) == len(context.members.nodes):
             health.problems.append(
@@ -164,6 +184,19 @@ class Prober:
             return await self._context.etcd.call_member(url, "maintenance/status", {}, _ETCD_PATIENCE)
         except Error:
             return {}
+
+
+def _grave_outages(processes: Sequence[Process]) -> Iterator[str]:
+    """Those that the cluster cannot make up for, or after which one more would stop it."""
+    up = [each for each in processes if each.up]
+    machines, heard = ({each.machine for each in some if each.role == "node"} for some in (processes, up))
+    if len(heard) < max(min(COPIES, len(machines)), (1 - _MOST_DOWN) * len(machines)):
+        yield f"nodes answer on only {len(heard):,} of {len(machines):,} machines"
+    down = {each.role for each in processes if not each.up}
+    if "etcd" in down and sum(each.role == "etcd" for each in up) < MEMBERS:
+        yield "an etcd member is down, and no spare can take its seat"
+    if "coordinator" in down and sum(each.role == "coordinator" for each in up) < 2:
+        yield "only one coordinator is left"
 
 
 def _spare(address: Address) -> Process:

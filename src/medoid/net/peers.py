@@ -8,6 +8,9 @@ any reply counts as an answer.
 import asyncio
 import contextlib
 import errno
+import heapq
+import math
+import resource
 import socket
 import time
 from collections import defaultdict
@@ -21,6 +24,7 @@ import msgspec
 
 from medoid.errors import Error, Unauthorized, Unavailable, from_status
 from medoid.net.addresses import Address
+from medoid.net.ailing import Ailing
 from medoid.net.hangups import if_open
 from medoid.net.security import Security
 from medoid.net.server import PING
@@ -33,6 +37,8 @@ _MOST_PATIENCE = 6.0
 _SILENT_AFTER = 0.25  # of the patience
 _MARGIN = 3  # times the slowest recent answer to a ping
 _TICK = 0.1
+_PINGS_TO_THE_DEAD, _LONGEST_DOUBT = 20, 5.0  # a second, in all; but each gets one in so many seconds
+_MOST_IDLE = 8192  # connections in a pool
 _NARROW = 128 << 10
 """A receive buffer, which the kernel doubles. Left to itself it grows to megabytes, and a few dozen answers
 at once then overflow a queue on the way. Each loss of a last packet costs 0.2 s or more."""
@@ -52,8 +58,25 @@ class _Peer:
     probe: asyncio.Task[bool] | None = None
 
 
+class _Pool(aiohttp.TCPConnector):
+    """aiohttp keeps any number of idle connections. This keeps a quarter of the process's descriptors."""
+
+    _room = 0
+
+    def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
+        super()._release(key, protocol, should_close=should_close)
+        self._room -= 1
+        if self._room < 0:
+            most = min(_MOST_IDLE, resource.getrlimit(resource.RLIMIT_NOFILE)[0] % 2**63 // 4)
+            idle = [(since, its) for its in self._conns.values() for _, since in its]
+            surplus = max(0, len(idle) - most * 7 // 8)
+            for _, its in heapq.nsmallest(surplus, idle, key=lambda pair: pair[0]):
+                its.popleft()[0].close()
+            self._room = most - len(idle) + surplus
+
+
 def open_session(security: Security, keep_seconds: float = 30, narrow: bool = False) -> aiohttp.ClientSession:
-    connector = aiohttp.TCPConnector(
+    connector = _Pool(
         limit=0,
         ssl=security.client_tls or True,
         keepalive_timeout=keep_seconds,
@@ -93,6 +116,8 @@ class Peers:
         self._wake = asyncio.Event()
         self._slow_answer = 0.0, 0.0
         self._overdue: set[str] = set()
+        self._down: set[str] = set()
+        self._ailing = Ailing(self._time_ping, lambda url: self.kin.get(url, ()))
         self.silent: set[str] = set()
         """Peers whose answer to a ping is long overdue, though they are not yet given up."""
         self.kin: Mapping[str, Sequence[str]] = {}
@@ -108,6 +133,7 @@ class Peers:
 
     async def __aexit__(self, *_: Any) -> None:
         self._watchdog.cancel()
+        self._ailing.close()
         await asyncio.gather(self._session.close(), self._narrow.close())
 
     async def call(
@@ -119,8 +145,11 @@ class Peers:
         self, url: str, rpc: Rpc[M, R], message: M, bulk: Bulk = (), timeout: float | None = 60
     ) -> tuple[R, memoryview]:
         """The reply and its bulk bytes. Raises Unreachable, or the error that the handler raised."""
+        began = time.monotonic()
         async with self.watching(url, timeout):
-            return await self._exchange(url, rpc, Body(message, bulk))
+            reply = await self._exchange(url, rpc, Body(message, bulk))
+        self._ailing.note(url, rpc.name, time.monotonic() - began)
+        return reply
 
     async def open_line(self, url: str, path: str) -> aiohttp.ClientWebSocketResponse:
         """Call it while `watching`."""
@@ -168,13 +197,31 @@ class Peers:
         peer = self._peers[url]
         peer.up, peer.quiet_since, peer.answers = True, time.monotonic(), peer.answers + 1
         self.silent.discard(url)
+        self._down.discard(url)
 
     def is_up(self, url: str) -> bool:
         """False if the last attempt to reach the peer failed; it is then tried again in the background."""
         peer = self._peers[url]
         if not peer.up:
-            self.doubt(url)
+            self._down.add(url)
+            if time.monotonic() - peer.quiet_since > min(
+                len(self._down) / _PINGS_TO_THE_DEAD, _LONGEST_DOUBT
+            ):
+                self.doubt(url)
         return peer.up
+
+    def is_ailing(self, url: str) -> bool:
+        """It loses packets or is slow, so any other that can do the work is a better choice."""
+        return url in self._ailing
+
+    def rank(self, url: str) -> tuple[bool, bool]:
+        """Sorts the better choices first."""
+        return not self.is_up(url), self.is_ailing(url)
+
+    def suspect(self, url: str) -> None:
+        """It has been slow. Find out whether it is down, or ailing."""
+        self.doubt(url)
+        self._ailing.suspect(url)
 
     def answers(self, url: str) -> bool:
         """Like `is_up`, but quicker to say no: for choices that are cheap to get wrong."""
@@ -214,6 +261,8 @@ class Peers:
 
     async def _exchange(self, url: str, rpc: Rpc[M, R], body: Body) -> tuple[R, memoryview]:
         headers = {**self._headers(), "Content-Length": str(body.size)}
+        if rpc.is_rare:
+            headers["Connection"] = "close"
 
         async def post() -> aiohttp.ClientResponse:
             data = body.joined() if body.size <= SLICE else body.slices()
@@ -233,6 +282,17 @@ class Peers:
             return await read_body(
                 response.content, response.content_length, rpc.reply, lambda: self.heard(url)
             )
+
+    async def _time_ping(self, url: str) -> float:
+        """A peer that is down is not ailing, or it would be avoided when it is back."""
+        began = time.monotonic()
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(PATIENCE):
+                    await self._exchange(url, PING, Body(None, ()))
+        except (aiohttp.ClientError, OSError, Error, msgspec.DecodeError):
+            return math.inf
+        return time.monotonic() - began if self._peers[url].up else math.inf
 
     async def _watch(self) -> None:
         while True:
@@ -278,6 +338,7 @@ class Peers:
             if peer.up and peer.answers == answers:
                 if waited == _TICK:
                     self._overdue.add(url)
+                    self._ailing.suspect(url)
                     self._probe_kin(url)
                 if waited >= _SILENT_AFTER * self._patience():
                     self.silent.add(url)

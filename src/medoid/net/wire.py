@@ -31,6 +31,8 @@ class Rpc(Generic[M, R]):
     reply: type[R]
     many_at_once: bool = False
     """Large answers come from many machines together, so each may have only a little under way."""
+    is_rare: bool = False
+    """Every node makes it, but seldom. So its connection is not kept."""
 
     @property
     def path(self) -> str:

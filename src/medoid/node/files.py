@@ -64,7 +64,7 @@ class Files:
         serve(app, calls.COPY, self._copy)
         serve(app, calls.IDENTIFY, self._identify)
         serve(app, calls.REMOVE, self._remove)
-        serve(app, calls.INVENTORY, self._inventory)
+        serve(app, calls.INVENTORY, self.inventory)
         serve(app, calls.LIFETIMES, segments.lifetimes)
         serve(app, calls.MADE_FROM, segments.made_from)
         serve(app, calls.TRACE, segments.trace)
@@ -170,7 +170,7 @@ class Files:
     async def _remove(self, remove: calls.Remove, _: memoryview) -> None:
         await self._shelf.work(self._disk.delete, remove.names, remove.stamped_before)
 
-    async def _inventory(self, since: str, _: memoryview) -> Inventory:
+    async def inventory(self, since: str, _: object = None) -> Inventory:
         before = self._inventories.pop(since, None)
 
         def look() -> tuple[frozenset[str], Inventory]:

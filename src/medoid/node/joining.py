@@ -27,20 +27,26 @@ T = TypeVar("T")
 
 _ASK_AGAIN = 2.0  # seconds
 _CHECK_EVERY = 10.0
+_SKIPPED = 30  # checks in a row, while surveys show that it is on record. Its rack may not be
 
 
-async def stay_joined(config: NodeConfig, peers: Peers, process: str) -> None:
+async def stay_joined(
+    config: NodeConfig, peers: Peers, process: str, unasked_for: Callable[[], float]
+) -> None:
     """Another may get its name while it is silent and removed. It then asks again, so `status` names it."""
     await _join(config, peers, process)
     message = _introduction(config, process)
     while True:
-        await asyncio.sleep(_CHECK_EVERY * random.uniform(0.5, 1.5))
+        for _ in range(_SKIPPED):
+            await asyncio.sleep(_CHECK_EVERY * random.uniform(0.5, 1.5))
+            if unasked_for() > 1.5 * _CHECK_EVERY:
+                break
         if await _is_displaced(config, peers, message):
             await _join(config, peers, process)
 
 
 async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool:
-    for url in random.sample(config.coordinators, len(config.coordinators)):
+    for url in _coordinators(config):
         with contextlib.suppress(Error):  # it is away, or of an earlier release
             return await peers.call(url, IS_DISPLACED, message)
     return False
@@ -85,6 +91,10 @@ async def reserve(first: NodeConfig, label: str, unique: str) -> str:
     return label
 
 
+def _coordinators(config: NodeConfig) -> list[str]:
+    return random.sample(config.coordinators, len(config.coordinators))
+
+
 def _introduction(config: NodeConfig, process: str) -> Join:
     folder = Path(os.path.realpath(config.data_dir))
     return Join(
@@ -126,7 +136,7 @@ async def _tell(config: NodeConfig, peers: Peers, message: Join) -> None:
 
 async def _ask_any(config: NodeConfig, ask: Callable[[str], Awaitable[T]]) -> T:
     """Any one coordinator."""
-    urls, attempt = itertools.cycle(random.sample(config.coordinators, len(config.coordinators))), 0
+    urls, attempt = itertools.cycle(_coordinators(config)), 0
     while True:
         began = time.monotonic()
         try:

@@ -10,12 +10,14 @@ from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled, serve, serve_line
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
+from medoid.node.crew import Crew
 from medoid.node.files import Files
 from medoid.node.generations import Fence
 from medoid.node.joining import disk_id, stay_joined
 from medoid.node.storing import store
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
+from medoid.protocol.crews import ASK_CREW
 from medoid.protocol.dispatch import Dispatcher
 from medoid.protocol.nodes import DISK, WHO
 from medoid.protocol.release import WHICH_RELEASE, tell_release
@@ -46,10 +48,12 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         runner = Runner(config, peers, files, board)
         app.on_response_prepare.append(board.notice)
         files.add_routes(app)
+        crew = Crew(config.url, peers, files.inventory)
+        serve(app, ASK_CREW, crew.answer)
         runner.add_routes(app)
         serve(app, STORE, partial(store, files.shelf, runner.outputs))
         neighbours = Dispatcher(peers)
         serve_line(app, LINE, lambda line: Desk(config.url, runner, neighbours).serve(line))
         work = board.run(), files.background(), runner.background(), neighbours.run()
-        async with running(*work, stay_joined(config, peers, process)):
+        async with running(*work, stay_joined(config, peers, process, crew.unasked_for)):
             await run_until_signalled(app, listener)

@@ -21,6 +21,8 @@ _SMALL = 1 << 20
 _SPARE_AFTER = 0.2  # seconds beyond a copy's usual time
 _HUNG_AFTER = 4  # times the patience, beyond the same
 _LOOK_AGAIN = 0.1
+_LAG, _LAGS = 0.02, 3  # seconds beyond a copy's usual time, and so many times in a row
+_AVOIDED_FOR = 5.0
 
 Send = Callable[[Target], Awaitable[None]]
 
@@ -39,6 +41,8 @@ class Copier:
         self._peers = peers
         self._hung: set[str] = set()
         """Nodes that answer pings, but were waited for in vain and have stored no copy since."""
+        self._lags: dict[str, tuple[int, float]] = {}
+        """How many of a node's copies in a row have lagged, and when the last did."""
         self._unawaited: set[asyncio.Future[None]] = set()  # the event loop holds tasks only weakly
 
     async def write(self, send: Send, size: int, targets: Sequence[Target], copies: int) -> tuple[str, ...]:
@@ -55,7 +59,23 @@ class Copier:
                     causes = "; ".join(writing.failures[:3]) or "no node is up"
                     raise Unavailable(f"cannot write to {QUORUM} machines: {causes}"[:1000])
                 await writing.wait(_LOOK_AGAIN)
-            return await self._finish(writing, size, began, usual=2 * (time.monotonic() - began))
+            holders = await self._finish(writing, size, began, usual=2 * (time.monotonic() - began))
+            self._note_lags(writing)
+            return holders
+
+    def lags(self, url: str) -> bool:
+        """Whether its copies have lately been holding writes up, as those on a slow disk do."""
+        count, when = self._lags.get(url, (0, 0.0))
+        return count >= _LAGS and time.monotonic() - when < _AVOIDED_FOR
+
+    def _note_lags(self, writing: "_Writing") -> None:
+        now, limit = time.monotonic(), 2 * sorted(writing.seconds.values())[:QUORUM][-1] + _LAG
+        unfinished = {target.url: now - began for target, began in writing.sending.values()}
+        for url, seconds in (writing.seconds | unfinished).items():
+            if seconds > limit:
+                self._lags[url] = self._lags.get(url, (0,))[0] + 1, now
+            else:
+                self._lags.pop(url, None)
 
     async def add(self, send: Send, size: int, targets: Sequence[Target]) -> tuple[str, ...]:
         """One more copy of a file that is durable already, if any of the targets can take it."""
@@ -70,7 +90,7 @@ class Copier:
         finally:
             for attempt, (target, _) in writing.sending.items():
                 attempt.cancel()
-                self._peers.doubt(target.url)  # or the next write would wait for it too
+                self._peers.suspect(target.url)  # or the next write would wait for it too
 
     async def _finish(self, writing: "_Writing", size: int, began: float, usual: float) -> tuple[str, ...]:
         # A node that seems out of reach may be back, so even that gets the usual time.
@@ -117,6 +137,8 @@ class _Writing:
         """With the time at which each began."""
         self.stored: dict[str, Target] = {}
         """By machine."""
+        self.seconds: dict[str, float] = {}
+        """That each finished copy took, by URL."""
         self.failures: list[str] = []
 
     def start_more(self, late_after: float, spares: float) -> bool:
@@ -154,7 +176,9 @@ class _Writing:
         return tuple(target.name for target in self._targets if target in chosen)
 
     async def _copy_to(self, target: Target) -> None:
+        began = time.monotonic()
         await self._send(target)
+        self.seconds[target.url] = time.monotonic() - began
         self._hung.discard(target.url)
 
     def _under_way(self, younger_than: float) -> list[Target]:

@@ -61,7 +61,7 @@ async def fetch(peers: Peers, file: FileRef, sections: Sections = None) -> list[
     async def ask(url: str) -> list[memoryview]:
         return (await _ask(peers, url, [file], sections, file.size))[0]
 
-    urls = sorted(random.sample(file.urls, len(file.urls)), key=lambda url: not peers.is_up(url))
+    urls = sorted(random.sample(file.urls, len(file.urls)), key=peers.rank)
     attempts = (partial(ask, url) for url in urls)
     return await _reads.first_answer(attempts, patience(file.size), f"file {file.name} cannot be read")
 
@@ -79,7 +79,8 @@ async def by_holder(
 
     @cache
     def chosen(urls: tuple[str, ...]) -> str:
-        up = sorted(filter(peers.is_up, urls)) or urls
+        best = min(map(peers.rank, urls), default=None)
+        up = sorted(url for url in urls if peers.rank(url) == best)
         return up[turn % len(up)]
 
     for number, urls in holders.items():
@@ -157,7 +158,7 @@ async def ask_holders(
 ) -> tuple[R, memoryview]:
     """A question about a partition's files, put to a node that has the largest and can fetch the rest."""
     largest = max(files, key=lambda file: file.size)
-    urls = sorted(largest.urls, key=lambda url: not peers.is_up(url))
+    urls = sorted(largest.urls, key=peers.rank)
     attempts = (partial(peers.fetch, url, rpc, message, bulk, 60 + deadline(largest.size)) for url in urls)
     return await hedges.first_answer(attempts, 1 + largest.size / (10 * _SLOW_RATE), f"{what} cannot be read")
 

@@ -70,11 +70,11 @@ class Join(NodeInfo, frozen=True, kw_only=True):
         return is_bare and self.disk != known.disk
 
 
-JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None)  # type: ignore[arg-type]
+JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None, is_rare=True)  # type: ignore[arg-type]
 """The reply is None once the node is recorded, or else a newer `as_of` with which to ask again."""
 FORMER_NAME = Rpc("former-name", NodeInfo, str)
 """How the names start that a machine's nodes had at this address, before its disk was emptied; or ""."""
-IS_DISPLACED = Rpc("is-displaced", NodeInfo, bool)
+IS_DISPLACED = Rpc("is-displaced", NodeInfo, bool, is_rare=True)
 """Whether its name is on record with another address, or with an earlier release. It then joins again."""
 WHO = Rpc("who", type(None), str)
 """Tells a node's process from another with the same name and disk ID, such as one on a copy of its folder."""

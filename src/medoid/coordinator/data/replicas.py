@@ -14,7 +14,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.targets import Chooser
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
-from medoid.protocol.copies import COPIES, Copier, copies_of, send_copy
+from medoid.protocol.copies import COPIES, copies_of, send_copy
 from medoid.protocol.fetching import deadline, fetch, patience
 from medoid.protocol.files import COPY, SPREAD, TAKE_IN, Copy, FileRef, Put, Spread, TakeIn, Taken, Target
 from medoid.storage.container import Bytes, Packed, pack
@@ -33,7 +33,6 @@ class Replicas(Chooser):
     def __init__(self, context: Context, clock: Clock) -> None:
         super().__init__(context)
         self._clock = clock
-        self._copier = Copier(context.peers)
         self._relays = Hedges(4)
 
     def ref(self, file: File) -> FileRef:

@@ -15,7 +15,7 @@ from medoid.coordinator.data.homes import Homes, Placement
 from medoid.coordinator.data.spreading import far_apart
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
-from medoid.protocol.copies import COPIES
+from medoid.protocol.copies import COPIES, Copier
 from medoid.protocol.files import Target
 from medoid.protocol.nodes import NodeInfo
 
@@ -31,6 +31,7 @@ class Chooser:
         self._context = context
         self._members = context.members
         self._peers = context.peers
+        self._copier = Copier(context.peers)
         self._known: dict[str, NodeInfo] | None = None
         self._machines: dict[str, list[Target]] = {}
         self._version = 0
@@ -108,7 +109,7 @@ class Chooser:
     def _working_triple(self, draw: int) -> list[Target]:
         machines = self._by_machine()
         for triple in itertools.islice(_from(draw, self._placed.triples), _TRIPLES_TRIED):
-            nodes = (filter(self._works, _from(draw >> 32, machines.get(name, []))) for name in triple)
+            nodes = (filter(self._is_quick, _from(draw >> 32, machines.get(name, []))) for name in triple)
             if len(found := [node for its in nodes for node in itertools.islice(its, 1)]) == COPIES:
                 return list(_from(draw >> 16, found))
         return []
@@ -117,7 +118,12 @@ class Chooser:
         self._shunned[target.name] = time.monotonic() + _SHUNNED_FOR
 
     def _works(self, target: Target) -> bool:
-        return self._peers.is_up(target.url) and self._shunned.get(target.name, 0) < time.monotonic()
+        is_well = self._peers.is_up(target.url) and not self._peers.is_ailing(target.url)
+        return is_well and self._shunned.get(target.name, 0) < time.monotonic()
+
+    def _is_quick(self, target: Target) -> bool:
+        """A home that merely lags still gets its segments, or repair would have to bring them."""
+        return self._works(target) and not self._copier.lags(target.url)
 
     def _walk(self, start: int, node: int, after: Sequence[Target] = ()) -> Iterator[Target]:
         """The machines in turn. A turn lasts until it has given a node that works. `after` have had one."""

@@ -26,6 +26,8 @@ class _Cluster(Collector):
         counts = Counter((process.role, process.up) for process in status.processes)
         self._gauges = [
             Gauge("healthy", status.healthy),
+            Gauge("safe", status.safe),
+            Gauge("needs_person", bool(status.needs_person)),
             *(
                 Gauge(name, counts[role, up], {"role": role})
                 for name, up in (("processes_up", True), ("processes_down", False))

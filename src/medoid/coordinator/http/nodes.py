@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from functools import partial
+from itertools import compress
 
 from medoid.api.operations import NodeNames, NodeState
 from medoid.catalog import coordinators
@@ -12,6 +13,7 @@ from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.status import Check
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.protocol.coordinators import is_running
+from medoid.protocol.crews import known_up
 from medoid.protocol.nodes import NodeInfo
 
 _LOOK_FOR = 8.0  # seconds; otherwise the steward's next round finds it
@@ -43,7 +45,9 @@ class NodeRoutes:
         """List the nodes, and how much each draining one has yet to hand over."""
         await self._members.refresh()
         nodes = list(self._members.nodes.values())
-        answers = await asyncio.gather(*(self._context.peers.probe(node.url) for node in nodes))
+        heard = await known_up(self._context.peers, nodes)
+        asked = [node.url for node in nodes if node.url not in heard]
+        heard.update(compress(asked, await asyncio.gather(*map(self._context.peers.probe, asked))))
         gauges = (await self._data_health()).gauges if any(node.draining for node in nodes) else []
         left = {
             gauge.labels["node"]: gauge.value for gauge in gauges if gauge.name == "copies_on_draining_node"
@@ -53,12 +57,12 @@ class NodeRoutes:
                 name=node.name,
                 machine=node.machine,
                 url=node.origin,
-                up=up,
+                up=node.url in heard,
                 draining=node.draining,
                 copies_to_move=int(left.get(node.name, node.draining)),
                 drained=left.get(node.name) == 0,
             )
-            for node, up in zip(nodes, answers, strict=True)
+            for node in nodes
         ]
 
     async def _drain(self, call: Call) -> list[str]:

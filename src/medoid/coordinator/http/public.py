@@ -36,11 +36,16 @@ class PublicApi:
         data: Data,
         routes: Sequence[Route],
         copies: Check,
+        last_copies: Check,
         checks: Sequence[Check],
     ) -> None:
-        """Status runs every check. That of the `copies` also says when a node is drained."""
+        """Status runs every check. That of the `copies` also says when a node is drained.
+
+        The metrics take `last_copies` in its place, which asks no node.
+        """
         self._context = context = data.context
         self._checks = [copies, *checks]
+        self._quiet_checks = [last_copies, *checks]
         self._prober = Prober(context)
         access = Access(context)
         self._router = Router(app, access.authorize, Once(context, data.clock), data.quota.note_freed)
@@ -79,11 +84,11 @@ class PublicApi:
     async def _status(self, call: Call) -> Status:
         """Say which processes are up, and name what is wrong."""
         checks = () if call.query.brief else self._checks
-        return await self._prober.await_health(checks, call.query.nodes, call.query.wait)
+        return await self._prober.await_health(checks, call.query.nodes, call.query.wait, call.query.safe)
 
     async def _metrics(self, _: Call) -> web.Response:
         """This coordinator's requests and the cluster's state, for Prometheus."""
-        return metrics.exposition(await self._prober.probe(self._checks))
+        return metrics.exposition(await self._prober.probe(self._quiet_checks, ask_nodes=False))
 
     async def _ping(self, _: web.Request) -> web.Response:
         if self._context.etcd.failing_for > _CUT_OFF_AFTER:

@@ -8,9 +8,13 @@ GIVE_UP_AFTER = 60  # seconds of silence before a node's copies are made again e
 
 
 async def record_absences(context: Context, survey: Survey, now: int) -> None:
+    """A steward that hears too few may itself be cut off, so it starts the waits anew."""
     known = context.members.absences
+    earlier = known.record.since
+    if not survey.hears_enough:
+        earlier = {name: earlier[name] for name in known.record.gone}
     silent = (name for name, held in survey.holdings.items() if not held.answers)
-    since = {name: known.record.since.get(name, now) for name in silent}
+    since = {name: earlier.get(name, now) for name in silent}
     gone = frozenset(name for name, when in since.items() if now - when >= GIVE_UP_AFTER)
     if (found := Absences(since, gone)) != known.record:
         await context.etcd.txn([ABSENCES.unchanged(known)], [ABSENCES.put("", found)])

@@ -13,6 +13,7 @@ from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.losses.watch import LossWatch
+from medoid.coordinator.steward.report import Reporter
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
@@ -48,6 +49,17 @@ class _Count(msgspec.Struct, frozen=True, kw_only=True):
 _BLOB_COUNT = Table("blob-count", _Count, InBackup.REBUILT)  # by the steward, while there are many
 
 
+Explain = Callable[[list[str]], Awaitable[list[str]]]
+"""The problems that come of lost catalogs, from the names that their files bear."""
+
+
+async def publish_health(reporter: Reporter, survey: Survey, listing: Listing, now: int) -> None:
+    """The steward's part."""
+    short = await _short_of_copies(survey, listing.files + listing.exposed)
+    count = await _count(survey, listing.files, listing, reporter.lasting(short, now), now)
+    await reporter.publish(await _describe(Health(), survey, listing, [count], now), now)
+
+
 async def publish_blob_count(store: Etcd, survey: Survey, listing: Listing, now: int) -> None:
     if len(listing.blobs) < MANY_BLOBS:
         op = _BLOB_COUNT.delete("")
@@ -57,17 +69,8 @@ async def publish_blob_count(store: Etcd, survey: Survey, listing: Listing, now:
     await store.txn((), [op])
 
 
-async def check_health(
-    store: Etcd,
-    survey: Survey,
-    losses: LossWatch,
-    now: int,
-    explain: Callable[[list[str]], Awaitable[list[str]]],
-) -> Health:
-    """Rows are always looked at afresh. For a week's results and manifests, the steward's count will do.
-
-    `explain` gives the problems that come of lost catalogs, from the names that their files bear.
-    """
+async def check_health(store: Etcd, survey: Survey, losses: LossWatch, now: int, explain: Explain) -> Health:
+    """Rows are always looked at afresh. For a week's results and manifests, the steward's count will do."""
     published = await _BLOB_COUNT.get(store, "")
     counts = [published.record] if published and now - published.record.at < _COUNT_LASTS else []
     health = Health(
@@ -83,6 +86,18 @@ async def check_health(
         again = await _short_of_copies(survey, listing.files + listing.exposed)
         short = {name: count for name, count in again.items() if name in short}
     counts.append(await _count(survey, listing.files, listing, short, now))
+    await losses.check(listing, health)
+    return await _describe(health, survey, listing, counts, now, explain)
+
+
+async def _describe(
+    health: Health,
+    survey: Survey,
+    listing: Listing,
+    counts: list[_Count],
+    now: int,
+    explain: Explain | None = None,
+) -> Health:
     files, by_copies = (
         sum(each.files for each in counts),
         [sum(of) for of in zip(*(each.short for each in counts), strict=True)],
@@ -92,12 +107,12 @@ async def check_health(
     full = [name for name, held in survey.holdings.items() if held.answers and (held.full or held.stuck)]
 
     others = await survey.other_catalogs(listing)
-    health.problems += await explain(others)
-    await losses.check(listing, health)
+    health.problems[:0] = await explain(others) if explain else map(foreign.warning, others)
     if lost:
         health.problems.append(f"{lost:,} of {files:,} files have no copy within reach.")
     if missing:
         health.problems.append(f"{missing:,} copies are missing, of {sum(by_copies):,} files.")
+        health.passing.append(health.problems[-1])
     if broken := [backup for each in counts for backup in each.broken_backups]:
         health.problems.append(
             f"These backups need files that have no copy within reach: {_some(broken)}. If the files are "

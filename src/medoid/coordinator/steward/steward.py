@@ -20,7 +20,7 @@ from medoid.coordinator.steward.absences import record_absences
 from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
-from medoid.coordinator.steward.health import check_health, publish_blob_count
+from medoid.coordinator.steward.health import check_health, publish_blob_count, publish_health
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.losses.accepting import Acceptor
@@ -28,6 +28,7 @@ from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.migration import migrate
 from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.repair import Repair
+from medoid.coordinator.steward.report import Reporter
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
 from medoid.coordinator.steward.unseen_disks import keep_unseen
@@ -37,7 +38,7 @@ from medoid.net.loops import every
 STEWARD = Table("chosen-steward", str, InBackup.REBUILT)
 _LONGEST_TICK = 3.0  # a pause of the steward is not time in which the cluster ran
 _RESIGN_FOR = 3.0
-_NODES_A_SECOND = 100
+_NODES_A_SECOND, _MOST_FOR_NODES = 100, 6.0  # seconds of rest between surveys
 _REST = 5  # times as long as the looking took, so that a large catalog cannot keep a coordinator busy
 _LONGEST_REST = 20.0
 
@@ -65,6 +66,7 @@ class Steward:
         self._losses = LossWatch(data, self._survey)
         self._health_losses = LossWatch(data, self._health_survey)
         self.acceptor = Acceptor(data, Survey(context, clock, layouts, blobs, held=None))
+        self._reporter = Reporter(context.etcd)
         self._ticked = time.monotonic()
         self._resigned_until = 0.0
         self.elected = False
@@ -89,6 +91,16 @@ class Steward:
             health = await check_health(
                 self._context.etcd, self._health_survey, self._health_losses, now, self._lost_catalogs
             )
+        return await self._completed(health)
+
+    async def last_health(self) -> Health:
+        """By the last survey of whoever is the steward. It asks no node."""
+        if unfinished := await self._lost_catalogs([]):
+            return Health(problems=unfinished)
+        return await self._completed(await self._reporter.last(await self._clock.now()))
+
+    async def _completed(self, health: Health) -> Health:
+        health.problems += await self._reporter.stalled() if health.passing else []
         health.problems += await self.purger.problems()
         health.notes += await self.purger.notes()
         return health
@@ -120,19 +132,22 @@ class Steward:
     async def _mend(self) -> None:
         if not await self._is_on_duty():
             self._survey.forget()
+            self._reporter.forget()
             return self._garbage.forget()
         start = time.monotonic()
         try:
             listing = await self._survey.take()
+            rest = _rest_since(start, min(max(1, len(self._survey.nodes) / _NODES_A_SECOND), _MOST_FOR_NODES))
+            store, now = self._context.etcd, await self._clock.now()
+            await record_absences(self._context, self._survey, now)
+            await publish_health(self._reporter, self._survey, listing, now)
             if not self._survey.hears_enough:
                 return await self._resign()
-            rest = _rest_since(start, max(1, len(self._survey.nodes) / _NODES_A_SECOND))
-            await record_absences(self._context, self._survey, await self._clock.now())
             await self._losses.tend(listing)
             busy = await self._repair.run(listing)
             unseen = await keep_unseen(self._data, self._held, self._survey, listing)
             await self._garbage.collect(listing, spared_nodes=unseen)
-            await publish_blob_count(self._context.etcd, self._survey, listing, await self._clock.now())
+            await publish_blob_count(store, self._survey, listing, await self._clock.now())
         except Unavailable:
             await asyncio.sleep(1)
             raise

@@ -1,7 +1,6 @@
 """What the catalog says that there should be, and what the nodes say that there is."""
 
 import asyncio
-import math
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -28,11 +27,12 @@ from medoid.errors import Error, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.peers import Unreachable
 from medoid.protocol.copies import COPIES, QUORUM
-from medoid.protocol.files import INVENTORY, Space
+from medoid.protocol.crews import ask_crews
+from medoid.protocol.files import INVENTORY, Inventory, Space
 from medoid.protocol.nodes import NodeInfo
 
 _ASKED_AT_ONCE = 64
-_PATIENCE, _BRIEF = 10.0, 2.5  # seconds for an inventory
+_PATIENCE, _BRIEF, _SLOW = 10.0, 2.5, 0.5  # seconds for an inventory
 
 
 class Listed(msgspec.Struct, frozen=True, gc=False):
@@ -97,11 +97,17 @@ class Holdings:
     fails: bool = False
     """It runs, but its disk hangs or cannot be listed."""
     space: Space | None = None
-    silent_since: float = math.inf
+    answers: bool = True
+    is_slow: bool = False
+    """So it is asked by itself, and not with its machine."""
 
-    @property
-    def answers(self) -> bool:
-        return self.silent_since == math.inf
+    def update(self, inventory: Inventory) -> None:
+        if inventory.whole:
+            self.names.clear()
+        self.names.difference_update(inventory.removed)
+        self.names.update(inventory.added)
+        self.version, self.damaged, self.full = inventory.version, inventory.damaged, inventory.full
+        self.stuck, self.space, self.answers, self.fails = inventory.stuck, inventory.space, True, False
 
 
 class Survey:
@@ -139,11 +145,17 @@ class Survey:
         nodes, turns = self._context.members.nodes, asyncio.Semaphore(_ASKED_AT_ONCE)
         holdings = {name: self.holdings.get(name) or Holdings() for name in nodes}
 
+        prompt = (node for name, node in nodes.items() if not holdings[name].is_slow)
+        relayed = await ask_crews(self._context.peers, prompt, lambda node: holdings[node.name].version)
+        for name, node in nodes.items():
+            if inventory := relayed.get(node.url):
+                holdings[name].update(inventory)
+
         async def ask(name: str) -> None:
             async with turns:
                 await self._ask(nodes[name], holdings[name])
 
-        await asyncio.gather(*map(ask, nodes))
+        await asyncio.gather(*(ask(name) for name, node in nodes.items() if node.url not in relayed))
         self.nodes, self.holdings = nodes, holdings
         machines = {node.url: node.machine for node in nodes.values()}  # names with one URL are one disk
         self._shown = {
@@ -238,6 +250,7 @@ class Survey:
     async def _ask(self, node: NodeInfo, held: Holdings) -> None:
         peers = self._context.peers
         began, timeout = time.monotonic(), _BRIEF if node.name in self._overdue else _PATIENCE
+        held.is_slow = True
         try:
             if not peers.is_up(node.url):
                 raise Unreachable
@@ -247,14 +260,9 @@ class Survey:
                 self._overdue.add(node.name)
             raise
         except Error as error:
-            held.silent_since = min(held.silent_since, time.monotonic())
+            held.answers = False
             held.fails = node.name in self._overdue or not isinstance(error, Unreachable)
             return
         self._overdue.discard(node.name)
-        held.fails = False
-        if inventory.whole:
-            held.names.clear()
-        held.names.difference_update(inventory.removed)
-        held.names.update(inventory.added)
-        held.version, held.damaged, held.full = inventory.version, inventory.damaged, inventory.full
-        held.stuck, held.space, held.silent_since = inventory.stuck, inventory.space, math.inf
+        held.is_slow = time.monotonic() - began > _SLOW
+        held.update(inventory)

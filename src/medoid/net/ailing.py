@@ -1,0 +1,80 @@
+"""Finding the peers that answer, but lose packets or are slow. journal/ailing-nodes.md has the figures.
+
+A slow call proves little, since it may have had much to do. So it only starts an examination: a run of pings,
+each beside one to another machine, which shows whether it is this process or everyone that is slow.
+"""
+
+import asyncio
+import math
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+
+_LATE = 0.15  # seconds; TCP sends a lost packet again after 0.2 at the soonest
+_TIMES = 4  # the usual time, which comes on top
+_PINGS, _LATE_PINGS = 20, 3
+_AT_ONCE = 4
+_AGAIN_IF_AILING, _AGAIN_IF_WELL = 2.0, 5.0  # seconds
+
+
+class Ailing:
+    def __init__(self, ping: Callable[[str], Awaitable[float]], kin: Callable[[str], Sequence[str]]) -> None:
+        """`ping` gives the seconds until the answer, or infinity if the peer refuses it."""
+        self._ping = ping
+        self._kin = kin
+        self._ailing: set[str] = set()
+        self._usual: dict[str, float] = {}
+        self._prompt = deque[str](maxlen=32)
+        self._not_before: dict[str, float] = {}
+        self._examinations: dict[str, asyncio.Task[None]] = {}
+
+    def __contains__(self, url: str) -> bool:
+        """One that is avoided gets no calls, so asking is what has it examined again."""
+        if url in self._ailing:
+            self.suspect(url)
+        return url in self._ailing
+
+    def note(self, url: str, call: str, seconds: float) -> None:
+        usual = self._usual.get(call, 0.002)
+        self._usual[call] = usual * (1.1 if seconds > usual else 1 / 1.1)  # it settles at the median
+        if _is_late(seconds, usual):
+            self.suspect(url)
+        elif url not in self._prompt:
+            self._prompt.append(url)
+
+    def suspect(self, url: str) -> None:
+        if len(self._examinations) < _AT_ONCE and self._not_before.get(url, 0) < time.monotonic():
+            self._not_before[url] = math.inf
+            self._examinations[url] = asyncio.create_task(self._examine(url))
+
+    def close(self) -> None:
+        for examination in self._examinations.values():
+            examination.cancel()
+
+    async def _examine(self, url: str) -> None:
+        try:
+            is_ailing = await self._has_late_pings(url)
+        finally:
+            del self._examinations[url]
+        self._not_before[url] = time.monotonic() + (_AGAIN_IF_AILING if is_ailing else _AGAIN_IF_WELL)
+        if is_ailing:
+            self._ailing.add(url)
+            for other in set(self._kin(url)) - self._ailing:
+                self.suspect(other)
+        else:
+            self._ailing.discard(url)
+
+    async def _has_late_pings(self, url: str) -> bool:
+        own, late = {url, *self._kin(url)}, 0
+        controls = [each for each in self._prompt if each not in own and each not in self._ailing]
+        for turn in range(_PINGS if controls else 0):
+            seconds, usual = await asyncio.gather(self._ping(url), self._ping(controls[turn % len(controls)]))
+            if seconds == math.inf:
+                return url in self._ailing
+            if (late := late + _is_late(seconds, usual)) == _LATE_PINGS:
+                return True
+        return False
+
+
+def _is_late(seconds: float, usual: float) -> bool:
+    return seconds > _LATE + _TIMES * usual

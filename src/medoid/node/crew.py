@@ -1,0 +1,43 @@
+"""Answering a survey for all the nodes of this machine."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Awaitable, Callable
+
+from medoid.errors import Error
+from medoid.net.peers import Peers
+from medoid.protocol.crews import ASK_CREW, Answers, Questions
+from medoid.protocol.files import Inventory
+
+_WAIT = 1.0  # seconds; a slower node must not hold up the others' answers
+
+
+class Crew:
+    def __init__(self, url: str, peers: Peers, inventory: Callable[[str], Awaitable[Inventory]]) -> None:
+        self._url = url
+        self._peers = peers
+        self._inventory = inventory
+        self._asked_at = -math.inf
+
+    def unasked_for(self) -> float:
+        return time.monotonic() - self._asked_at
+
+    async def answer(self, questions: Questions, _: memoryview) -> Answers:
+        answers: Answers = {}
+        self._asked_at = time.monotonic()
+
+        async def ask(url: str, version: str | None) -> None:
+            if url == self._url:
+                answers[url] = None if version is None else await self._inventory(version)
+            else:
+                answers.update(await self._peers.call(url, ASK_CREW, {url: version}))
+
+        async def ask_briefly(url: str) -> None:
+            with contextlib.suppress(Error, TimeoutError):
+                async with asyncio.timeout(_WAIT):  # unlike the call's own, this does not mark it as down
+                    await ask(url, questions[url])
+
+        await asyncio.gather(*map(ask_briefly, questions))
+        return answers

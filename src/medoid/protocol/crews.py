@@ -1,0 +1,47 @@
+"""Asking all the nodes of a machine through one of them, so that upkeep follows the number of machines."""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+
+from medoid.errors import Error
+from medoid.net.peers import PATIENCE, Peers
+from medoid.net.wire import Rpc
+from medoid.protocol.files import Inventory
+from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.release import RELEASE
+
+Questions = dict[str, str | None]
+"""By URL: the version of the last inventory, or None for a mere ping."""
+Answers = dict[str, Inventory | None]
+"""Of the nodes that answered in time."""
+
+ASK_CREW = Rpc("ask-crew", Questions, Answers)
+MANY_NODES = 1024
+"""Up to so many, a coordinator keeps connections to each."""
+_AT_ONCE = 64
+
+
+async def ask_crews(
+    peers: Peers, nodes: Iterable[NodeInfo], question: Callable[[NodeInfo], str | None]
+) -> Answers:
+    """Any node that is not among the answers must be asked itself."""
+    crews, turns = defaultdict[int, Questions](dict), asyncio.Semaphore(_AT_ONCE)
+    for node in nodes:
+        if node.url and node.release >= RELEASE and peers.answers(node.url):
+            crews[node.crew][node.url] = question(node)
+    answers: Answers = {}
+
+    async def ask(questions: Questions) -> None:
+        async with turns:
+            with contextlib.suppress(Error):
+                answers.update(await peers.call(min(questions), ASK_CREW, questions, timeout=2 * PATIENCE))
+
+    await asyncio.gather(*(ask(questions) for questions in crews.values() if len(questions) > 1))
+    return answers
+
+
+async def known_up(peers: Peers, nodes: Sequence[NodeInfo]) -> set[str]:
+    """The URLs of nodes that need no ping of their own, as they have just answered a neighbour's."""
+    return set(await ask_crews(peers, nodes, lambda _: None)) if len(nodes) > MANY_NODES else set()
