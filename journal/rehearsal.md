@@ -19,3 +19,4 @@ So `bench/fleet` is one script for the whole run, which is tried on one box firs
 - A pool of processes that was forked after the handler for SIGTERM was set hung on one machine of ten. Threads generate the files now.
 - `import` does not list a web server's index pages, so the files are named one by one.
 - `python -m` put the checkout's `bench` before the packed one, which a real machine would not have had.
+- Newer source was copied over the packed one, to save a build. uv had hard-linked equal files of all its installs, so that also changed the built 0.4.0 that we compare with. It was built again, and the kit now has copies.

@@ -83,6 +83,7 @@ def pack(kit: Path, plan: Plan) -> None:
     install = [Path(sys.executable).with_name("uv"), "pip", "install", "--quiet", "--compile-bytecode"]
     install += ["--python", sys.executable, "--target", kit / "lib", "--reinstall-package", "medoid"]
     install += ["--constraint", pins, "--build-constraint", pins]
+    install += ["--link-mode", "copy"]  # or an edit in the kit would reach every install of that file
     subprocess.run([*install, _CHECKOUT, "joblib", "psutil", "threadpoolctl"], check=True)
     shutil.copytree(_CHECKOUT / "bench", kit / "lib/bench", dirs_exist_ok=True)
     shutil.copy(shutil.which("etcd") or _CHECKOUT / ".tools/bin/etcd", kit / "etcd")
