@@ -50,6 +50,7 @@ def make(cluster, steward):
         for job in cluster.client().jobs(kept=True):
             cluster.client().job(job.job).delete()
         tracked.call("DELETE")
+    steward.do("expire")  # or their lost manifests would still count in the next test's status
 
 
 def test_a_lost_segment_is_named_stops_writes_and_is_given_up(cluster, make):
