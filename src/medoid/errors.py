@@ -98,6 +98,8 @@ class Busy(Unavailable):
     """The cluster is pushing back: wait, then ask again."""
 
     status = 429
+    retry_after = 0.0
+    """The least seconds to wait, if the cluster has said."""
 
 
 class Cancelled(Unavailable):

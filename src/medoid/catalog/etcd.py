@@ -123,10 +123,12 @@ class Fence:
     def __exit__(self, *_: object) -> None:
         _FENCE.reset(self._token)
 
-    def around(self, ops: Sequence[Op], otherwise: Sequence[Op]) -> Op:
+    def conditions(self) -> list[Compare]:
         seen = max(self.as_of, self.last_write)
-        when = [*self.when, *(none_written_after(prefix, seen) for prefix in self.meant)]
-        return only_if(when, [*ops, *self.also], otherwise)
+        return [*self.when, *(none_written_after(prefix, seen) for prefix in self.meant)]
+
+    def around(self, ops: Sequence[Op], otherwise: Sequence[Op]) -> Op:
+        return only_if(self.conditions(), [*ops, *self.also], otherwise)
 
 
 _FENCE: ContextVar[tuple[object, Fence | None]] = ContextVar("fence", default=(None, None))
@@ -141,6 +143,13 @@ def permitted_by(token: Entry | None) -> Iterator[None]:
         yield
     finally:
         _PERMIT.reset(earlier)
+
+
+def conditions_of_this_task() -> list[Compare]:
+    """Those of its fence and its permit, for another task that writes on its behalf."""
+    fence, permit = _of_this_task(_FENCE), _of_this_task(_PERMIT)
+    assert not (fence and fence.also), "only a write with its own receipt can be left to another task"
+    return [*(fence.conditions() if fence else ()), *([holds(permit.key, permit.value)] if permit else ())]
 
 
 def _of_this_task(variable: ContextVar[tuple[object, T | None]]) -> T | None:

@@ -1,6 +1,7 @@
 """A job on a cluster."""
 
 import json
+import logging
 import math
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -17,6 +18,8 @@ from medoid.client.verdicts import Verdicts
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import Cancelled, Unavailable, from_status
 from medoid.rows.ipc import decode_table
+
+log = logging.getLogger("medoid")
 
 _POLL = 2.0  # seconds for which a coordinator holds a poll, if nothing happens
 
@@ -49,7 +52,7 @@ class Job:
     def keep(self) -> JobInfo:
         """Wait for the job to end, then keep its result and its snapshot until `delete`."""
         while self.info.state == "running":
-            self._look(_POLL)
+            self._outlast(math.inf)
         self.info = self._transport.call("POST", path_of("jobs", self.id, "keep"), JobInfo, expect=_POLL)
         return self.info
 
@@ -67,13 +70,13 @@ class Job:
         """The result, or the error that ended the job. Past `timeout`: Unavailable, and the job runs on.
 
         It is a `Result`, or the `Verdicts` of a job that gives them. With `columns`, a Result has
-        those in place of the job's own.
+        those in place of the job's own. It waits on through an outage, as long as a coordinator runs.
         """
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while self.info.state == "running":
             if progress:
                 progress(self.info)
-            self._look(min(_POLL / 2, max(deadline - time.monotonic(), 0.0)), each_step=bool(progress))
+            self._outlast(deadline, each_step=bool(progress))
             if self.info.state == "running" and time.monotonic() >= deadline:
                 raise Unavailable(f"job {self.id} is still running")
         if self.info.failure is not None:
@@ -122,6 +125,17 @@ class Job:
             path,
             self._transport.request("GET", path_of("jobs", self.id, "report"), query=query).data.decode(),
         )
+
+    def _outlast(self, deadline: float, each_step: bool = False) -> None:
+        """One look. It is no failure that a coordinator cannot answer yet, since the job goes on."""
+        left = max(deadline - time.monotonic(), 0.0)
+        try:
+            self._look(min(_POLL / 2, left), each_step)
+        except Unavailable as error:
+            if time.monotonic() >= deadline or not self._transport.is_anyone_there():
+                raise
+            log.warning("still waiting for job %s: %s", self.id, error)
+            time.sleep(min(_POLL / 2, left))
 
     def _look(self, wait: float, each_step: bool = False) -> JobInfo:
         query = {"wait": wait, "after": self.info.step if each_step else None} if wait else None

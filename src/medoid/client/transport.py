@@ -237,7 +237,9 @@ class Transport:
         pushed_back = isinstance(failure, Busy)
         if not pushed_back:
             self._shun(url)
-        if pushed_back or failures >= len(self.urls):
+        if isinstance(failure, Busy) and failure.retry_after:
+            time.sleep(failure.retry_after * random.uniform(1.0, 1.5))
+        elif pushed_back or failures >= len(self.urls):
             time.sleep(min(0.05 * failures, 1.0) * random.uniform(0.5, 1.0))
 
     def _attempt(self, url: str, request: _Request, copy: object, outcomes: queue.SimpleQueue) -> None:
@@ -291,6 +293,10 @@ class Transport:
             yield
         finally:
             ended.set()
+
+    def is_anyone_there(self) -> bool:
+        """Whether a coordinator answers, if only to say that it cannot serve."""
+        return any(self._ping(url) is not None for url in self.urls)
 
     def _is_alive(self, url: str) -> bool:
         """Any answer will do, even "not found", but for the coordinator's own word that it cannot serve."""
@@ -360,6 +366,8 @@ def _text(value: Any) -> str:
 def _refusal(url: str, response: BaseHTTPResponse) -> Error:
     try:
         error = from_status(response.status, msgspec.json.decode(response.data)["error"])
+        if isinstance(error, Busy) and (seconds := response.headers.get("Retry-After", "")).isdecimal():
+            error.retry_after = min(float(seconds), _SHUN)
         return Unavailable(f"{url}: {error}") if str(error).startswith(NEWER_RECORD) else error
     except (msgspec.DecodeError, KeyError, TypeError):
         # Not our own error body, so a proxy's: one in front of a dead coordinator says 502 or 504.

@@ -14,7 +14,7 @@ class Groups(Generic[A, R]):
 
     `run` gives a result or an error for each item. It runs in a task of its own, which no caller can cancel.
     A group's weights add up to 1 at most, unless it has one item. After `stuck_after` seconds a group no
-    longer holds up the others.
+    longer holds up the others. Until then the next also waits for `gather`, so that more can join it.
     """
 
     def __init__(
@@ -22,8 +22,10 @@ class Groups(Generic[A, R]):
         run: Callable[[list[A]], Awaitable[Sequence[R | BaseException]]],
         at_once: int,
         stuck_after: float,
+        gather: Callable[[], Awaitable[object]] | None = None,
     ) -> None:
         self._run = run
+        self._gather = gather
         self._at_once = at_once
         self._stuck_after = stuck_after
         self._waiting: deque[tuple[A, float, asyncio.Future[R]]] = deque()
@@ -73,6 +75,8 @@ class Groups(Generic[A, R]):
                     answer.set_exception(result)
                 else:
                     answer.set_result(result)
+            if self._gather:
+                await self._gather()
         finally:
             timer.cancel()
             loop.call_soon(make_way)

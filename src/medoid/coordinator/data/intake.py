@@ -3,7 +3,9 @@
 import asyncio
 import math
 import secrets
+from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple, TypeGuard
 
 import msgspec
@@ -11,40 +13,43 @@ import msgspec
 from medoid.api.collections import Write
 from medoid.catalog.clock import Clock, floor_allows, horizon_allows, sortable
 from medoid.catalog.data import (
-    BATCHES,
     COLLECTIONS,
     HEADS,
     IMPORTS,
     PARTS,
     RECEIPTS,
     UNTIMED_RECEIPTS,
-    Batch,
     Collection,
     File,
     Receipt,
 )
-from medoid.catalog.etcd import Compare, Op
-from medoid.catalog.losses import BLOCKED, CONTENTS, ROWS_GONE, Contents
+from medoid.catalog.etcd import Compare, Op, conditions_of_this_task
+from medoid.catalog.losses import BLOCKED, ROWS_GONE
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
+from medoid.coordinator.data.group_commit import MOST_BYTES, GroupCommit, Joiner, listing
 from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
 from medoid.coordinator.data.purges import CheckOutdated, let_purges_start
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
-from medoid.rows.attributes import merge_attributes
-from medoid.rows.origins import after_write
+from medoid.net.loops import Lingering
+from medoid.rows.attributes import attributes_of, merge_attributes
+from medoid.rows.origins import after_write, origins_in
 from medoid.rows.schema import Schema
 from medoid.storage.container import Packed
-from medoid.storage.preparing import ArrowRows, Check, Prepared, Shape, prepare
+from medoid.storage.preparing import ArrowRows, Check, IdsToDelete, Prepared, Shape, prepare
 from medoid.storage.writes import origin_of
 
 _CHECKED_INLINE = 16 << 10
 _HANDED_OVER = range(1 << 20, 64 << 20)  # bytes of Arrow that a node checks; its memory is for jobs
 _MOST_GROWTH = 4  # of such a body as it unfolds
+_SMALL = 256 << 10  # bytes of a body that may share a batch
+_LEASE_SHARED = 1 / 2000  # of the request window: receipts within that time of each other expire together
+_LONGEST_LEASE = 9_000_000_000  # seconds, in etcd
 _ATTEMPTS = 20
 _RECEIPT_BYTES = 256  # in the catalog
 
@@ -60,6 +65,11 @@ class _Once(NamedTuple):
     by_name: str | None = None
     """Where a second receipt goes, which outlives the collection and so guards a later one of its name."""
     along: tuple[Sequence[Compare], Sequence[Op]] = (), ()
+    is_admitted: bool = False
+
+    @property
+    def keys(self) -> list[str]:
+        return [self.key, self.by_name] if self.by_name else [self.key]
 
 
 class Intake:
@@ -80,6 +90,9 @@ class Intake:
         self._clock = clock
         self._replicas = replicas
         self._backlog = backlog
+        self._together = GroupCommit(context.etcd, clock, replicas)
+        self._small_writes = Counter[str]()
+        self._leases = Lingering[int](self._window * _LEASE_SHARED)
 
     async def write(
         self,
@@ -100,25 +113,73 @@ class Intake:
         `during` names an import that the write is no part of, but must not outlast.
         """
         uid = stored.record.uid
-        name = NAMED + write.request_id if write.import_id and write.request_id else body
         await self._backlog.wait_for_room(stored.record, size, is_part=write.part is not None)
         if during:
             running = await still_writing(self._etcd, stored.record, during)
             along = [*along[0], IMPORTS.unchanged(running)], along[1]
         once = (await self._once(stored.record, write, by_name))._replace(along=along)
+        alone = partial(self._write_alone, stored, write, check, size, body, unfolded, during)
+        if once.table is PARTS or any(along) or size > _SMALL or unfolded > 4 * MOST_BYTES:
+            return await alone(once)
+        self._small_writes[uid] += 1
+        try:
+            if self._small_writes[uid] > 1 and callable(check):
+                once, rows = await self._write_together(stored, write, check, body, once)
+                if rows:
+                    return rows
+            return await alone(once)
+        finally:
+            self._small_writes -= Counter([uid])
+
+    async def _write_together(
+        self, stored: Stored[Collection], write: Write, check: Check, body: str, once: _Once
+    ) -> tuple[_Once, int]:
+        """With the number of rows, or 0 if it must be written alone."""
+        schema = stored.record.schema
+        rows = await self._together.in_turn(partial(check, schema))
+        attributes = merge_attributes(schema.attributes, attributes_of(rows.schema))
+        if not len(rows) or after_write(schema, attributes, origins_in(rows)) != schema:
+            return once, 0
+        deletes = isinstance(check, IdsToDelete)
+        once = await self._admit(stored.record, write, once, 0 if deletes else rows.nbytes)
+        receipt = Receipt(rows=len(rows), repeated=0, body=body)  # only imports ask what was repeated
+        joiner = Joiner(
+            rows,
+            once.key,
+            [*map(once.table.absent, once.keys), once.guard, *conditions_of_this_task()],
+            [once.table.put(key, receipt, once.lease) for key in once.keys],
+            once.table.read(once.key),
+        )
+        is_written = await self._together.write(stored, await self._shape(stored.record, 0), deletes, joiner)
+        return once, len(rows) if is_written else 0
+
+    async def _shape(self, collection: Collection, size: int) -> Shape:
+        # Cutting by an earlier count is right too, but makes each partition pull more than its own.
+        head = await HEADS.get(self._etcd, collection.uid) if collection.split_at and size > _SMALL else None
+        return Shape(
+            collection.schema,
+            collection.partitions,
+            head.record.splits if head else 0,
+            collection.placement_key,
+            is_known_finished(self._context),
+        )
+
+    async def _write_alone(
+        self,
+        stored: Stored[Collection],
+        write: Write,
+        check: Check,
+        size: int,
+        body: str,
+        unfolded: int,
+        during: str | None,
+        once: _Once,
+    ) -> int:
+        uid, along = stored.record.uid, once.along
+        name = NAMED + write.request_id if write.import_id and write.request_id else body
         for attempt in range(_ATTEMPTS):
             collection = stored.record
-            # Cutting by an earlier count is right too, but makes each partition pull more than its own.
-            may_split = collection.split_at and size > _CHECKED_INLINE
-            head = await HEADS.get(self._etcd, uid) if may_split else None
-            splits = head.record.splits if head else 0
-            shape = Shape(
-                collection.schema,
-                collection.partitions,
-                splits,
-                collection.placement_key,
-                is_known_finished(self._context),
-            )
+            shape = await self._shape(collection, size)
             async with self._clock.stamp() as stamp:
                 taken = None
                 if is_handed_over(check, unfolded):
@@ -173,6 +234,8 @@ class Intake:
 
     async def _admit(self, collection: Collection, write: Write, once: _Once, added: int) -> _Once:
         """Count the write against its owner's quota. Returns `once`, with a lease if it needs one."""
+        if once.is_admitted:
+            return once
         sizes = {"catalog": _RECEIPT_BYTES * (2 if once.by_name else 1)}
         if added:  # a team with too many rows must still be able to delete some
             sizes["rows"] = added
@@ -184,10 +247,13 @@ class Intake:
             raise
         if once.table is not PARTS:
             self._quota.tally(collection.owner, sizes["catalog"], write.ticket)
-        if once.table is not UNTIMED_RECEIPTS:
-            return once
-        lease = await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)})
-        return once._replace(lease=int(lease["ID"]))
+        if once.table is UNTIMED_RECEIPTS:
+            once = once._replace(lease=await asyncio.shield(self._leases.start(None, self._new_lease)))
+        return once._replace(is_admitted=True)
+
+    async def _new_lease(self) -> int:
+        seconds = math.ceil(self._window * (1 + _LEASE_SHARED))
+        return int((await self._etcd.call("lease/grant", {"TTL": min(seconds, _LONGEST_LEASE)}))["ID"])
 
     async def _admit_attributes(self, collection: Collection, prepared: Prepared) -> None:
         if prepared.attributes.keys() <= collection.schema.attributes.keys():
@@ -208,25 +274,14 @@ class Intake:
     ) -> tuple[Receipt | None, Stored[Collection] | None]:
         """The receipt that now stands for the write, if one does, and the collection."""
         collection = stored.record
-        keys = [once.key, once.by_name] if once.by_name else [once.key]
+        keys = once.keys
         (when, also), under = once.along, collection.uid + "/"
         if once.table is PARTS:
             await let_purges_start(self._etcd, collection.uid)
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
-            batch = Batch(
-                file=file,
-                bulk=prepared.bulk,
-                splits=prepared.splits,
-                origin=once.origin,
-                stamp=stamp,
-                kind=prepared.kind,
-            )
-            ops.append(BATCHES.put(f"{collection.uid}/{file.name}", batch))
-            if is_known_finished(self._context):
-                ops.append(
-                    CONTENTS.put(f"{collection.uid}/{file.name}", self._contents(collection, once, prepared))
-                )
+            prints = self._fingerprints(collection, once, prepared)
+            ops += listing(collection.uid, file, prepared, stamp, once.origin, prints)
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
             schema = after_write(collection.schema, attributes, prepared.origins)
             if schema != collection.schema:
@@ -272,11 +327,10 @@ class Intake:
         earlier = once.table.one(own)
         return earlier.record if earlier else None, COLLECTIONS.one(now)
 
-    def _contents(self, collection: Collection, once: _Once, prepared: Prepared) -> Contents:
+    def _fingerprints(self, collection: Collection, once: _Once, prepared: Prepared) -> bytes | None:
         """An import sends a lost part again. A purge lists its IDs itself, and must leave no sign here."""
         prints = None if once.origin or once.along[1] else prepared.fingerprints
-        prints = prints if prints and self._backlog.may_note(collection, len(prints)) else None
-        return Contents(rows=prepared.rows, deletes=not prepared.adds_rows, fingerprints=prints)
+        return prints if prints and self._backlog.may_note(collection, len(prints)) else None
 
     async def _once(self, collection: Collection, write: Write, by_name: bool) -> _Once:
         uid, now = collection.uid, await self._clock.now()

@@ -1,5 +1,7 @@
 """Which collection a change means, if its request gives only a name, and may have come late."""
 
+import asyncio
+
 from medoid.api import headers
 from medoid.api.collections import Write
 from medoid.catalog.after_restore import AFTER_RESTORE
@@ -14,15 +16,16 @@ from medoid.errors import Stale
 
 async def collection_to_change(data: Data, call: Call, name: str, uid: str | None) -> Stored[Collection]:
     """Never one that has taken the name since the request was sent."""
-    stored = await data.collections.get(name, uid)
-    if call.fence:
-        if uid is None and stored.created > call.fence.as_of:
+    if call.fence or (uid is not None and not is_untimed(call)):
+        stored = await data.collections.get(name, uid)
+        if call.fence and uid is None and stored.created > call.fence.as_of:
             raise Fenced(f"collection {name!r} is newer than the request")
         return stored
-    if uid is not None and not is_untimed(call):
-        return stored
     asked = [USED_NAMES.read(name_bucket(name)), DROPPED.read_under(f"{name}/", 1), AFTER_RESTORE.read("")]
-    used, dropped, restore = (await data.context.etcd.txn((), asked)).reads
+    stored, past = await asyncio.gather(data.collections.get(name, uid), data.context.etcd.txn((), asked))
+    if past.revision < stored.created:
+        past = await data.context.etcd.txn((), asked)
+    used, dropped, restore = past.reads
     window = AFTER_RESTORE.one(restore)
     is_after_restore = window is not None and stored.created > window.created  # no backup knew all names
     if uid is None and (dropped or is_after_restore or was_used(stored, USED_NAMES.one(used))):

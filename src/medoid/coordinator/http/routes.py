@@ -14,6 +14,7 @@ from aiohttp import web
 from medoid.api import headers
 from medoid.api.operations import Role
 from medoid.catalog.etcd import Entry, Fence, permitted_by
+from medoid.coordinator.http.admission import RETRY_AFTER, Admission, Overloaded
 from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.bodies import Bodies
 from medoid.coordinator.http.messages import read_json, read_query, refuse_body
@@ -23,6 +24,7 @@ from medoid.errors import BadRequest, Error, Unauthorized
 from medoid.net.wire import UNREADABLE
 
 _HUNG_UP = 499
+_SHED = web.RequestKey("shed", bool)
 _LONGEST_CAUSE = 500
 _DECODED_INLINE = 64 << 10
 _JSON_GROWTH = 12  # a list of IDs, as it is decoded, sorted and stored
@@ -101,6 +103,7 @@ class Router:
         self._deleted = deleted
         self._added: set[web.AbstractRoute] = set()
         self._bodies = Bodies()
+        self._admission = Admission()
         app.on_response_prepare.append(self._tell_time)
 
     def add(self, *routes: Route) -> None:
@@ -112,24 +115,30 @@ class Router:
     async def _tell_time(self, request: web.Request, response: web.StreamResponse) -> None:
         if request.match_info.route in self._added and response.status != Unauthorized.status:
             response.headers[headers.NOW] = self._once.now
+        if request.get(_SHED):
+            response.headers["Retry-After"] = str(RETRY_AFTER)
 
     async def _count(self, route: Route, request: web.Request) -> web.StreamResponse:
         status, began = _HUNG_UP, time.monotonic()
         try:
-            response = await self._serve(route, request)
+            caller = await self._authorize(request, route.role)
+            lingers = "wait" in request.query or "part" in request.query
+            # A team's writes have a line of their own, so that they do not hold up its jobs.
+            async with self._admission.place((caller.team, route.own_receipt), lingers):
+                response = await self._serve(route, request, caller)
             if route.deletes:
                 await self._deleted()
             status = response.status
             return response
         except Exception as error:
             status = error.status if isinstance(error, Error) else Error.status
+            request[_SHED] = isinstance(error, Overloaded)
             raise
         finally:
             REQUESTS.labels(route.method, route.path, status).inc()
             SECONDS.labels(route.method, route.path).observe(time.monotonic() - began)
 
-    async def _serve(self, route: Route, request: web.Request) -> web.StreamResponse:
-        caller = await self._authorize(request, route.role)
+    async def _serve(self, route: Route, request: web.Request, caller: Caller) -> web.StreamResponse:
         if not request.raw_path.isascii():
             raise BadRequest("the URL must be ASCII: percent-encode the rest")
         if not request.headers.get(headers.COLLECTION, "").isascii():

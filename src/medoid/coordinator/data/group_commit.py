@@ -1,0 +1,126 @@
+"""Small writes that reach one collection together share a batch and a transaction.
+
+The transaction requires all that each of them would, and leaves each its own receipt. None has been
+acknowledged, so their order in the batch is as good as any. This is only a short cut: a write that it does
+not commit goes on alone, and that finds out why.
+"""
+
+import asyncio
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from functools import partial
+from typing import NamedTuple, TypeVar
+from weakref import WeakValueDictionary
+
+import msgspec
+import pyarrow as pa
+
+from medoid.catalog.clock import Clock, floor_allows
+from medoid.catalog.data import BATCHES, COLLECTIONS, Batch, Collection, File
+from medoid.catalog.etcd import MAX_OPS, Compare, Etcd, Op
+from medoid.catalog.losses import BLOCKED, CONTENTS, Contents
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.replicas import Replicas
+from medoid.net.grouping import Groups
+from medoid.rows.origins import joined
+from medoid.rows.schema import ID
+from medoid.storage.preparing import IdsToDelete, Prepared, Shape, prepare
+
+T = TypeVar("T")
+
+MOST_BYTES = 1 << 20
+_MOST_ROWS = 1024  # the catalog always notes so many IDs
+_STUCK_AFTER = 0.5  # seconds
+_MOST_OPS = MAX_OPS - 4
+
+
+class Joiner(NamedTuple):
+    rows: pa.Table
+    """Checked. They change nothing in the collection's schema."""
+    receipt: str
+    when: Sequence[Compare]
+    then: Sequence[Op]
+    read_receipt: Op
+
+
+def listing(
+    uid: str, file: File, prepared: Prepared, stamp: int, origin: int, prints: bytes | None
+) -> list[Op]:
+    """The records of a new batch."""
+    key = f"{uid}/{file.name}"
+    batch = Batch(
+        file=file, bulk=prepared.bulk, splits=prepared.splits, origin=origin, stamp=stamp, kind=prepared.kind
+    )
+    contents = Contents(rows=prepared.rows, deletes=not prepared.adds_rows, fingerprints=prints)
+    return [BATCHES.put(key, batch), *([CONTENTS.put(key, contents)] if prepared.kind else [])]
+
+
+class GroupCommit:
+    def __init__(self, store: Etcd, clock: Clock, replicas: Replicas) -> None:
+        self._etcd = store
+        self._clock = clock
+        self._replicas = replicas
+        self._groups = WeakValueDictionary[Hashable, Groups[Joiner, bool]]()
+        self._turns = asyncio.Lock()
+
+    async def in_turn(self, check: Callable[[], T]) -> T:
+        """One check in each turn of the event loop. All at once, or in threads, they would starve others."""
+        async with self._turns:
+            await asyncio.sleep(0)
+            return check()
+
+    async def write(self, stored: Stored[Collection], shape: Shape, deletes: bool, joiner: Joiner) -> bool:
+        """False if that is not known to have committed it."""
+        rows = joiner.rows
+        alike = stored.record.uid, stored.revision, deletes, *rows.schema.names, *rows.schema.types
+        if (groups := self._groups.get(alike)) is None:
+            run = partial(self._run, stored, shape, deletes)
+            groups = self._groups[alike] = Groups(
+                run, at_once=1, stuck_after=_STUCK_AFTER, gather=partial(self.in_turn, lambda: None)
+            )
+        return await groups.join(joiner, max(1 / _MOST_OPS, len(rows) / _MOST_ROWS, rows.nbytes / MOST_BYTES))
+
+    async def _run(
+        self, stored: Stored[Collection], shape: Shape, deletes: bool, joiners: list[Joiner]
+    ) -> list[bool]:
+        firsts = {each.receipt: each for each in reversed(joiners)}  # a request's copy may be here too
+        parts = _within_limits([each for each in joiners if firsts[each.receipt] is each])
+        done = await asyncio.gather(*(self._commit(stored, shape, deletes, part) for part in parts))
+        committed = {id(each) for part in done for each in part}
+        return [id(each) in committed for each in joiners]
+
+    async def _commit(
+        self, stored: Stored[Collection], shape: Shape, deletes: bool, joiners: list[Joiner]
+    ) -> list[Joiner]:
+        uid, rows = stored.record.uid, joined(each.rows for each in joiners).combine_chunks()
+        prepared, packed = prepare(IdsToDelete(rows[ID]) if deletes else lambda _: rows, shape)
+        assert packed
+        async with self._clock.stamp() as stamp:
+            file = await self._replicas.write_batch(uid, packed, stamp)
+            common = floor_allows(stamp), COLLECTIONS.unchanged(stored), BLOCKED.absent(uid + "/")
+            outcome = await self._etcd.txn(
+                [*common, *_conditions(joiners).values()],
+                [op for each in joiners for op in each.then]
+                + listing(uid, file, prepared, stamp, 0, prepared.fingerprints),
+                [each.read_receipt for each in joiners],
+            )
+        if outcome.succeeded:
+            return joiners
+        new = [each for each, receipt in zip(joiners, outcome.reads, strict=True) if not receipt]
+        return await self._commit(stored, shape, deletes, new) if 0 < len(new) < len(joiners) else []
+
+
+def _conditions(joiners: list[Joiner]) -> dict[bytes, Compare]:
+    return {msgspec.json.encode(compare): compare for each in joiners for compare in each.when}
+
+
+def _within_limits(joiners: list[Joiner]) -> Iterator[list[Joiner]]:
+    """Each receipt has a compare of its own, so it is those that fill a transaction."""
+    part, seen = list[Joiner](), set[bytes]()
+    for each in joiners:
+        own = _conditions([each]).keys()
+        if len(seen) + len(own - seen) > _MOST_OPS:
+            yield part
+            part, seen = [], set()
+        part.append(each)
+        seen.update(own)
+    yield part
