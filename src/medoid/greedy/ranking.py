@@ -9,6 +9,7 @@ from medoid.kernels.codes import Codes
 
 _LENGTHS = (10, 100, 1000, 3000)
 _ROWS_PER_PICK, _LEAST_ROWS = 64, 4096
+_BEST = 8000  # picks that gained most. A long head is better if it comes from those, and a short one is not
 _PAIRS, _PAIRS_PER_PICK = 20_000_000, 10_000
 
 
@@ -26,7 +27,10 @@ def ranked(picks: Codes, judges: Demand, threads: int) -> np.ndarray:
             or (length > _LENGTHS[0] and 2 * length > len(picks) + length // 2 and len(head) > 100)
         ):
             break
-        effort, codes = Effort(_PAIRS + _PAIRS_PER_PICK * length, 0, threads), picks[rest]
+        effort, codes = (
+            Effort(_PAIRS + _PAIRS_PER_PICK * length, 0, threads),
+            picks[rest[: _BEST if count > 100 else None]],
+        )
         sample = judges.drawn(_ROWS_PER_PICK * length + _LEAST_ROWS)
         sample = sample.served(picks[head], threads) if len(head) else sample
         if not sample.urn.count:

@@ -102,10 +102,10 @@ class Sample:
 
     def owners(self, twins: np.ndarray) -> np.ndarray:
         """For each row, the candidate that has it for its twin, or -1."""
-        order, own = np.argsort(self.rows["number"], kind="stable"), np.full(len(self), -1, np.int32)
-        known = np.flatnonzero(twins != NO_TWIN)
-        rows = order[self.rows["number"][order].searchsorted(twins[known]).clip(0, len(order) - 1)]
-        is_here = self.rows["number"][rows] == twins[known]
+        numbers, own = self.rows["number"].copy(), np.full(len(self), -1, np.int32)
+        order, known = np.argsort(numbers, kind="stable"), np.flatnonzero(twins != NO_TWIN)
+        rows = order[numbers[order].searchsorted(twins[known]).clip(0, len(order) - 1)]
+        is_here = numbers[rows] == twins[known]
         own[rows[is_here]] = known[is_here]
         return own
 

@@ -11,7 +11,7 @@ from medoid.tree.coreset import Candidates
 from medoid.tree.problem import Problem
 from medoid.tree.root import Judges
 
-_FIRST_JUDGES, _GROWTH = 1024, 4
+_FIRST_JUDGES, _GROWTH = 256, 2
 _STANDARD_ERRORS = 4  # a better set is dropped unscored about once in 30,000 times
 
 

@@ -17,6 +17,7 @@ from medoid.greedy.settle import edges_within, rescuers
 from medoid.greedy.shortlist import Effort, hub_rows, possible_hubs, shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels.codes import Codes
+from medoid.kernels.search import row_distances
 from medoid.kernels.sketches import sketched
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.problem import Problem
@@ -31,9 +32,12 @@ OFFER = np.dtype(
     ]
 )
 
-_HOME_ROWS_PER_OFFER, _HOME_PAIRS, _GROWTH = 4, 1200, 16
+_HOME_ROWS_PER_OFFER, _HOME_PAIRS, _GROWTH = (4, 2), 1200, 16
+_FEW_OFFERS = 512  # a search among so few costs little
 _LEAST_ROWS_PER_PLACE = 64  # with fewer, single pairs decide, and the search must find more of them
 _MOST_EDGES = 1 << 24
+_LEAST_EFFORT, _HARD_CUT = 0.3, 10  # a shortlist gets its full effort if it keeps one candidate in so many
+_MOST_VISITORS = 32  # for each of the region's own rows, if those alone are to judge
 _FAINT = 0.7  # of the mean gain of an offer's edges
 
 
@@ -81,17 +85,22 @@ def offers(
     is_home, least_rows = sample.rows["role"] == Role.HOME, _LEAST_ROWS_PER_PLACE * wanted.places
 
     sites = np.arange(len(codes))
-    if (listed := count * 3 // 2) < len(codes):
+    homes = int(np.count_nonzero(is_home))
+    is_easy = problem.objective.smooth and not hubs.radius and homes * _MOST_VISITORS > len(demand)
+    if (listed := int(count * TUNING.listed_per_offer[is_easy])) < len(codes):
         # Every row needs some pairs, and where visitors are many their cells alone would take them all.
         for_rows = min(len(demand) // 8, 3 * len(codes))
         effort = problem.effort(max(len(codes), least_rows // 2, for_rows) * TUNING.merger_pairs)
         # Under a threshold a search for hubs on all rows lists every edge, and leaves a shortlist none.
         is_all = not problem.objective.smooth and hubs.radius and hub_rows(demand, hubs) == len(demand)
-        sites = sites[:0] if is_all else np.sort(shortlist(codes, demand, wanted.places, listed, effort))
+        some = demand
+        if is_easy:  # the region's own rows are a sixth of all, and have three fifths of the edges
+            some = demand.take(np.flatnonzero(is_home))
+            effort = effort.times(min(max(len(codes) / listed / _HARD_CUT, _LEAST_EFFORT), 1))
+        sites = sites[:0] if is_all else np.sort(shortlist(codes, some, wanted.places, listed, effort))
         if hubs.radius:
             found = possible_hubs(codes, demand, sites[:0], hubs, effort, listed if is_all else 0)
             sites = np.union1d(sites, found)
-    homes = int(np.count_nonzero(is_home))
     pairs = max(homes, least_rows) * 2 * TUNING.merger_pairs
     effort = problem.effort(max(pairs, GREEDY.least_pairs / 4))
 
@@ -105,9 +114,10 @@ def offers(
     index, gain = sites[picks.index[:kept]], picks.gain[:kept]
 
     # The ceilings are only promises. What the region's own rows lose above them counts too.
-    home = replace(opening, floor=demand.loss).take(np.flatnonzero(is_home))
-    home = home.take(*home.fair_urn(count, threads).draw(_HOME_ROWS_PER_OFFER * count))
-    index, facts = _with_facts(codes, index, home, count, effort)
+    home = replace(opening, floor=demand.loss).take(own := np.flatnonzero(is_home))
+    drawn, times = home.fair_urn(count, threads).draw(_HOME_ROWS_PER_OFFER[is_easy] * count)
+    known = _nearest_listed(graph.only(picks.index[:kept]), own[drawn], len(demand))
+    index, facts = _with_facts(codes, index, home.take(drawn, times), known, count, effort)
     facts["worth"][: len(gain)] += gain
     facts["worth"], facts["weight"] = facts["worth"] * scale, facts["weight"] * scale
     order = np.argsort(-facts["worth"], kind="stable")[:kept]
@@ -133,29 +143,47 @@ def _is_faint(gains: np.ndarray, counts: np.ndarray) -> np.ndarray:
     return gains < (sums * _FAINT / np.maximum(counts, 1)).astype(np.float32).repeat(counts)
 
 
+def _nearest_listed(graph: Graph, rows: np.ndarray, size: int) -> np.ndarray:
+    """For those of so many rows, the candidate with the best edge to each, or -1."""
+    place, keys = np.full(size, -1, np.int32), np.full(len(rows), np.iinfo(np.int64).max)
+    place[rows] = np.arange(len(rows))
+    edges = np.flatnonzero((place := place.take(graph.row)) >= 0)
+    site = np.arange(len(graph.end)).repeat(np.diff(edges.searchsorted(graph.end), prepend=0))
+    # The bits of a loss sort as it does.
+    np.minimum.at(keys, place[edges], graph.loss[edges].view(np.int32).astype(np.int64) << 32 | site)
+    return keys.astype(np.int32)
+
+
 def _with_facts(
-    codes: Codes, index: np.ndarray, home: Demand, count: int, effort: Effort
+    codes: Codes, index: np.ndarray, home: Demand, known: np.ndarray, count: int, effort: Effort
 ) -> tuple[np.ndarray, np.ndarray]:
     """At least `count` offers: those, any that the rows still need, and then the first. And their facts.
 
-    The worth is what each offer, after those before it, gains the rows above their floors.
+    The worth is what each offer, after those before it, gains the rows above their floors. A row whose nearest
+    offer is `known` is searched for only among the first.
     """
     assert home.floor is not None
     facts, rows = np.zeros(max(count, len(index)) + count, OFFER), home
     owner, least = np.zeros(len(home), np.int32), np.full(len(home), np.inf, np.float32)
 
     def serve(start: int) -> None:
-        nonlocal rows
         while start < len(index):
             some = codes[index[start : _GROWTH * start + 1]]
-            nearest, distance = near(home.codes, some, len(home) * _HOME_PAIRS, effort.threads)
-            after = rows.capped(distance)
-            facts["worth"] += np.bincount(nearest + start, rows.at_stake - after.at_stake, len(facts))
-            np.copyto(owner, nearest + start, "unsafe", distance < least)
-            np.minimum(distance, least, out=least)
-            start, rows = _GROWTH * start + 1, after
+            met = np.flatnonzero((known < 0) | (len(some) <= _FEW_OFFERS))
+            nearest, distance = near(home.codes[met], some, len(met) * _HOME_PAIRS, effort.threads)
+            take(met, nearest + start, distance)
+            start = _GROWTH * start + 1
+
+    def take(met: np.ndarray, offer: np.ndarray, distance: np.ndarray) -> None:
+        nonlocal rows
+        is_nearer = distance < least[met]
+        owner[met[is_nearer]], least[met[is_nearer]] = offer[is_nearer], distance[is_nearer]
+        before, rows = rows, rows.capped(least)
+        facts["worth"] += np.bincount(offer, (before.at_stake - rows.at_stake)[met], len(facts))
 
     serve(0)
+    met = np.flatnonzero(known >= 0)
+    take(met, known[met], row_distances(home.codes[met], codes[index[known[met]]]))
     picked, index = len(index), np.append(index, rescuers(codes, rows, index, count, effort).index)
     index = np.append(index, np.delete(np.arange(len(codes)), index)[: max(count - len(index), 0)])
     serve(picked)

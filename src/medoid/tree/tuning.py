@@ -46,6 +46,9 @@ class Tuning:
     picks_per_region: int = 200
     regions: tuple[int, int] = (8, 256)
     """The least, so that a box's cores have work; the most, unless a merger would overflow."""
+    leaves_per_region: int = 12
+    most_regions: int = 768
+    """So many leaves mean more machines than the usual regions, and each machine should have a merger."""
     merger_pairs: int = 6000
     """For each candidate in the shortlist, and for each sampled row, over all its visits, for the edges."""
     pool_per_pick: float = 3.5
@@ -54,6 +57,8 @@ class Tuning:
     """On top of those. At k = 1,000, four times as many gain 0.001 of the gap."""
     offers_per_place: float = 1.5
     """A region may deserve far more of the pool than its due."""
+    listed_per_offer: tuple[float, float] = (1.5, 2.2)
+    """On a merger's shortlist: if all its rows judge, and if only its own do, with less effort."""
 
     # The frame.
     most_cells: int = 8192

@@ -1,5 +1,6 @@
 """Core-sets as a table with a row for each bucket. A merger joins a thousand such rows in a few copies."""
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -7,7 +8,7 @@ import pyarrow.compute as pc
 from medoid.kernels import coarse
 from medoid.kernels.codes import Codes, Space
 from medoid.rows.schema import ARROW_TYPES, Schema
-from medoid.tree.coreset import ROW, Candidates, Role, Sample
+from medoid.tree.coreset import NO_TWIN, ROW, Candidates, Role, Sample
 
 FLOAT_BITS = 32
 _LARGE_CHUNK = 1 << 20
@@ -124,19 +125,43 @@ def weights_in(table: pa.Table) -> np.ndarray:
     return unblob(table["weights"], "<f8")[0]
 
 
-def sample_in(table: pa.Table, space: Space, dim: int, in_order: bool = False) -> Sample:
+def rows_in(table: pa.Table, dim: int) -> int:
+    """How many rows of a sample."""
+    bits, sizes = table["bits"].to_numpy(), pc.binary_length(table["rows"]).to_numpy()
+
+    def each(kind: int) -> int:
+        space = Space(False, None if kind == FLOAT_BITS else np.empty(0))
+        return _record_type(space.row_bytes(dim, kind)).itemsize
+
+    return sum(int(sizes[bits == kind].sum()) // each(kind) for kind in np.unique(bits).tolist())
+
+
+class Numbering(msgspec.Struct, frozen=True, array_like=True):
+    """Numbers sampled rows leaf by leaf, which is the order that they arrive in."""
+
+    leaves: int
+    most: int
+    """The rows of any one."""
+
+    def __call__(self, numbers: np.ndarray) -> np.ndarray:
+        place = numbers // np.uint32(self.leaves)
+        leaf = numbers - place * np.uint32(self.leaves)
+        return np.where(numbers == NO_TWIN, numbers, leaf * np.uint32(self.most) + place)
+
+
+def sample_in(table: pa.Table, space: Space, dim: int, numbering: Numbering | None = None) -> Sample:
     """`space` is the frame's. Each leaf has chosen its own number of bits.
 
-    If `in_order`, the rows come by their number and role, with the judges last.
+    With a `numbering` the rows come in its order, and each only once, in its first role.
     """
     bits = table["bits"].to_numpy()
     kinds = np.unique(bits[pc.binary_length(table["rows"]).to_numpy() > 0]).tolist() or [FLOAT_BITS]
     table = table.select(["rows", "unit"])
     parts = [table if len(kinds) == 1 else table.filter(bits == kind) for kind in kinds]
     sample = Sample.join(
-        [_sample(part, kind, space, dim, in_order) for part, kind in zip(parts, kinds, strict=True)]
+        [_sample(part, kind, space, dim, numbering) for part, kind in zip(parts, kinds, strict=True)]
     )
-    return sample[_order(sample.rows["number"], sample.rows["role"])] if in_order and kinds[1:] else sample
+    return sample[_order(sample.rows["number"], sample.rows["role"])] if numbering and kinds[1:] else sample
 
 
 def _record_type(value_bytes: int) -> np.dtype:
@@ -148,16 +173,16 @@ def _bytes(records: np.ndarray) -> np.ndarray:
     return records.view(np.uint8).reshape(len(records), records.itemsize)
 
 
-def _sample(table: pa.Table, bits: int, space: Space, dim: int, in_order: bool) -> Sample:
+def _sample(table: pa.Table, bits: int, space: Space, dim: int, numbering: Numbering | None) -> Sample:
     space = Space(space.unit, None) if bits == FLOAT_BITS else space
     records, counts = unblob(table["rows"], _record_type(space.row_bytes(dim, bits)))
-    unit = np.repeat(table["unit"].to_numpy(), counts)
-    if in_order:
+    unit, number = np.repeat(table["unit"].to_numpy(), counts), records["number"].copy()
+    if numbering and ((number := numbering(number))[1:] <= number[:-1]).any():
         # Now, while the rows are still packed.
-        order = _order(records["number"], records["opening"] >> _ROLE_SHIFT)
-        records, unit = records.take(order), unit[order]
+        order = _order(number, records["opening"] >> _ROLE_SHIFT)
+        records, unit, number = records.take(order), unit[order], number[order]
     rows = np.empty(len(records), ROW)
-    rows["number"], rows["role"] = records["number"], records["opening"] >> _ROLE_SHIFT
+    rows["number"], rows["role"] = number, records["opening"] >> _ROLE_SHIFT
     rows["weight"] = _lengthen(records["weight"]) * unit
     rows["opening"] = _lengthen(records["opening"] & np.uint16((1 << _ROLE_SHIFT) - 1))
     rows["ceiling"] = _lengthen(records["ceiling"])
@@ -167,6 +192,6 @@ def _sample(table: pa.Table, bits: int, space: Space, dim: int, in_order: bool) 
 
 def _order(number: np.ndarray, role: np.ndarray) -> np.ndarray:
     """One plain sort of 64-bit keys, which is several times faster than a stable one."""
-    keys = (role == Role.JUDGE).astype(np.uint64) << 63 | number.astype(np.uint64) << 31
-    keys |= (role == Role.VISITOR).astype(np.uint64) << 30 | np.arange(len(number), dtype=np.uint64)
-    return (np.sort(keys) & (1 << 30) - 1).astype(np.int64)
+    keys = number.astype(np.uint64) << 31 | (role == Role.VISITOR).astype(np.uint64) << 30
+    keys = np.sort(keys | np.arange(len(number), dtype=np.uint64)).view(np.int64)
+    return keys[np.diff(keys >> 31, prepend=-1) != 0] & (1 << 30) - 1

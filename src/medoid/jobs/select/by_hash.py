@@ -71,7 +71,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
             turns, wanted = mergers.in_turns(sizes.capacity, sizes.k, by_leaf, wanted)
             pull = msgspec.structs.replace(pull, in_pieces=True)
         intake, rows = _sample(leaves, load.rows, turns)
-        order_of_load = MergeOrder(intake, wanted, True)
+        order_of_load = MergeOrder(intake, wanted, leaves.numbering, True)
         work.append(([pull, *rows], order_of_load))
     return mergers.stage(job, leaves, work, reason)
 

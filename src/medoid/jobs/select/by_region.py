@@ -117,7 +117,7 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
         elif load.leaves == (0, len(counts)):
             pulls, rows = [leaves.routed(2 * first, 2 * stop).named("picks")], []
         region = Region(first, len(demand), median_low(margins)) if margins else None
-        order = MergeOrder(intake, wanted, load.buckets not in homes, region)
+        order = MergeOrder(intake, wanted, leaves.numbering, load.buckets not in homes, region)
         work.append((pulls + rows, order))
         homes.add(load.buckets)
     return work

@@ -144,6 +144,10 @@ class Leaves:
         return max(leaf.unrouted for leaf in self.reports)
 
     @cached_property
+    def numbering(self) -> wire.Numbering:
+        return wire.Numbering(len(self.reports), max(leaf.sampled for leaf in self.reports))
+
+    @cached_property
     def costs(self) -> Costs:
         return replace(costs_of(self.job), bits=max(leaf.bits for leaf in self.reports))
 

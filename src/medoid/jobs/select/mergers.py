@@ -2,7 +2,6 @@
 
 import math
 from dataclasses import replace
-from functools import partial
 
 import msgspec
 import numpy as np
@@ -61,6 +60,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
 
     intake: Intake
     wanted: merge.Wanted
+    numbering: wire.Numbering
     is_home: bool
     """False if another merger answers for the same region's rows."""
     region: Region | None = None
@@ -93,18 +93,16 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
 
     def _at_once(self, job: Job, inputs: Inputs, problem: Problem, frame: Frame) -> _Offered:
         candidates = wire.candidates_in(received := inputs.joined("picks", "sample"), job.schema)
-        twins, (first, step) = wire.twins_in(received), self.intake.part
+        twins, (first, step) = self.numbering(wire.twins_in(received)), self.intake.part
         if step > 1:
             candidates, twins = candidates[np.arange(first, len(candidates), step)], twins[first::step]
         if self.intake.pulls:
             demand, judges = self._sifted(inputs, problem, frame, candidates)
         else:
-            sample = wire.sample_in(received, frame.space, job.schema.dim, in_order=True)
-            self.intake.check(len(candidates), len(sample))
-            # A row comes once for each of the merger's regions that it visits, and first for its own.
-            is_first = np.diff(sample.rows["number"].astype(np.int64), prepend=-1) != 0
-            is_judge = sample.rows["role"] == Role.JUDGE
-            demand, judges = sample.where(is_first & ~is_judge), sample.where(is_first & is_judge)
+            self.intake.check(len(candidates), wire.rows_in(received, job.schema.dim))
+            demand = wire.sample_in(received, frame.space, job.schema.dim, self.numbering)
+            judges = demand[apart := np.flatnonzero(demand.rows["role"] == Role.JUDGE)]
+            demand.rows["weight"][apart] = 0  # which spares a copy of all the others
         return candidates, merge.offers(problem, candidates, twins, demand, self.wanted), judges
 
     def _in_turns(self, job: Job, inputs: Inputs, problem: Problem, frame: Frame, turns: Turns) -> _Offered:
@@ -115,7 +113,10 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
             if not len(more := wire.candidates_in(received, job.schema)):
                 continue
             candidates = Candidates.of(pa.concat_tables([*tables, more.to_table()]))
-            twins, taken = np.concatenate([*numbers, wire.twins_in(received)]), taken + len(more)
+            twins, taken = (
+                np.concatenate([*numbers, self.numbering(wire.twins_in(received))]),
+                taken + len(more),
+            )
             del received, more
             count, most = (min(each, len(candidates)) for each in (self.wanted.count, self.wanted.most))
             wanted = msgspec.structs.replace(self.wanted, count=count, most=most)
@@ -129,7 +130,10 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
     def _sifted(
         self, inputs: Inputs, problem: Problem, frame: Frame, candidates: Candidates
     ) -> tuple[Sample, Sample]:
-        placed = partial(self.region.visitors, frame, problem.threads) if self.region else None
+        def placed(rows: Sample) -> Sample:
+            rows.rows["number"] = self.numbering(rows.rows["number"])
+            return self.region.visitors(frame, problem.threads, rows) if self.region else rows
+
         return self.intake.sifted(problem, frame, candidates, inputs.pulls("pieces"), self.wanted, placed)
 
 
