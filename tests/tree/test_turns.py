@@ -61,7 +61,7 @@ def planned(given, **request):
 @pytest.mark.parametrize("options", [{"k": 50_000}, {"k": 1000, "routing": "hash"}], ids=str)
 def test_a_second_batch_of_two_billion_rows_is_planned_with_the_usual_mergers(options):
     stages = planned(50_000, **options)
-    assert len(stages["merge"].tasks) <= 2 * TUNING.regions[1]
+    assert len(stages["merge"].tasks) <= TUNING.most_regions + TUNING.regions[1]
     assert fits(max(task.memory for stage in stages.values() for task in stage.tasks), 4 << 30)
 
 

@@ -103,13 +103,16 @@ def _split(load: Load, counts: np.ndarray, parts: int, limit: int) -> list[Load]
 
 def _runs(sizes: np.ndarray, target: int, limit: int) -> list[tuple[int, int, int]]:
     """Start, stop and total of runs that hold all the rows. Only a single item ever passes the limit."""
-    runs, start, total = [], 0, 0
-    for place, size in enumerate(sizes.tolist()):
-        if total and size and (total + size > limit or total + size // 2 > target):
-            runs.append((start, place, total))
-            start, total = place, 0
-        total += size
-    return [*runs, (start, len(sizes), total)] if total else runs
+    places = np.flatnonzero(sizes)
+    ends = sizes[places].cumsum()
+    middles, runs, first, start, done = ends - (sizes[places] + 1) // 2, [], 0, 0, 0
+    while first < len(places):
+        within = min(ends.searchsorted(done + limit, "right"), middles.searchsorted(done + target, "right"))
+        first = max(int(within), first + 1)
+        stop, end = int(places[first]) if first < len(places) else len(sizes), int(ends[first - 1])
+        runs.append((start, stop, end - done))
+        start, done = stop, end
+    return runs
 
 
 def best_first(worth: np.ndarray) -> np.ndarray:

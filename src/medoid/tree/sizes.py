@@ -1,7 +1,9 @@
 """How much each level of the tree may take and send. All of it follows from the snapshot and the request."""
 
 import bisect
+import math
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 
@@ -15,6 +17,7 @@ _MAX_MEMORY = 8 << 30  # for one task's picks, whatever the request allows
 _REGION_ROWS = 800_000  # regions are fixed before the leaves run, and must do even if these send every row
 MAX_MERGERS = 8192
 _FILL = 0.8  # mergers take whole buckets, so they are not full
+_SURE = 2  # four standard deviations of the root of a count
 _HASH_BUCKETS = 16  # for each merger
 
 
@@ -52,6 +55,16 @@ class Sizes:
         return min(TUNING.whole_rows, TUNING.whole_numbers // self.dim, self.capacity)
 
     @property
+    def bare(self) -> int:
+        """A leaf with fewer eligible rows can be nearly sure that the root will take all, and makes no core-set.
+
+        Among thousands of leaves, each has too few rows to tell. There it errs in jobs that are just too large.
+        """
+        leaves = len(self.shares)
+        mean = self.whole / leaves
+        return int(max(math.sqrt(mean + min(mean, leaves / 300)) - _SURE, 0) ** 2)
+
+    @cached_property
     def total(self) -> int:
         return int(self.shares.sum())
 
@@ -87,9 +100,8 @@ class Sizes:
         if not self.by_region:
             return _HASH_BUCKETS * min(self.most_mergers, TUNING.regions[1])
         picks = self.sent(budget.picks)
-        wanted = min(
-            max(self._mergers(picks), self.total * self.dim // 64 // _REGION_ROWS), TUNING.regions[1]
-        )
+        for_all_rows = min(self.total * self.dim // 64 // _REGION_ROWS, TUNING.regions[1])
+        wanted = max(self._mergers(picks), for_all_rows)
         return min(max(wanted, 2 * picks // self.capacity), cell_count(self.total, self.dim))
 
     def merger_picks(self, picks: int, buckets: int) -> int:
@@ -98,14 +110,20 @@ class Sizes:
 
     def merger_share(self, picks: int, buckets: int) -> int:
         """The same, if it had room for any number."""
-        wanted = min(self._mergers(picks), TUNING.regions[1], self.most_mergers // 2, buckets)
+        wanted = min(self._mergers(picks), self.most_mergers // 2, buckets)
         return -(-picks // max(wanted, 2))
 
     def _mergers(self, picks: int) -> int:
         """Listing the edges is much work, and all cores should share it. But few leaves mean few cores."""
-        most = min(max(len(self.shares), 16), cell_count(self.total, self.dim) // 16)
+        leaves, cells, (least, usual) = len(self.shares), cell_count(self.total, self.dim), TUNING.regions
+        most = min(max(leaves, 16), cells // 16)
         for_edges = min(self.k // TUNING.picks_per_region, most) * self.by_region
-        return max(picks // TUNING.merger_picks, for_edges, TUNING.regions[0])
+        widest = max(min(leaves // TUNING.leaves_per_region, TUNING.most_regions, cells * 3 // 8), usual)
+        return (
+            min(max(picks // TUNING.merger_picks, for_edges, least), usual)
+            * (widest if self.by_region else usual)
+            // usual
+        )
 
     def fits(self, picks: int) -> bool:
         return picks <= self.room

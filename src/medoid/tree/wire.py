@@ -1,5 +1,7 @@
 """Core-sets as a table with a row for each bucket. A merger joins a thousand such rows in a few copies."""
 
+from functools import cache
+
 import msgspec
 import numpy as np
 import pyarrow as pa
@@ -7,7 +9,7 @@ import pyarrow.compute as pc
 
 from medoid.kernels import coarse
 from medoid.kernels.codes import Codes, Space
-from medoid.rows.schema import ARROW_TYPES, Schema
+from medoid.rows.schema import ARROW_TYPES, ID, VECTOR, Schema, to_matrix
 from medoid.tree.coreset import NO_TWIN, ROW, Candidates, Role, Sample
 
 FLOAT_BITS = 32
@@ -110,6 +112,20 @@ class Packer:
                 "unit": np.full(len(row_counts), self._unit),
             }
         )
+
+
+def weighted(rows: pa.Table, weight: np.ndarray) -> pa.Table:
+    """A bucket with the table's IDs and vectors, as `Packer.bucket` makes it, but with far less fixed cost."""
+    counts, (names, others) = np.array([len(rows)]), _empty_bucket()
+    ids = pa.LargeListArray.from_arrays(np.array([0, len(rows)]), rows[ID].combine_chunks())
+    own = {"ids": ids, "vectors": blobs(to_matrix(rows[VECTOR]), counts), "weights": blobs(weight, counts)}
+    return pa.Table.from_arrays([*(others | own).values()], names)
+
+
+@cache
+def _empty_bucket() -> tuple[list[str], dict[str, pa.ChunkedArray]]:
+    table = Packer(Candidates(pa.array([]), np.empty((0, 4))), None, Sample.none(4), 8).bucket(None)
+    return table.column_names, {name: table[name] for name in table.column_names}
 
 
 def candidates_in(table: pa.Table, schema: Schema) -> Candidates:

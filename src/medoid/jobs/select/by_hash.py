@@ -52,10 +52,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         reason = "all the mergers' offers, judged on the leaves' sample"
         return Stage(name="root", round=3, tasks=(task,), picks=picks, demand=intake.rows, reason=reason)
 
-    counts, takes_turns = (
-        np.stack([leaf.counts[:, 0] for leaf in leaves.reports]),
-        mergers.takes_turns(job, leaves),
-    )
+    counts, takes_turns = leaves.counts[:, :, 0], mergers.takes_turns(job, leaves)
     loads, work = mergers.loads_of(job, leaves, counts), []
     for load in loads:
         # In proportion to their picks, so that the root gets k however small some mergers are.

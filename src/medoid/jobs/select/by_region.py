@@ -77,7 +77,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
 
 
 def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
-    sizes, counts = sizes_of(job), np.stack([leaf.counts for leaf in leaves.reports])
+    sizes, counts = sizes_of(job), leaves.counts
     picks, visits, usual = counts[:, :, 0], counts[:, :, 1], mergers.wanted(leaves)
     demand = visits.sum(axis=0, dtype=np.int64)
     margins = [leaf.margin for leaf in leaves.reports if leaf.unrouted]

@@ -1,9 +1,10 @@
 """The first stage of every route but a target's. A leaf prepares for each one that may be chosen."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from functools import cache, cached_property
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -36,7 +37,8 @@ from medoid.tree.problem import Problem
 from medoid.tree.regions import Router, Visits
 from medoid.tree.tuning import TUNING
 
-NAME, AGAIN, TRIAL = "leaf", "leaf.again", "trial"
+NAME, FULL, AGAIN, TRIAL = STAGES = "leaf", "leaf.full", "leaf.again", "trial"
+"""If the counts show that the leaves expected too little, they run again before anything is pulled."""
 
 HEAVY_ROWS = 65_536
 """Demand that lies in no more rows can go to every leaf."""
@@ -73,9 +75,11 @@ class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
     buckets: int
     whole: int
     """The rows of all leaves that a root would take."""
+    bare: int
+    """With fewer rows of its own, a leaf sends only those."""
 
 
-class LeafReport(Scan, frozen=True):
+class LeafReport(Scan, frozen=True, gc=False):
     candidates: int
     has_rows: bool
     has_coreset: bool = False
@@ -116,17 +120,20 @@ class Leaves:
     job: Job
     stage: str
     reports: list[LeafReport]
+    _counted: dict[str, int] = field(default_factory=dict)
 
     @staticmethod
     def of(job: Job, reports: Reports) -> "Leaves":
-        name = AGAIN if AGAIN in reports else NAME
+        name = next(each for each in (AGAIN, FULL, NAME) if each in reports)
         return Leaves(job, name, scans(job, reports[name], LeafReport))
 
     def count(self, name: str) -> int:
-        return sum(getattr(leaf, name) for leaf in self.reports)
+        if name not in self._counted:
+            self._counted[name] = sum(map(attrgetter(name), self.reports))
+        return self._counted[name]
 
     def total(self, name: str) -> float:
-        return math.fsum(getattr(leaf, name) for leaf in self.reports)
+        return math.fsum(map(attrgetter(name), self.reports))
 
     def all(self, name: str) -> bool:
         return self.count(name) == len(self.reports)
@@ -142,6 +149,14 @@ class Leaves:
     @cached_property
     def most_unrouted(self) -> int:
         return max(leaf.unrouted for leaf in self.reports)
+
+    @cached_property
+    def counts(self) -> np.ndarray:
+        """Each leaf's."""
+        if len(widths := {leaf.width for leaf in self.reports}) > 1:
+            return np.stack([leaf.counts for leaf in self.reports])
+        packed = b"".join(map(attrgetter("packed_counts"), self.reports))
+        return np.frombuffer(packed, f"<u{widths.pop()}").reshape(len(self.reports), -1, 2)
 
     @cached_property
     def numbering(self) -> wire.Numbering:
@@ -195,11 +210,11 @@ class Leaves:
 
 
 def stage(job: Job, name: str = NAME) -> Stage:
-    """If they run again, each may be the only one that holds eligible rows."""
+    """If they run `AGAIN`, each may be the only one that holds eligible rows."""
     sizes, costs = sizes_of(job), costs_of(job)
-    budget = sizes.budget(len(job.rows) if name == NAME else 1)
+    budget = sizes.budget(1 if name == AGAIN else len(job.rows))
     buckets = sizes.buckets(budget)
-    order = LeafOrder(budget, buckets, sizes.whole)
+    order = LeafOrder(budget, buckets, sizes.whole, sizes.bare * (name == NAME))
     cost = cache(lambda rows: costs.leaf(rows, sizes.k) if buckets else costs.sending(rows))
     reason = f"one task can take all {sizes.total:,} rows"
     if buckets:
@@ -213,23 +228,22 @@ def stage(job: Job, name: str = NAME) -> Stage:
 
 def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None and task.partition is not None
-    order, problem = msgspec.msgpack.decode(task.params, type=LeafOrder), problem_of(job, inputs)
+    order = msgspec.msgpack.decode(task.params, type=LeafOrder)
     keep = eligible.counted(job, inputs) & ~eligible.given(inputs)
     rows, weights = eligible.points(inputs.share, keep), eligible.weights(job, inputs.share, keep)
-    share = Candidates.of(rows)
     weight = np.ones(len(rows)) if weights is None else weights
-    leaves = len(job.rows)
-    has_rows = not order.buckets or len(share) * leaves <= 1.1 * order.whole + 100 * leaves
-    report, keeps_rows = (
-        LeafReport(task.partition, inputs.scanned, len(share), has_rows),
-        must_keep_rows(job),
-    )
+    leaves, is_bare = len(job.rows), not order.buckets or len(rows) < order.bare
+    has_rows = is_bare or len(rows) * leaves <= 1.1 * order.whole + 100 * leaves
+    report, keeps_rows = LeafReport(task.partition, inputs.scanned, len(rows), has_rows), must_keep_rows(job)
     screen = avoid.screen(job, inputs, keep)
-    signed = np.copysign(weight, screen.passes(np.arange(len(share))) - 0.5) if has_rows else weight
-    if not order.buckets:
-        table = wire.Packer(share, None, Sample.none(job.schema.dim), 8).bucket(None, signed)
-        return Output(table, msgspec.msgpack.encode(report), np.arange(2))
+    signed = np.abs(weight)  # a zero may have a sign
+    if has_rows and job.request.avoid:
+        signed = np.copysign(weight, screen.passes(np.arange(len(rows))) - 0.5)
+    if is_bare:
+        offsets = np.arange(Part.ROUTED + 2 * order.buckets + 1 if order.buckets else 2).clip(0, 1)
+        return Output(wire.weighted(rows, signed), msgspec.msgpack.encode(report), offsets)
 
+    share, problem = Candidates.of(rows), problem_of(job, inputs)
     frame, by_hash = frame_of(job, inputs), job.request.routing == "hash"
     core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves, screen)
     sampled, roles = len(core.sample), core.sample.rows["role"]

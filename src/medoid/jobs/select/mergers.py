@@ -213,7 +213,9 @@ def stage(job: Job, leaves: Leaves, work: list[tuple[list[Pull], MergeOrder]], r
     if slow := sum(order.intake.turns is not None for _, order in work):
         reason += f"; {slow:,} take their picks in turns"
     demand = sum(order.intake.rows for _, order in work)
-    return Stage(name="merge", round=2, tasks=tasks, picks=picks, demand=demand, reason=reason)
+    return Stage(
+        name="merge", round=2, tasks=tasks, picks=picks, demand=demand, reason=reason, joins=sizes.by_region
+    )
 
 
 def trial(job: Job, reports: Reports) -> Stage | None:

@@ -61,6 +61,8 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     if leaves.NAME not in reports:
         return mergers.trial(job, reports) or leaves.stage(job)
     totals = Leaves.of(job, reports)
+    if not all(leaf.packed_counts for leaf in totals.reports) and not direct.takes_rows(job, totals):
+        return leaves.stage(job, leaves.FULL)
     budget = sizes_of(job).budget(len(job.rows)).picks
     has_more = any(budget <= leaf.picks < leaf.candidates for leaf in totals.reports)
     is_short = has_more and totals.count("picks") < job.request.k
@@ -88,7 +90,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     if has_target(job.request) or stage_name in for_target.STAGES:
         return for_target.run_task(job, stage_name, task, inputs)
-    if stage_name in (leaves.NAME, leaves.AGAIN, leaves.TRIAL):
+    if stage_name in leaves.STAGES:
         return leaves.run_task(job, task, inputs)
     order = msgspec.msgpack.decode(task.params, type=_Order)
     return order.run(job, inputs)
