@@ -36,7 +36,7 @@ _HOME_ROWS_PER_OFFER, _HOME_PAIRS, _GROWTH = (4, 2), 1200, 16
 _FEW_OFFERS = 512  # a search among so few costs little
 _LEAST_ROWS_PER_PLACE = 64  # with fewer, single pairs decide, and the search must find more of them
 _MOST_EDGES = 1 << 24
-_LEAST_EFFORT, _HARD_CUT = 0.3, 10  # a shortlist gets its full effort if it keeps one candidate in so many
+_OWN_EFFORT = 0.7  # for a shortlist on the region's own rows. At 0.3 a long tail loses 0.015 of the gap
 _MOST_VISITORS = 32  # for each of the region's own rows, if those alone are to judge
 _FAINT = 0.7  # of the mean gain of an offer's edges
 
@@ -96,7 +96,7 @@ def offers(
         some = demand
         if is_easy:  # the region's own rows are a sixth of all, and have three fifths of the edges
             some = demand.take(np.flatnonzero(is_home))
-            effort = effort.times(min(max(len(codes) / listed / _HARD_CUT, _LEAST_EFFORT), 1))
+            effort = effort.times(_OWN_EFFORT)
         sites = sites[:0] if is_all else np.sort(shortlist(codes, some, wanted.places, listed, effort))
         if hubs.radius:
             found = possible_hubs(codes, demand, sites[:0], hubs, effort, listed if is_all else 0)
