@@ -159,8 +159,8 @@ def _with_facts(
 ) -> tuple[np.ndarray, np.ndarray]:
     """At least `count` offers: those, any that the rows still need, and then the first. And their facts.
 
-    The worth is what each offer, after those before it, gains the rows above their floors. A row whose nearest
-    offer is `known` is searched for only among the first.
+    The worth is what each offer, after those before it, gains the rows above their floors.
+    A row whose nearest offer is `known` is searched for only among the first.
     """
     assert home.floor is not None
     facts, rows = np.zeros(max(count, len(index)) + count, OFFER), home

@@ -56,9 +56,9 @@ class Sizes:
 
     @property
     def bare(self) -> int:
-        """A leaf with fewer eligible rows can be nearly sure that the root will take all, and makes no core-set.
+        """A leaf with fewer eligible rows makes no core-set, as the root is nearly sure to take all.
 
-        Among thousands of leaves, each has too few rows to tell. There it errs in jobs that are just too large.
+        Among thousands of leaves, each has too few rows to tell, and errs in jobs that are just too large.
         """
         leaves = len(self.shares)
         mean = self.whole / leaves
@@ -118,7 +118,7 @@ class Sizes:
         leaves, cells, (least, usual) = len(self.shares), cell_count(self.total, self.dim), TUNING.regions
         most = min(max(leaves, 16), cells // 16)
         for_edges = min(self.k // TUNING.picks_per_region, most) * self.by_region
-        widest = max(min(leaves // TUNING.leaves_per_region, TUNING.most_regions, cells * 3 // 8), usual)
+        widest = max(min(int(leaves / TUNING.leaves_per_region), TUNING.most_regions, cells * 3 // 8), usual)
         return (
             min(max(picks // TUNING.merger_picks, for_edges, least), usual)
             * (widest if self.by_region else usual)

@@ -46,7 +46,7 @@ class Tuning:
     picks_per_region: int = 200
     regions: tuple[int, int] = (8, 256)
     """The least, so that a box's cores have work; the most, unless a merger would overflow."""
-    leaves_per_region: int = 12
+    leaves_per_region: float = 12
     most_regions: int = 768
     """So many leaves mean more machines than the usual regions, and each machine should have a merger."""
     merger_pairs: int = 6000

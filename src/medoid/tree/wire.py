@@ -115,7 +115,7 @@ class Packer:
 
 
 def weighted(rows: pa.Table, weight: np.ndarray) -> pa.Table:
-    """A bucket with the table's IDs and vectors, as `Packer.bucket` makes it, but with far less fixed cost."""
+    """A bucket with the table's IDs and vectors, as `Packer` makes it, at far less fixed cost."""
     counts, (names, others) = np.array([len(rows)]), _empty_bucket()
     ids = pa.LargeListArray.from_arrays(np.array([0, len(rows)]), rows[ID].combine_chunks())
     own = {"ids": ids, "vectors": blobs(to_matrix(rows[VECTOR]), counts), "weights": blobs(weight, counts)}

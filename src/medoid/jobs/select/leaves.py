@@ -29,7 +29,7 @@ from medoid.kernels.search import sort_by_cell
 from medoid.rows.placement import mix, partition_of
 from medoid.rows.schema import HASH
 from medoid.tree import wire
-from medoid.tree.coreset import Candidates, Role, Sample
+from medoid.tree.coreset import Candidates, Role
 from medoid.tree.costs import Costs
 from medoid.tree.frame import Frame
 from medoid.tree.leaf import Coreset, LeafBudget, coreset
