@@ -6,7 +6,7 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cached_property
 from typing import Any, Self, Unpack
 
@@ -41,6 +41,7 @@ from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import filters, is_picking
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output, Stage
+from medoid.kernels.threads import map_in_threads
 from medoid.readers import read_ids
 from medoid.readers.files import File
 from medoid.rows.attributes import attribute_type
@@ -55,6 +56,7 @@ from medoid.rows.schema import ID, VECTOR, Schema, to_matrix
 from medoid.rows.vector_shapes import doubts
 from medoid.rows.vectors import MAX_DIM
 
+_CHUNK_ROWS = 16_384
 _log = logging.getLogger(__name__)
 
 Progress = Callable[[Sequence[StageTrace]], None]
@@ -104,13 +106,13 @@ class Points:
         self.partitions = check_partitions(
             default_partitions(len(batch)) if partitions is None else partitions
         )
-        rows = with_attributes(check_rows(batch, schema), schema)
+        rows = with_attributes(check_rows(_in_chunks(batch), schema), schema)
         if not is_table(vectors):
             is_bare = ids is None and not attributes
             for doubt in doubts(to_matrix(rows[VECTOR][:MAX_DIM]), len(rows) if is_bare else None):
                 _log.warning(doubt)
         self.schema: Schema = after_write(unwritten(schema), schema.attributes, origins_in(rows))
-        self._rows, self._offsets = arrange(rows, self.partitions, placement_key)
+        self._rows, self._offsets = arrange(rows, self.partitions, placement_key, self._map)
         if replaced := len(rows) - len(self):
             _log.warning(f"replaced {replaced:,} of {len(rows):,} rows, since a later row has the same ID")
 
@@ -273,7 +275,24 @@ class Points:
     def _digest(self) -> str:
         """As a cluster's snapshot of the same rows would have."""
         partitions = len(self._offsets) - 1
-        return rows_digest(self.schema, partitions, self._rows.num_rows, total(checksums(self._rows)))
+        parts = (self._rows.slice(start, _CHUNK_ROWS) for start in range(0, len(self), _CHUNK_ROWS))
+        return rows_digest(
+            self.schema, partitions, len(self), total(np.concatenate(self._map(checksums, parts)))
+        )
+
+    def _map(self, work: Callable[..., Any], *columns: Iterable[Any]) -> list[Any]:
+        calls = list(zip(*columns, strict=True))
+        threads = min(self.threads or local.usable_cores(), len(calls) or 1)
+        return map_in_threads(lambda arguments: work(*arguments), calls, threads)
+
+
+def _in_chunks(batch: pa.Table) -> pa.Table:
+    """So that threads can share its vectors."""
+    place = batch.column_names.index(VECTOR)
+    parts = (batch[place].slice(start, _CHUNK_ROWS) for start in range(0, len(batch), _CHUNK_ROWS))
+    return batch.set_column(
+        place, batch.field(place), pa.chunked_array([c for part in parts for c in part.chunks])
+    )
 
 
 def _scalars_only(batch: pa.Table) -> pa.Table:

@@ -40,7 +40,7 @@ def run(
     own if a task needs one. `on_stage` is called as each stage starts. `shares`, and `on_task` as each task
     ends, are called from any thread.
     """
-    threads = threads or _usable_cores()
+    threads = threads or usable_cores()
     tables = dict(attachments or {})
     job = msgspec.structs.replace(job, request=resolve(job.request, job.kind, job.schema))
     lists = {name: len(table) for name, table in tables.items() if name != "frame"}
@@ -133,5 +133,5 @@ def _threads_for(index: int, tasks: int, workers: int, threads: int) -> int:
     return -(-threads // last_wave) if index >= tasks - last_wave else threads // workers
 
 
-def _usable_cores() -> int:
+def usable_cores() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

@@ -17,14 +17,17 @@ _OFFSET = np.float32(2.5)  # more than twice any cosine
 _BLOCK = 4096
 
 
-def main_axes(codes: Codes, most: int = WIDTHS[-1], rounds: int = _ROUNDS) -> Codes:
+def main_axes(codes: Codes, threads: int = 1, most: int = WIDTHS[-1], rounds: int = _ROUNDS) -> Codes:
     """Of int8 codes, largest first, by orthogonal iteration. There are none if the codes are short or few."""
     most = min(most, codes.values.shape[1] // 2, len(codes) // 2)
     count = max((width for width in WIDTHS if width <= most), default=0)
     rows = spread(codes.values, _FITTED_ROWS).astype(np.float64)
     axes = rows[:count]
     for _ in range(rounds * (count > 0)):
-        axes = _integers(_integers(axes @ rows.T) @ rows)
+        parts = np.array_split(axes, min(threads, count // 16))
+        axes = np.vstack(
+            map_in_threads(lambda some: _integers(_integers(some @ rows.T) @ rows), parts, threads)
+        )
         for place in range(count):
             done = axes[:place]
             left = axes[place] - np.rint(np.rint(done @ axes[place] / _ONE) @ done / _ONE)

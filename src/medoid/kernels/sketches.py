@@ -27,7 +27,7 @@ def sketched(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Code
     is_short = pairs * dim < _LEAST_WORK or min(len(rows), len(sites)) < _TRIAL_SITES
     if is_short or dim < 3 * _LEAST_AXES or sites.values.dtype != np.int8 or sites.sketch:
         return [rows, sites]
-    axes = main_axes(_spread(sites, _FITTED_ROWS), min(dim // 3, _MOST_AXES), _ROUNDS)
+    axes = main_axes(_spread(sites, _FITTED_ROWS), threads, min(dim // 3, _MOST_AXES), _ROUNDS)
     tried, others = _spread(rows, _TRIAL_ROWS), _spread(sites[1:], _TRIAL_SITES)
     near, distance = search.top(tried, others, _NEIGHBOURS, threads)
     best, least = None, 0.75 * (dim + 64)

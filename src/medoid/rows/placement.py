@@ -3,8 +3,9 @@
 Stored data depends on these functions, so they never change. The tests hold their golden values.
 """
 
+from collections.abc import Callable, Iterable
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -14,6 +15,9 @@ import xxhash
 from medoid import splitmix
 from medoid.errors import BadRequest
 from medoid.rows.schema import HASH, ID, VECTOR, from_matrix, to_matrix
+
+Map = Callable[..., Iterable[Any]]
+"""`map`, or that of a pool of threads."""
 
 DEFAULT_PLACEMENT_KEY = 0x6D65646F6964  # "medoid"
 ROWS_PER_PARTITION = 200_000
@@ -133,20 +137,20 @@ class Span(NamedTuple):
 
 
 def arrange(
-    table: pa.Table, partitions: int, key: int = DEFAULT_PLACEMENT_KEY
+    table: pa.Table, partitions: int, key: int = DEFAULT_PLACEMENT_KEY, each: Map = map
 ) -> tuple[pa.Table, np.ndarray]:
     """Checked rows as shares laid end to end, and their partition offsets.
 
     The result has HASH after ID, is one chunk, and holds only the last row of each ID.
     """
     hashes = hash_ids(table[ID], key)
-    table = last_writes(table.add_column(table.column_names.index(ID) + 1, HASH, pa.array(hashes)))
+    table = last_writes(table.add_column(table.column_names.index(ID) + 1, HASH, pa.array(hashes)), each)
     return table, partition_offsets(table[HASH].to_numpy(), partitions)
 
 
-def last_writes(table: pa.Table) -> pa.Table:
+def last_writes(table: pa.Table, each: Map = map) -> pa.Table:
     """The last row of each ID, sorted by (HASH, ID), in one chunk."""
-    return gather(table, last_write_order(table[HASH].to_numpy(), table[ID]))
+    return gather(table, last_write_order(table[HASH].to_numpy(), table[ID]), each)
 
 
 def last_write_order(hashes: np.ndarray, ids: pa.Array | pa.ChunkedArray) -> np.ndarray:
@@ -165,27 +169,25 @@ def last_write_order(hashes: np.ndarray, ids: pa.Array | pa.ChunkedArray) -> np.
     return np.delete(order, tied[:-1][overwritten])
 
 
-def gather(table: pa.Table, rows: np.ndarray) -> pa.Table:
+def gather(table: pa.Table, rows: np.ndarray, each: Map = map) -> pa.Table:
     """The given distinct rows in one chunk. Each vector is copied once, however many chunks there are."""
     columns = []
     for name, column in zip(table.column_names, table.columns, strict=True):
         if column.num_chunks == 1:
             columns.append(column.chunk(0).take(rows))
         elif name == VECTOR and len(column) and not column.null_count:
-            columns.append(_gather_vectors(column, rows))
+            columns.append(_gather_vectors(column, rows, each))
         else:
             columns.append(column.combine_chunks().take(rows))
     return pa.Table.from_arrays(columns, schema=table.schema)
 
 
-def _gather_vectors(column: pa.ChunkedArray, rows: np.ndarray) -> pa.Array:
+def _gather_vectors(column: pa.ChunkedArray, rows: np.ndarray, each: Map) -> pa.Array:
     # Arrow would join the chunks first. Rows that are not wanted all land on one spare row at the end.
     places = np.full(len(column), len(rows))
     places[rows] = np.arange(len(rows))
     matrices = [to_matrix(chunk) for chunk in column.chunks]
     gathered = np.empty((len(rows) + 1, column.type.list_size), matrices[0].dtype)
-    start = 0
-    for matrix in matrices:
-        gathered[places[start : start + len(matrix)]] = matrix
-        start += len(matrix)
+    ends = np.cumsum([len(matrix) for matrix in matrices])
+    list(each(gathered.__setitem__, np.split(places, ends[:-1]), matrices))
     return from_matrix(gathered[:-1])

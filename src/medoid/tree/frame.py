@@ -75,7 +75,7 @@ def _fit(sample: np.ndarray, unit: bool, cells: int, threads: int) -> list[bytes
     """The arrays of a frame."""
     space = Space.around(sample, unit)
     codes = space.encode(sample, threads)
-    axes = enough_axes(main_axes(codes), codes[1::2], codes[::2], threads)[0]
+    axes = enough_axes(main_axes(codes, threads), codes[1::2], codes[::2], threads)[0]
     codes = narrowed(codes, axes, threads)
     # Greedy's picks lie where a job's will, so more rows share a cell with theirs than under plain k-means.
     few = codes[: len(codes) // 2 + 1]
