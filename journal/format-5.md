@@ -25,7 +25,7 @@ old process then did. So there is one new format, and its rules were fixed befor
 | The recovery location and generations | yes | [recovery-location.md](recovery-location.md), [generations.md](generations.md) |
 | Accepted losses | yes | [accepting-loss.md](accepting-loss.md) |
 | Five copies of layouts and manifests | yes | only a longer list of holders, which 0.4.0 reads rightly |
-| Tablets, the tail, and segments by column | no | below |
+| Tablets, the tail, and digests of pages | yes | [tablets.md](tablets.md), which departs from the plan below |
 | Racks and triples | no | a label in a node's record, and one table of triples that all collections share. A restore deals them anew |
 | Annotations | no | a collection with its parent's uid and placement key and no dimension. Its batches have the kind `rows` |
 | Imports by the nodes | no | a job's record; the allowed locations and the known files, in saved tables; and its waves, as batches |

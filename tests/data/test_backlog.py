@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from medoid.catalog.data import BATCHES, Batch, Collection, File
 from medoid.catalog.tables import Stored
@@ -22,6 +23,13 @@ def waiting(count):
 
 def test_an_epoch_takes_a_bounded_prefix():
     assert next_epoch(COLLECTION, waiting(100)) == waiting(16)
+
+
+def test_an_epoch_grows_with_the_nodes_but_stays_a_small_part_of_its_collection():
+    wide, batches = replace(COLLECTION, partitions=10_000), waiting(1500)
+    assert len(next_epoch(wide, batches, nodes=32, stored=1 << 40)) == 256
+    assert len(next_epoch(wide, batches, nodes=800, stored=1 << 40)) == 1500
+    assert len(next_epoch(wide, batches, nodes=800)) == 450
 
 
 async def test_three_epochs_behind_an_import_waits_but_a_small_insert_does_not(monkeypatch):

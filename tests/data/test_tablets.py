@@ -1,12 +1,16 @@
 """Tablets are cut and joined, and a trickle goes to the tail, while every snapshot keeps its rows."""
 
+import asyncio
+
 import numpy as np
 import pytest
 
-from medoid.coordinator.data import tablets
+from medoid.coordinator.data import epochs, splits, tablets
 from medoid.coordinator.steward import compaction
-from tests.data.helpers import Tracked, shares_files
+from medoid.coordinator.steward.migration import MIGRATED, migrate
+from tests.data.helpers import Tracked, coordinator, shares_files
 from tests.support.backups import lose_catalog
+from tests.support.leases import lease_held
 from tests.support.losses import accept, check, forget, has_bytes, lose, lose_layout, start_purge
 
 NODES, ROWS = 10, 4000
@@ -77,6 +81,33 @@ def test_whatever_is_written_cut_joined_and_split_every_snapshot_keeps_its_rows(
     assert points.layout().partitions == 60
     assert len(points.layout().tablets) < max(counts)
     check(points)
+
+
+def test_a_collection_of_the_last_release_moves_to_tablets(cluster, steward, monkeypatch):
+    async def seal():
+        async with coordinator(cluster) as data, lease_held(data):
+            await data.sealer.seal((await data.collections.get(points.name)).record)
+
+    async def upgrade():
+        async with coordinator(cluster) as data:
+            await data.context.etcd.txn((), [MIGRATED.delete("")])
+            await migrate(data)
+
+    points = Tracked(cluster, partitions=30)
+    points.insert(range(ROWS))
+    with monkeypatch.context() as patch:
+        for module in epochs, splits:
+            patch.setattr(module, "is_known_finished", lambda _: False)
+        asyncio.run(seal())
+    points.snapshot("first")
+    assert (len(points.layout().tablets), points.layout().has_checksums) == (30, False)
+    asyncio.run(upgrade())
+    trickle(points, "second")
+    steward.do("compact")
+    assert len(points.layout().tablets) == NODES
+    assert points.layout().tail_from
+    check(points)
+    points.call("DELETE")
 
 
 def test_a_lost_tail_takes_only_its_rows_and_those_that_it_outdated(points):
