@@ -32,10 +32,10 @@ from medoid.node.tasks.runner import Runner, slices_of
 from medoid.protocol.tasks import Copied, Done, Order, Source, Start, output_key, task_of_key
 from medoid.rows.ipc import decode_table, encode_table
 
-PER_MACHINE = 8
 # Seconds that a task takes at full size, for k up to 1,000 and above that.
 SECONDS = {"leaf": (0.3, 1.1), "merge": (0.4, 0.6), "root": (0.6, 2.5), "score": (0.15, 1.7)}
 OTHER_SECONDS = (0.04, 0.15)
+FILTERED_SECONDS = 0.04
 
 
 class StandIn(Runner):
@@ -50,6 +50,7 @@ class StandIn(Runner):
             if order.stage == "score" and order.keeper == self._config.url:
                 tell(Copied(("root", 0, order.keeper)))
             seconds = SECONDS.get(order.stage, OTHER_SECONDS)[job.request.k > 1_000]
+            seconds = FILTERED_SECONDS if job.request.where and order.stage != "root" else seconds
             await asyncio.sleep(seconds * random.uniform(0.95, 1.05))
         if order.stage == "score.end":
             key = output_key(order.digest, order.stage, 0)
@@ -98,7 +99,9 @@ def _read(path: Path) -> Output:
     return Output(table, path.read_bytes(), pickle.loads(path.with_suffix(".offsets").read_bytes()))
 
 
-def _play(machines: range, folder: Path, coordinators: tuple[str, ...], credentials: Path) -> None:
+def _play(
+    machines: range, cores: int, folder: Path, coordinators: tuple[str, ...], credentials: Path
+) -> None:
     prepare_process()
     server.Runner, security = StandIn, load_security(credentials, True)
     Heap.shrink = lambda _: None  # each node would collect the garbage of all
@@ -113,7 +116,7 @@ def _play(machines: range, folder: Path, coordinators: tuple[str, ...], credenti
             box_dir=folder / f"box{machine}",
             coordinators=coordinators,
             security=security,
-            cores=PER_MACHINE,
+            cores=cores,
             memory=1 << 40,
         )
         return server.run_node(config, listener)
@@ -121,7 +124,7 @@ def _play(machines: range, folder: Path, coordinators: tuple[str, ...], credenti
     async def all_nodes() -> None:
         async with Peers(security, 600) as peers:  # a pool of connections for each would fill the memory
             server.Peers = lambda *_: contextlib.nullcontext(peers)
-            nodes = [node(machine, number) for machine in machines for number in range(PER_MACHINE)]
+            nodes = [node(machine, number) for machine in machines for number in range(cores)]
             gc.disable()  # its pauses would look like silent machines
             await asyncio.gather(*nodes)
 
@@ -129,10 +132,14 @@ def _play(machines: range, folder: Path, coordinators: tuple[str, ...], credenti
 
 
 @contextlib.contextmanager
-def crowd(machines: int, folder: Path, coordinators: tuple[str, ...], credentials: Path) -> Iterator[None]:
+def crowd(
+    machines: int, cores: int, folder: Path, coordinators: tuple[str, ...], credentials: Path
+) -> Iterator[None]:
     count, context = 5, multiprocessing.get_context("spawn")
     processes = [
-        context.Process(target=_play, args=(range(first, machines, count), folder, coordinators, credentials))
+        context.Process(
+            target=_play, args=(range(first, machines, count), cores, folder, coordinators, credentials)
+        )
         for first in range(count)
     ]
     for process in processes:

@@ -12,7 +12,7 @@ import time
 import medoid
 from bench.cluster import command, load, local_cluster
 from bench.corpus import Corpus
-from bench.crowd import PER_MACHINE, crowd
+from bench.crowd import crowd
 from bench.scale import cpu_of
 from medoid.cli.status import look
 from medoid.client.layout import Home
@@ -26,8 +26,8 @@ def coordinators() -> list:
     return [each for each in look().processes if each.role == "coordinator"]
 
 
-def fill(partitions: int, rows: int) -> None:
-    command("status", "--nodes", partitions + _OWN_NODES, "--wait")
+def fill(nodes: int, partitions: int, rows: int) -> None:
+    command("status", "--nodes", nodes + _OWN_NODES, "--wait")
     for verb in "drain", "remove":
         command("nodes", verb, *(f"node-{number}" for number in range(_OWN_NODES)))
     collection = medoid.Client().create_collection("tiny", dim=64, partitions=partitions)
@@ -41,7 +41,7 @@ def upkeep(processes: list) -> list[float]:
     return [(cpu_of(process.pid) - cpu) / _RESTING for process, cpu in zip(processes, before, strict=True)]
 
 
-def measure(driver, sizes: list[int], repeats: int) -> None:
+def measure(driver, sizes: list[int], repeats: int, where: str | None) -> None:
     credentials = Home().credentials
     client = medoid.Client(driver.url, (credentials / SECRET).read_text(), ca_file=credentials / AUTHORITY)
     collection = client.collection("tiny")
@@ -49,7 +49,7 @@ def measure(driver, sizes: list[int], repeats: int) -> None:
         runs = []
         for _ in range(1 + repeats):  # the first is computed
             before, began = cpu_of(driver.pid), time.perf_counter()
-            result = collection.select(k, snapshot="v1", recompute=True)
+            result = collection.select(k, snapshot="v1", where=where, recompute=True)
             seconds = time.perf_counter() - began
             time.sleep(0.3)  # for the release of its outputs
             runs.append((cpu_of(driver.pid) - before, seconds))
@@ -65,19 +65,27 @@ def measure(driver, sizes: list[int], repeats: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--machines", type=int, default=125)
-    parser.add_argument("--rows", type=int, default=2_000, help="in each node's partition")
+    parser.add_argument("--cores", type=int, default=8, help="and nodes, of each machine")
+    parser.add_argument("--partitions", type=int, help="default: one for each node")
+    parser.add_argument("--where")
+    parser.add_argument("--rows", type=int, default=2_000, help="in each partition")
     parser.add_argument("-k", type=int, nargs="+", default=[100, 50_000])
     parser.add_argument("--repeats", type=int, default=5)
     options = parser.parse_args()
     with local_cluster(_OWN_NODES, "--coordinators", 2, "--tls"):
         processes, home = coordinators(), Home()
         with crowd(
-            options.machines, home.folder / "crowd", tuple(p.url for p in processes), home.credentials
+            options.machines,
+            options.cores,
+            home.folder / "crowd",
+            tuple(p.url for p in processes),
+            home.credentials,
         ):
-            fill(options.machines * PER_MACHINE, options.rows)
+            nodes = options.machines * options.cores
+            fill(nodes, options.partitions or nodes, options.rows)
             resting = upkeep(processes)
             print(f"at rest: {min(resting):.3f} CPU s a second, and {max(resting):.3f} for the steward")
-            measure(processes[resting.index(min(resting))], options.k, options.repeats)
+            measure(processes[resting.index(min(resting))], options.k, options.repeats, options.where)
 
 
 if __name__ == "__main__":
