@@ -122,6 +122,8 @@ def _by_size(outputs: Iterable[Output]) -> Iterator[list[Output]]:
 def _joined(outputs: Sequence[Output]) -> Output:
     """With a row of offsets for each member, and the list of their reports."""
     offsets = np.array([(0, len(each.table)) if each.offsets is None else each.offsets for each in outputs])
+    totals = offsets.sum(axis=0)
+    offsets = offsets[:, : totals.searchsorted(totals[-1]) + 1]
     before = np.cumsum([0, *(len(each.table) for each in outputs[:-1])])
     table = pa.concat_tables(each.table for each in outputs)
     return Output(

@@ -25,9 +25,13 @@ def cut(
     buckets: tuple[int, int] | None,
     members: Members | None,
 ) -> pa.Table:
-    """`rows` takes a start and a length. `offsets` has a row for each member, if there are several."""
+    """`rows` takes a start and a length.
+
+    `offsets` has a row for each member, if there are several. It may lack last buckets that are empty.
+    """
     first, stop, label = members or (0, None, None)
-    ends = np.atleast_2d(offsets)[first:stop, slice(buckets[0], buckets[1] + 1) if buckets else slice(None)]
+    ends = np.atleast_2d(offsets)[first:stop]
+    ends = ends.take(np.arange(buckets[0], buckets[1] + 1), axis=1, mode="clip") if buckets else ends
     table = rows(int(ends[0, 0]), int(ends[-1, -1] - ends[0, 0]))
     if len(ends) == 1 and label is None:
         return table

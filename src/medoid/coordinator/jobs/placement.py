@@ -100,7 +100,7 @@ class Placement:
         """Choose other holders for some tasks, so that no box ends long after the others."""
         is_long = sum(task.seconds for task in tasks) >= _LEVELLED_FROM * self._usual_cores * len(self._crews)
         self.is_levelled = self.is_wide and is_long
-        if self.is_levelled:
+        if self.is_levelled or (is_long and 1 < len(self._crews) < len(tasks) / self._usual_cores):
             self._level(tasks, holders)
         if any(pace != 1 for pace in self.paces.values()):
             self._relieve_slow_boxes(tasks, holders)
