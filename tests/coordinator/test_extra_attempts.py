@@ -101,3 +101,14 @@ def test_a_box_that_has_run_out_of_work_takes_over_queued_tasks_whose_partitions
         if ran.total() == 24:
             break
     assert (ran, job.retries()) == ({"n0": 2, "n1": 10, "n2": 6, "n3": 6}, 0)
+
+
+def test_a_lossy_node_runs_only_what_no_other_can():
+    job = Job(SCANS, replace(SUM, tasks=tuple(Task(index=i) for i in range(20))), ailing={"n0", "n1", "n2"})
+    job.end(first := job.step())
+    assert [each.node.name for each in sorted(first, key=lambda each: each.task.index)[:3]] == [
+        "n0",
+        "n3",
+        "n4",
+    ]
+    assert {each.node.name for each in job.step()} == {"n3", "n4", "n5", "n6", "n7"}

@@ -1,6 +1,9 @@
 """Among many machines, each calls only those of its row and its column."""
 
+from collections import Counter
+
 import pytest
+from msgspec.structs import replace
 
 from bench.model import stages
 from medoid.coordinator.jobs.bundling import Bundler, Runs
@@ -8,8 +11,8 @@ from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.protocol.grid import neighbours
-from medoid.protocol.tasks import Done
-from tests.support.simulation import make_nodes
+from medoid.protocol.tasks import Done, Lost
+from tests.support.simulation import Simulation, make_nodes
 
 FLEET = Fleet(make_nodes(140, per_box=2))
 PLAN = stages(partitions=560, mergers=100)
@@ -42,3 +45,58 @@ def test_every_pull_is_from_a_machine_that_was_greeted(down):
 def test_hops_over_outputs_that_lie_elsewhere_have_other_names():
     first, again, other = ({each.stage for each in attempts_with(down)} for down in ((), (), ("m3",)))
     assert first == again and first & other == {stage.name for stage in PLAN}
+
+
+class WithHops(Simulation):
+    """An output counts how often each partition's score is in it."""
+
+    def holders(self, partition):
+        return super().holders(partition // 4)
+
+    def _new_driver(self):
+        driver = super()._new_driver()
+        driver._plan = Bundler(driver._plan, Runs([4] * 140, 140), driver.hops).next_stage
+        return driver
+
+    def _finish(self, attempt):
+        name, task = attempt.node.name, attempt.task
+        total, lost = Counter(task.partitions if attempt.stage == "score" else ()), []
+        for pull, source in zip(task.pulls, attempt.sources, strict=True):
+            indexes = [index for index, _ in source.bundles] or range(*pull.tasks)
+            for index, holder in zip(indexes, source.holders, strict=True):
+                output = self.outputs[holder].get((pull.stage, index))
+                if output is None or holder in self.silent or (name, holder) in self.cut:
+                    lost.append((pull.stage, index, holder))
+                total.update(output)
+        if not lost:
+            self.outputs[name].setdefault((attempt.stage, task.index), total)  # as a node's cache would
+        self._end(attempt, Lost(lost) if lost else Done(report=b""))
+
+    def _end(self, attempt, outcome):
+        if attempt.stage in self.driver._stages:
+            self.driver.ended(attempt, outcome, self.now)
+
+    def strike(self):
+        name = self.random.choice([name for name, held in self.outputs.items() if held] or ["n0"])
+        machine = [other for other, node in self.nodes.items() if node.box == self.nodes[name].box]
+        match kind := self.random.choice(["kill", "pause", "cut", "adopt"]):
+            case "adopt":
+                self.adopt()
+            case "cut":
+                self.cut |= (cut := {(reader, name) for reader in self.nodes if reader != name})
+                self.at(self.now + 20, self.cut.difference_update, cut)
+            case _:
+                self.silence(machine, self.random.uniform(0.1, 30), wipe=kind == "kill")
+
+
+@pytest.mark.parametrize("scoring", [0.05, 0.4], ids=["bundled", "apart"])
+def test_any_order_of_faults_adds_up_each_partition_once(scoring):
+    plan = [
+        replace(stage, tasks=tuple(replace(t, seconds=scoring if stage.adds else 0.3) for t in stage.tasks))
+        for stage in PLAN
+    ]
+    for seed in range(12):
+        simulation = WithHops(FLEET.nodes, plan, seed)
+        for _ in range(12):
+            simulation.at(simulation.random.uniform(0, 20), simulation.strike)
+        assert simulation.run() == Counter(range(560)), f"seed {seed}"

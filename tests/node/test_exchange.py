@@ -61,6 +61,9 @@ class Node:
     def is_up(self, url):
         return True
 
+    def is_ailing(self, url):
+        return False
+
     def answers(self, url):
         return url not in self.network.paused
 

@@ -18,12 +18,13 @@ SUM = Stage(name="sum", round=2, tasks=(Task(index=0, pulls=(Pull("scan", (0, 8)
 class Job:
     """Eight nodes on four boxes. Partition p is on node p, and on the node `second` further on."""
 
-    def __init__(self, *stages, nodes=None, second=2, paces=None):
+    def __init__(self, *stages, nodes=None, second=2, paces=None, ailing=()):
         self.nodes, self.down, self.now = nodes or make_nodes(8, per_box=2), set(), 0
         world = World(
             lambda: Fleet(self.nodes),
             lambda name: name not in self.down,
             lambda p: [f"n{(p + copy) % len(self.nodes)}" for copy in (0, second)],
+            lambda name: name in ailing,
         )
         self.driver = Driver(lambda reports: (*stages, None)[len(reports)], world, "seed", paces)
 

@@ -74,6 +74,10 @@ class Crews:
             return False
         return node.url not in self._peers.silent or name not in self.silent()
 
+    def is_ailing(self, name: str) -> bool:
+        node = self._members.nodes.get(name)
+        return bool(node and self._peers.is_ailing(node.url))
+
     def remember(self, paces: Mapping[str, float]) -> None:
         slowest = heapq.nlargest(MOST_PACES, paces, key=paces.__getitem__)
         self.paces = {box: round(paces[box], 2) for box in slowest}
@@ -86,7 +90,7 @@ class Crews:
         grid = Grid(len(places := self.fleet().places))
         if grid.height > 1 and self._fleet.boxes > grid.size // 2 and time.monotonic() >= self._next_greeting:
             self._next_greeting = time.monotonic() + GREETING_LASTS
-            urls = [self._gateway(crew) or "" for crew in places]
+            urls = [next(filter(self._is_well, self._by_crew[crew]), "") for crew in places]
             place = {url: number for number, url in enumerate(urls)}
             for url, others in neighbours(urls).items():
                 # Of two machines only one calls, since the answer opens the way back.
@@ -101,7 +105,11 @@ class Crews:
             self._dispatcher.release(self._gateway(crew) or of_crew[0], job, of_crew)
 
     def _gateway(self, crew: int) -> str | None:
-        return next(filter(self._peers.answers, self._by_crew.get(crew, ())), None)
+        urls = self._by_crew.get(crew, ())
+        return next(filter(self._is_well, urls), None) or next(filter(self._peers.answers, urls), None)
+
+    def _is_well(self, url: str) -> bool:
+        return self._peers.answers(url) and not self._peers.is_ailing(url)
 
     async def _connect(self) -> None:
         """Before any job needs it."""

@@ -93,11 +93,15 @@ class Driver:
         return self._current.name, slot.holders[0], slot.report or b""
 
     def hops(self, ended: Stage) -> Hops:
+        world = self._world
         nodes = (
             slot.holders and self._locations.node_at(slot.holders[0])
             for slot in self._stages[ended.name].slots
         )
-        crews = (next((n.crew for n in crew if self._world.is_up(n.name)), 0) for crew in self._fleet.crews)
+        crews = (
+            next((n.crew for n in crew if world.is_up(n.name) and not world.is_ailing(n.name)), 0)
+            for crew in self._fleet.crews
+        )
         return Hops(
             ended, [node.crew if node else 0 for node in nodes], with_stand_ins(list(crews)), self._salt
         )

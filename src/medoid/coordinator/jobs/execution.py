@@ -120,7 +120,9 @@ class Execution:
         self._wake = asyncio.Event()
         self._used: dict[str, NodeInfo] = {}
         self.keep_outputs = False
-        world = World(crews.fleet, crews.answers, lambda index: self._partitions[index].holders)
+        world = World(
+            crews.fleet, crews.answers, lambda index: self._partitions[index].holders, crews.is_ailing
+        )
         self.driver = Driver(
             lambda reports: self._bundler.next_stage(reports), world, work.digest, work.paces
         )
@@ -205,6 +207,8 @@ class Execution:
                         orders[command.stage, command.node.crew].append(command)
                     elif slip := self._slips.pop(command.attempt, None):
                         self._doubt(slip)  # it lost a race, and the next stage should know why
+                        if not command.attempt.spare:
+                            self._peers.suspect(command.attempt.node.url)
                         self._crews.cancel(slip)
                 beat, packed = min(BEAT * max(1, len(orders) / _FEW), _SLOWEST_BEAT), dict[int, bytes]()
                 for attempts in orders.values():

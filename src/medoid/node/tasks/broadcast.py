@@ -106,7 +106,7 @@ class Broadcast:
         return self._held(wanted) or await self._copies.run(wanted.key, fetch)
 
     async def _fetch(self, piece: Piece, relays: list[str], boxes: int) -> Bytes:
-        way = [*filter(self._peers.answers, relays), ""]
+        way = [*(url for url in relays if self._peers.answers(url) and not self._peers.is_ailing(url)), ""]
         asks = [partial(self._ask, url, replace(piece, via=via)) for url, via in itertools.pairwise(way)]
         wanted = piece.table
         size = wanted.file.size if wanted.file else wanted.encoded.size if wanted.encoded else 0
