@@ -145,15 +145,19 @@ async def test_a_catalog_that_runs_through_its_restore_acknowledges_nothing_afte
 
 
 @pytest.mark.parametrize("machines, most_away", [(3, 1), (4, 2), (5, 3), (800, 533)])
-def test_a_restore_leaves_too_few_machines_untold_to_vouch_for_the_lost_catalog(machines, most_away):
+async def test_a_restore_leaves_too_few_machines_untold_to_vouch_for_the_lost_catalog(machines, most_away):
     nodes = [
         NodeInfo(name=f"n{at}", machine=f"m{at}", box="", cores=1, url=f"n{at}", algorithm=5)
         for at in range(machines)
     ]
-    last = LastRoll(None, Mock(nodes=nodes, stand_ins=[]), Mock(answered=nodes[-1:]))
+    data = Mock()
+    data.context.peers.has_left = AsyncMock(return_value=False)
+    last = LastRoll(data, Mock(nodes=nodes, stand_ins=[]), Mock(answered=nodes[-1:]))
     last.location = "there"
-    assert not last.may_run_on([*nodes[:most_away], nodes[-1]])  # the last is back, with an empty disk
-    assert last.may_run_on(nodes[: most_away + 1])
+    assert not await last.may_run_on([*nodes[:most_away], nodes[-1]])  # the last is back, with an empty disk
+    assert await last.may_run_on(nodes[: most_away + 1])
+    data.context.peers.has_left.return_value = True
+    assert not await last.may_run_on(nodes)
 
 
 async def test_nodes_of_release_4_are_witnesses_too(cluster, name, monkeypatch):

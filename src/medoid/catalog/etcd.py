@@ -36,6 +36,7 @@ from medoid.errors import Error, TooLarge, Unauthorized, Unavailable
 from medoid.net.grouping import Groups
 from medoid.net.hangups import if_open
 from medoid.net.hedging import Hedges
+from medoid.net.loops import all_of
 
 Compare = dict[str, Any]
 Op = dict[str, Any]
@@ -235,6 +236,8 @@ def read(key: str, prefix: bool = False, limit: int = 0, revision: int = 0) -> O
 
 # etcd answers a transaction without a write from one member, which can be stale after a pause.
 _THROUGH_LOG = delete("never-written")
+TRACE = "never-written/"
+"""A write deletes a random key under this one instead. See `member.traces`."""
 
 
 def _unsealed(pair: dict[str, Any]) -> tuple[bytes, bytes | None]:
@@ -313,6 +316,7 @@ class Etcd:
         session: aiohttp.ClientSession,
         wary: bool = True,
         are_originals: Callable[[Sequence[str]], Awaitable[bool]] | None = None,
+        tell_spares: Callable[[Sequence[str], str], Awaitable[None]] | None = None,
     ) -> None:
         """One that is not `wary` takes one member's word, about any catalog. That is for the keepers, who
         must act just when members disagree."""
@@ -331,6 +335,7 @@ class Etcd:
         self._behind: set[str] = set()
         self._wary = wary
         self._are_originals = are_originals
+        self._tell_spares = tell_spares
         self._founding: bytes | None = None
         self._session = session
         self._current = self.urls[0]
@@ -421,9 +426,11 @@ class Etcd:
         founding, floor = self._founding, self.revision
         # The last note also shows whether two members agree on how many revisions there have been.
         own = read(_OWN, prefix=True)
+        writes = any("request_range" not in op for op in (*then, *otherwise))
+        through_log = delete(TRACE + secrets.token_hex(8)) if writes and self._tell_spares else _THROUGH_LOG
         body = {
             "compare": [*when, holds(_FOUNDING, founding)] if founding else when,
-            "success": [*then, _THROUGH_LOG, own],
+            "success": [*then, through_log, own],
             "failure": [*otherwise, own],
         }
         reply = await self.call("kv/txn", body)
@@ -610,7 +617,7 @@ class Etcd:
                 reply = await self.call_member(member, path, body, timeout)
                 if confirm:
                     self._answering.note(member, time.monotonic() - sent)
-                    await self._confirm(member, path, body, reply, timeout)
+                    await all_of([self._confirm(member, path, body, reply, timeout), *self._telling(body)])
                     self._failing_since = math.inf
                     self._current = self._answering.choose(self._current, self.urls)
                 return reply
@@ -627,6 +634,13 @@ class Etcd:
                 if self._session.closed or time.monotonic() - start > patience:
                     raise Unreachable(f"the catalog (etcd) cannot be reached: {error}") from None
                 await asyncio.sleep(0.05)
+
+    def _telling(self, body: dict[str, Any]) -> Iterator[Awaitable[None]]:
+        if self._tell_spares and (spares := [url for url in self.configured if url not in self.urls]):
+            for op in body.get("success", ())[-2:-1]:
+                key = b64decode(op.get("request_delete_range", {}).get("key", "")).decode()
+                if trace := key.partition(TRACE)[2]:
+                    yield self._tell_spares(spares, trace)
 
     async def _confirm(
         self, member: str, path: str, body: dict[str, Any], reply: dict[str, Any], timeout: float

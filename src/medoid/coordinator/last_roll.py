@@ -100,11 +100,16 @@ class LastRoll:
         doubts = (*self._of_history(), *(() if self.location else self._of_nodes(missing)))
         return [f"a purge cannot be ruled out, since {doubt}, {_OR_SKIP}" for doubt in doubts[:1]]
 
-    def may_run_on(self, missing: list[NodeInfo]) -> list[str]:
+    async def may_run_on(self, missing: list[NodeInfo]) -> list[str]:
         """Why the lost catalog could go on acknowledging writes, if it is cut off and not dead."""
         told = {node.url for node in self._places.answered}
-        away = {node.machine for node in missing if node.url not in told}
-        if not self.location or len(away) < vouching(len({node.machine for node in self.roll.nodes}), True):
+        needed = vouching(len({node.machine for node in self.roll.nodes}), True)
+        untold = [node for node in missing if node.url not in told]
+        if not self.location or len({node.machine for node in untold}) < needed:
+            return []
+        stopped = await all_of(self._data.context.peers.has_left(node.url) for node in untold)
+        away = {node.machine for node, has_stopped in zip(untold, stopped, strict=True) if not has_stopped}
+        if len(away) < needed:
             return []
         return [
             f"the lost catalog may still be taking writes on the machines {some_of(sorted(away))}: start "

@@ -131,7 +131,7 @@ class _Restore:
             self._writers.update(map(foreign.writer, hold.needed))
         missing = last.missing(self._holders, self._writers)
         doubts = last.doubts(missing)
-        causes = [*doubts, *self._obstacles(lost, again), *last.may_run_on(missing)]
+        causes = [*doubts, *self._obstacles(lost, again), *await last.may_run_on(missing)]
         if causes and not options.skip_lost:
             raise Conflict("; ".join(causes))
         is_trusted = last.is_found and not doubts

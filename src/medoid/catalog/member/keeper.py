@@ -40,12 +40,14 @@ from medoid.catalog.member.config import (
     name_of,
     raft_url,
 )
-from medoid.catalog.member.disk import UNUSABLE, Contents, Disk
+from medoid.catalog.member.disk import NOWHERE, UNUSABLE, Contents, Disk
+from medoid.catalog.member.leading import LeaderWatch
 from medoid.catalog.member.process import common_flags, etcd_process
 from medoid.catalog.member.program import find_etcd
 from medoid.catalog.member.roster import Roster
 from medoid.catalog.member.seats import Seat, Unseated
 from medoid.catalog.member.spare import Spare
+from medoid.catalog.member.traces import REACH, TELL, TESTIFY, Memory, Reach, Testimony, reach_of, vouches
 from medoid.catalog.member.upkeep import Upkeep
 from medoid.catalog.member.vetting import Vetting
 from medoid.errors import Conflict, Error, Unavailable
@@ -61,6 +63,7 @@ Way = Literal["found", "start", "rejoin", "learn", "stand by"]
 
 _LONGEST_REST = 30.0
 _DISTRUST_FOR = 5.0
+_THIRD_AWAITED = 5.0  # before the spares are asked, and between two rounds of that
 _DESERTED_AFTER = 5  # looks
 _IN_DOUBT = "this member's database may be a copy of the leader's, and the three differ"
 _VETTING_REST = 10  # times as long as it took
@@ -80,6 +83,9 @@ async def run_member(config: MemberConfig, on_pid: Callable[[int | None], None] 
         keeper = _Keeper(config, peers, session, on_pid)
         app = make_app(security)
         serve(app, STANCE, keeper.tell_stance)
+        serve(app, REACH, keeper.tell_reach)
+        serve(app, TELL, (memory := Memory(config.data_dir)).hear)
+        serve(app, TESTIFY, memory.testify)
         await first_of(run_until_signalled(app, listener), keeper.run())
 
 
@@ -102,7 +108,8 @@ class _Keeper:
         self._seat = Seat(config, others, self._disk)
         # The option may outlive its purpose, and the machine that it names may have a seat again.
         self._replaces = None if self._seat.saved.epoch else config.replaces
-        self._upkeep = Upkeep(config, others, self._seat, self._disk)
+        self._watch = LeaderWatch(config, self._seat, others, session)
+        self._upkeep = Upkeep(config, others, self._seat, self._disk, self._watch)
         self._token = ""
         if self._seat.has_strange_disk:
             log.warning("%s is the folder of a cluster on other machines", config.data_dir)
@@ -110,6 +117,9 @@ class _Keeper:
 
     async def tell_stance(self, _: None, __: memoryview) -> Stance:
         return self._told()
+
+    async def tell_reach(self, traces: list[bytes], _: object = None) -> Reach:
+        return await asyncio.to_thread(reach_of, self._config.data_dir, self._seat.saved, traces)
 
     def _told(self) -> Stance:
         return replace(
@@ -195,7 +205,7 @@ class _Keeper:
         if self._config.trust_disk and self._contents not in (None, UNUSABLE):
             return "start"
         async with running(self._say_why_waiting()):
-            return await first_of(self._ask_quorum(), self._ask_keepers())
+            return await first_of(self._ask_quorum(), self._ask_keepers(), self._ask_spares())
 
     async def _say_why_waiting(self) -> None:
         while True:
@@ -243,6 +253,30 @@ class _Keeper:
             if step == "agree to found" and may_found(roster, stances):
                 self._stance = Stance(self._name, "founding")
             await asyncio.sleep(0.05)
+
+    async def _ask_spares(self) -> Way:
+        while True:
+            await asyncio.sleep(_THIRD_AWAITED)
+            with contextlib.suppress(Error):
+                if self._stance.position != NOWHERE and await self._is_vouched_for():
+                    log.warning("a member is silent, and a spare vouches for this disk and the other")
+                    return "start"
+
+    async def _is_vouched_for(self) -> bool:
+        others = self._seat.others
+        stances = await asyncio.gather(*map(self._stance_of, others))
+        heard = [other for other, stance in zip(others, stances, strict=True) if stance]
+        if len(heard) != 1:
+            return False
+        spares = (keeper_address(each).url(tls=True) for each in self._rest if each not in others)
+        asked = (self._peers.call(spare, TESTIFY, None, timeout=2) for spare in spares)
+        verdicts, partner = set(), keeper_address(heard[0]).url(tls=True)
+        for testimony in await asyncio.gather(*asked, return_exceptions=True):
+            if isinstance(testimony, Testimony):
+                own = await self.tell_reach(testimony.traces)
+                its = await self._peers.call(partner, REACH, testimony.traces)
+                verdicts.add(vouches(testimony, {self._config.address: own, heard[0]: its}))
+        return verdicts - {None} == {True}
 
     async def _stance_of(self, member: Address) -> Stance | None:
         try:
@@ -301,7 +335,7 @@ class _Keeper:
             self._disk.mark(untrusted=False)
             self._stance = Stance(self._name, "voting")
             log.info("caught up, and voting again")
-        async with running(self._keep_up()):
+        async with running(self._keep_up(), self._watch.run()):
             fault = await first_of(
                 self._until_outvoted(),
                 self._until_copy_is_in_doubt(),

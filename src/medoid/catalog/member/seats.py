@@ -44,6 +44,8 @@ class Seat:
             saved = Roster(saved.members, cluster=contents.cluster)
         self.saved = saved
         """The roster that this machine would know after a crash."""
+        self.voters: dict[str, Address] = {}
+        """By ID, at the last refresh."""
         self.believe(saved)
 
     @property
@@ -59,6 +61,7 @@ class Seat:
         while True:
             # In this order: a member that the roster lacks was then not added after it was read.
             listing = await self._etcd.call("cluster/member/list", {})
+            self.voters = {each["ID"]: _at(each) for each in listing["members"] if not each.get("isLearner")}
             stored = await ROSTER.get(self._etcd, "")
             if stored is None or stored.record.cluster != listing["header"]["cluster_id"]:
                 await self._first_roster(stored)

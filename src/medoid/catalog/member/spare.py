@@ -5,12 +5,15 @@ import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable
 
-from medoid.catalog import etcd
+from msgspec.structs import replace
+
+from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.lease import Lease
 from medoid.catalog.member.config import MemberConfig, name_of
 from medoid.catalog.member.roster import SPARES, Roster
 from medoid.catalog.member.seats import PROGRESS, Seat
+from medoid.catalog.member.traces import Memory
 from medoid.errors import Unavailable
 from medoid.net.addresses import Address
 
@@ -29,6 +32,7 @@ class Spare:
         self._seat = seat
         self._keeper_answers = answers
         self._lease = Lease(store)
+        self._memory = Memory(config.data_dir)
         self._epoch = 0
         self._progress: dict[Address, bytes | None] = {}
         # In looks, not seconds: time in which this machine was paused or cut off proves nothing.
@@ -69,6 +73,8 @@ class Spare:
             member: entries[0].value if entries else None
             for member, entries in zip(roster.members, outcome.reads, strict=True)
         }
+        reached = [records.decode(each, int) if each else 0 for each in self._progress.values()]
+        await asyncio.to_thread(self._memory.note, replace(roster, handover=None), reached)
         for member, progress in self._progress.items():
             self._still[member] = self._still[member] + 1 if progress == before.get(member) else 0
         stalled = [member for member in roster.members if self._still[member] > _FRESH]

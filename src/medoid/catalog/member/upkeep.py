@@ -8,6 +8,7 @@ from typing import Any
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.member.config import MemberConfig, client_url
 from medoid.catalog.member.disk import Disk
+from medoid.catalog.member.leading import LeaderWatch
 from medoid.catalog.member.seats import Seat
 
 log = logging.getLogger(__name__)
@@ -17,7 +18,8 @@ _WORTH_FREEING = 1 / 32  # of the quota
 
 
 class Upkeep:
-    def __init__(self, config: MemberConfig, store: Etcd, seat: Seat, disk: Disk) -> None:
+    def __init__(self, config: MemberConfig, store: Etcd, seat: Seat, disk: Disk, watch: LeaderWatch) -> None:
+        self._watch = watch
         self._config = config
         self._etcd = store
         self._seat = seat
@@ -31,7 +33,9 @@ class Upkeep:
         if size - used > max(used, self._config.quota * _WORTH_FREEING) and await self._may_step_out():
             log.info("defragmenting: %d of %d bytes are in use", used, size)
             await self._defragment()
+        began = time.monotonic()
         await self._seat.record_progress(int(status["raftIndex"]))
+        self._watch.note_write(time.monotonic() - began)
 
     async def report(self) -> None:
         """All that a learner does of a step."""
