@@ -133,9 +133,11 @@ async def test_a_catalog_that_runs_through_its_restore_acknowledges_nothing_afte
     """It reaches just the two machines that the restore does not, and the request began before."""
     monkeypatch.setattr(standing_module, "CONFIRMED_FOR", 0)  # which a restore outwaits
     async with reaching(cluster, [2, 3]) as lost, reaching(cluster, [0, 1]) as new:
+        await own_folder(lost.context, name)
         standing = Standing(lost.context, AsyncMock(time=Time(name)))
 
         async def restore_meanwhile(_):
+            await standing._confirm()  # so far it is current, and no question is under way
             await acting("new", take_over(new.context, [name]))
             if not finds_location:
                 shutil.move(cluster.home.recovery / name, tmp_path)

@@ -221,6 +221,32 @@ def unseat(rig, seats, rng):
             time.sleep(0.2)
 
 
+def overload(rig, seats, rng):
+    return rig.workload.rush(rng)
+
+
+@contextlib.contextmanager
+def slow_disk(rig, seats, rng):
+    """Each sync takes 0.2 s more. It needs strace."""
+    calls = "fsync,fdatasync"
+    delay = ["-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter=200000"]
+    processes = [f"-p{process.pid}" for process in rig.signal(seats, signal.SIGCONT)]
+    with subprocess.Popen(["strace", "-fqq", "-o", "/dev/null", *delay, *processes]) as tracer:
+        try:
+            yield
+            assert tracer.poll() is None, "strace could not attach"
+        finally:
+            tracer.terminate()
+
+
+@contextlib.contextmanager
+def power_cut(rig, seats, rng):
+    """All are killed, and the cluster must serve again before the seats come back."""
+    with kill(rig, seats, rng), restart(rig, [seat for seat in rig.seats() if seat not in seats], rng):
+        rig.run("token", "list")
+        yield
+
+
 CUTS = {
     "cut": functools.partial(_cut, out="", back=""),
     "cut_link": functools.partial(_cut, out="", back="", link=True),
@@ -249,8 +275,9 @@ RENAMINGS = {fault.__name__: fault for fault in (relabel, twin, retire_machine)}
 RECORD_FLIPS = {
     fault.__name__: fault for fault in (flip_records, flip_records_offline, flip_records_blackout)
 }
-ON_REQUEST = RENAMINGS | RECORD_FLIPS
+STRAINS = {fault.__name__: fault for fault in (overload, slow_disk, power_cut)}
+ON_REQUEST = STRAINS | RENAMINGS | RECORD_FLIPS
 """These are run only if they are asked for, and do not overlap with others."""
 NEED_ISOLATION = {*CUTS, "full_disk"}
 LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline", "unseat", *RECORD_FLIPS}
-NEED_A_DISK = LOSE_DATA | {"full_disk"}
+NEED_A_DISK = LOSE_DATA | {"full_disk", "slow_disk"}

@@ -133,7 +133,12 @@ def restore(rig, workload, backups, steps, args):
 
 def run(args, steps):
     folder, seed, kinds = args.folder.resolve(), args.seed, {s.kind for step in steps for s in step.strikes}
-    modes = {"postal": "late" in kinds, "spare": "unseat" in kinds, "wide": args.wide, "shrunk": args.shrunk}
+    modes = {
+        "postal": "late" in kinds,
+        "spare": bool({"unseat", "power_cut"} & kinds),
+        "wide": args.wide,
+        "shrunk": args.shrunk,
+    }
     with Rig(folder, args.inside, cores=CORES, kernels=KERNELS[:-1] or KERNELS, **modes) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
@@ -144,6 +149,7 @@ def run(args, steps):
         workload = Workload(
             recorder, access, seed=seed, scale=args.scale, pace=args.pace, extremes=args.extremes
         )
+        rig.workload = workload
         workload.prepare()
         back_up(rig, rig.seats())
         rig.wait_healthy()

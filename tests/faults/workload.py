@@ -90,6 +90,24 @@ class Workload:
         self._threads.append(threading.Thread(target=live, daemon=True))
         self._threads[-1].start()
 
+    @contextlib.contextmanager
+    def rush(self, rng, callers=300):
+        """So many more users write a few rows each, with no rest, until the block ends."""
+        ended = threading.Event()
+
+        def hurry(rng):
+            (shape,) = rng.choices(self.shapes, [each.traffic * (not each.planted) for each in self.shapes])
+            user = self.user(shape)
+            while not ended.is_set():
+                user.insert(draw_numbers(rng, shape)[:3])
+
+        for _ in range(callers):
+            self._spawn(hurry, random.Random(rng.random()))
+        try:
+            yield
+        finally:
+            ended.set()
+
     def stop(self):
         self._stop.set()
         for thread in self._threads:

@@ -302,7 +302,7 @@ class JobCatalog:
                 [JOBS.put(job, unrepeatable(old)), *lists, *also],
             )
 
-    async def end(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> None:
+    async def end(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> bool:
         """Store a job's last state, unless it has already ended."""
         job = record.info.job
         writes = [
@@ -312,7 +312,8 @@ class JobCatalog:
         ]
         if record.info.state == "done":
             writes.append(etcd.put(f"{_RESULTS}{record.digest}", records.encode(job)))
-        await self._etcd.txn([*still_running(record.info), *when], [*writes, *also])
+        outcome = await self._etcd.txn([*still_running(record.info), *when], [*writes, *also])
+        return outcome.succeeded
 
     async def claim(self, job: str, url: str, lease: int) -> bool:
         """Become a running job's driver, if it has none."""

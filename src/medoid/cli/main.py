@@ -32,6 +32,7 @@ OPERATOR_COMMANDS = {
     "up": ("local:up", "Start a cluster on this box, or restart what is dead."),
     "down": ("local:down", "Stop the cluster on this box, and keep its data."),
     "status": ("status:status", "Show what is up, and name what is wrong."),
+    "usage": ("usage:usage", "Show each team's jobs, CPU seconds and bytes."),
     "token": ("admin:token", "Create, list or revoke teams' tokens."),
     "nodes": ("admin:nodes", "List, drain or remove nodes."),
     "catalog": ("backups:catalog", "Back up or restore the catalog."),

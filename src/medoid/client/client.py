@@ -12,6 +12,7 @@ import pyarrow as pa
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection, Original
 from medoid.api.jobs import JobInfo
 from medoid.api.operations import Status, some_of
+from medoid.api.usage import DAYS, TeamUsage
 from medoid.client.collection import Collection, checked_name, new_id
 from medoid.client.discovery import connect
 from medoid.client.exporter import Export, Exported
@@ -121,6 +122,10 @@ class Client:
             silent = [f"{each.name} does not answer" for each in found.processes if not each.up]
             raise Unavailable(f"the cluster is not healthy: {some_of([*found.problems, *silent])}")
         return found
+
+    def usage(self, since: float = DAYS) -> list[TeamUsage]:
+        """What this team or, for an admin, each team has used since the day that was so many days ago."""
+        return self._transport.call("GET", "/v1/usage", list[TeamUsage], query={"since": since})
 
     def import_files(
         self,

@@ -20,6 +20,7 @@ from medoid.coordinator.data.roll import Rolls
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
 from medoid.coordinator.data.snapshots import Snapshots
+from medoid.coordinator.data.usage import RECORD_EVERY, Usage
 from medoid.net.loops import every
 
 
@@ -28,6 +29,7 @@ class Data:
         self.context = context
         self.clock = clock = Clock(context.etcd, context.lease, context.members.refresh)
         self.quota = quota = Quota(context, clock)
+        self.usage = Usage(context)
         self.replicas = replicas = Replicas(context, clock)
         backlog = Backlog(context.etcd)
         self.layouts = Layouts(context.etcd, replicas)
@@ -53,6 +55,7 @@ class Data:
             every(1, self.clock.refresh),
             upgrade.watch(self.context),
             every(1, self.quota.refresh),
+            every(RECORD_EVERY, self.usage.record),
             every(1, self.context.members.date_drains),
             every(0.5, self.sealer.seal_what_is_due),
         )

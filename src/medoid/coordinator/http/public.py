@@ -9,9 +9,11 @@ import msgspec
 from aiohttp import web
 
 from medoid.api.operations import ALGORITHM_HEADER, Status, StatusQuery
+from medoid.api.usage import TeamUsage, UsageQuery
 from medoid.catalog import coordinators
 from medoid.catalog.member import roster
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.usage import RECORD_USAGE
 from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access
 from medoid.coordinator.http.backups import BackupRoutes
@@ -22,6 +24,7 @@ from medoid.coordinator.status import Check, Prober
 from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import all_of, every
+from medoid.net.server import serve
 from medoid.protocol.release import RELEASE
 
 _ANNOUNCE_EVERY = 1.0
@@ -48,13 +51,18 @@ class PublicApi:
         self._quiet_checks = [last_copies, *checks]
         self._prober = Prober(context)
         access = Access(context)
-        self._router = Router(app, access.authorize, Once(context, data.clock), data.quota.note_freed)
+        self._router = Router(
+            app, access.authorize, Once(context, data.clock), data.quota.note_freed, data.usage.add
+        )
+        self._usage = data.usage
+        serve(app, RECORD_USAGE, data.usage.record)
         self._router.add(
             *routes,
             *access.routes,
             *NodeRoutes(context, copies).routes(),
             *BackupRoutes(data).routes(),
             Route("GET", "/v1/status", self._status, "read", query=StatusQuery, reply=Status),
+            Route("GET", "/v1/usage", self._used, "read", query=UsageQuery, reply=list[TeamUsage]),
             Route("GET", "/metrics", self._metrics, "read"),
         )
         # These two need no token: they say nothing about this cluster's data.
@@ -69,6 +77,7 @@ class PublicApi:
             with contextlib.suppress(Error, TimeoutError):
                 async with asyncio.timeout(_SIGN_OFF_WITHIN):
                     await coordinators.forget(self._context.etcd, self._context.config.name)
+                    await self._usage.record()
 
     async def _follow_roster(self) -> None:
         """By itself, since anything else takes two members."""
@@ -85,6 +94,11 @@ class PublicApi:
         """Say which processes are up, and name what is wrong."""
         checks = () if call.query.brief else self._checks
         return await self._prober.await_health(checks, call.query.nodes, call.query.wait, call.query.safe)
+
+    async def _used(self, call: Call) -> list[TeamUsage]:
+        """The jobs, CPU seconds and bytes of the caller's team or, for an admin, of each."""
+        teams = await self._usage.since(call.query.since)
+        return [each for each in teams if call.caller.role == "admin" or call.caller.team == each.team]
 
     async def _metrics(self, _: Call) -> web.Response:
         """This coordinator's requests and the cluster's state, for Prometheus."""

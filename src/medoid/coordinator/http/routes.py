@@ -20,6 +20,7 @@ from medoid.coordinator.http.bodies import Bodies
 from medoid.coordinator.http.messages import read_json, read_query, refuse_body
 from medoid.coordinator.http.metrics import REQUESTS, SECONDS
 from medoid.coordinator.http.once import Once
+from medoid.coordinator.http.teams import COLLECTION, note_request
 from medoid.errors import BadRequest, Error, Unauthorized
 from medoid.net.wire import UNREADABLE
 
@@ -94,13 +95,19 @@ class Router:
     """Every route goes through here: the token first, then the limits, then the checks of its messages."""
 
     def __init__(
-        self, app: web.Application, authorize: Authorize, once: Once, deleted: Callable[[], Awaitable[None]]
+        self,
+        app: web.Application,
+        authorize: Authorize,
+        once: Once,
+        deleted: Callable[[], Awaitable[None]],
+        charge: Callable[..., None] = lambda *_, **__: None,
     ) -> None:
         self.routes: list[Route] = []
         self._app = app
         self._authorize = authorize
         self._once = once
         self._deleted = deleted
+        self._charge = charge
         self._added: set[web.AbstractRoute] = set()
         self._bodies = Bodies()
         self._admission = Admission()
@@ -119,7 +126,7 @@ class Router:
             response.headers["Retry-After"] = str(RETRY_AFTER)
 
     async def _count(self, route: Route, request: web.Request) -> web.StreamResponse:
-        status, began = _HUNG_UP, time.monotonic()
+        status, began, caller = _HUNG_UP, time.monotonic(), None
         try:
             caller = await self._authorize(request, route.role)
             lingers = "wait" in request.query or "part" in request.query
@@ -129,6 +136,8 @@ class Router:
             if route.deletes:
                 await self._deleted()
             status = response.status
+            if request.content_length:
+                self._charge(caller.team, bytes_received=request.content_length)
             return response
         except Exception as error:
             status = error.status if isinstance(error, Error) else Error.status
@@ -136,7 +145,9 @@ class Router:
             raise
         finally:
             REQUESTS.labels(route.method, route.path, status).inc()
-            SECONDS.labels(route.method, route.path).observe(time.monotonic() - began)
+            SECONDS.labels(route.method, route.path).observe(seconds := time.monotonic() - began)
+            if caller:
+                note_request(caller.team, request, status, seconds)
 
     async def _serve(self, route: Route, request: web.Request, caller: Caller) -> web.StreamResponse:
         if not request.raw_path.isascii():
@@ -156,6 +167,9 @@ class Router:
                 elif raw is not None and not route.bulk:
                     await stack.enter_async_context(UNFOLDING.turn(caller.team, _JSON_GROWTH * len(raw)))
                     body = await asyncio.to_thread(read_json, raw, route.body)
+                request[COLLECTION] = getattr(
+                    body, "name" if route.path == "/v1/collections" else "collection", None
+                )
             except UNREADABLE as error:
                 raise BadRequest(f"the request is not valid: {str(error)[:_LONGEST_CAUSE]}") from None
 

@@ -5,6 +5,7 @@ A query, such as a description or a job's assignments, has no record, and lasts 
 
 import contextlib
 import secrets
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping
 from functools import partial
 
@@ -38,16 +39,25 @@ class Executor:
     @contextlib.asynccontextmanager
     async def execute(self, work: Work) -> AsyncIterator[Execution]:
         """Wait for this coordinator to have room, then set the work up."""
+        asked = time.monotonic()
         async with (
             self._admission.place(work.team, len(work.job.rows), work.big, self.crews.fleet().cores),
             Execution(self._context, self._data, self.crews, work) as execution,
         ):
+            self._data.usage.add(work.team, wait_seconds=time.monotonic() - asked)
             if kind_named(work.job.kind).makes_frame:
                 self._framing[execution] = work.snapshot
             try:
                 yield execution
             finally:
                 self._framing.pop(execution, None)
+                for stage in execution.driver.trace:
+                    self._data.usage.add(
+                        work.team,
+                        cpu_seconds=stage.cpu_seconds,
+                        bytes_moved=stage.bytes_moved,
+                        wait_seconds=stage.times.get("wait", (0, 0))[0],
+                    )
 
     def frame_waits_for(self, uid: str, snapshot: str) -> str | None:
         """What holds up the making of that snapshot's frame, if anything."""

@@ -62,7 +62,9 @@ async def end_job(
     if info.options:
         useless += [BLOBS.delete_under(job_blob(info, start)) for start in [AGAINST, *[ROWS] * bool(error)]]
     async with data.blobs.staged(files) as (in_time, named):
-        await catalog.end(replace(record, info=info, paces={}), [*in_time, *when], unpin + useless + named)
+        ended = replace(record, info=info, paces={})
+        if await catalog.end(ended, [*in_time, *when], unpin + useless + named):
+            data.usage.add(info.team, jobs=1, failed_jobs=int(info.state == "refused"))
 
 
 def age(record: JobRecord, clock: float, sealing: float) -> float:
