@@ -7,12 +7,15 @@ import pyarrow as pa
 import pytest
 
 import medoid
-from medoid.jobs import idle_picks, sweep
+from medoid.jobs import idle_picks
+from medoid.jobs.select import route
 from medoid.jobs.select.common import problem_of
 from medoid.jobs.tasks import Inputs
-from medoid.tree import idle, relisting
+from medoid.tree import idle
 from medoid.tree.coreset import Candidates
+from medoid.tree.tuning import TUNING
 from tests.support.snapshot import job_of
+from tests.support.tuning import tuned
 
 COVERAGE = {"objective": "coverage", "threshold": 0.9}
 
@@ -65,20 +68,55 @@ def piles():
     return medoid.Points(vectors, partitions=8, threads=2)
 
 
-@pytest.mark.parametrize("k", [10, open_case(100, "any row may be a pick of the shorter list")])
-def test_the_root_reads_a_part_of_the_rows_for_a_least_gain(piles, monkeypatch, k):
-    usual, read = idle_picks.rows_in, set()
+@pytest.fixture
+def read(monkeypatch):
+    """The IDs that the root reads, in a job that counts as large."""
+    usual, ids = idle_picks.rows_in, set()
 
-    def rows_in(job, pull):
-        for piece in usual(job, pull):
-            read.update(piece.points.ids.to_pylist())
+    def rows_in(*arguments):
+        for piece in usual(*arguments):
+            ids.update(piece.points.ids.to_pylist())
             yield piece
 
     monkeypatch.setattr(idle_picks, "rows_in", rows_in)
-    monkeypatch.setattr(relisting, "_READ_NUMBERS", 0)
-    monkeypatch.setattr(sweep, "PIECE_BYTES", 1 << 18)
-    piles.select(k, min_gain=1000, merge_capacity=3000, **COVERAGE)
-    assert 0 < len(read) <= 10_000
+    with tuned(TUNING, kept_numbers=64 * 4000, kept_per_pick=4):
+        yield ids
+
+
+@pytest.mark.parametrize("k", [10, 100])
+def test_the_root_reads_a_part_of_the_rows_for_a_least_gain(piles, read, k):
+    assert piles.select(k, min_gain=1000, merge_capacity=3000, **COVERAGE).gains == [1500] * 10
+    assert 0 < len(read) <= 5000
+
+
+@pytest.mark.parametrize("options", [{}, {"weight": "w"}, {"given": [0, 1]}, {"min_gain": 1}], ids=str)
+def test_leaves_with_many_lone_rows_keep_a_sample_that_leaves_no_pick_idle(read, monkeypatch, options):
+    row = np.arange(20_000)
+    vectors = np.where(row[:, None] < 15_000, normal(0, 10)[row % 10], 0) + 0.1 * normal(1, 20_000)
+    points = medoid.Points(vectors, attributes={"w": 1.0 + row % 3}, partitions=8, threads=2)
+    monkeypatch.setattr(route, "decide", deciding := mock.Mock(wraps=route.decide))
+    result = points.select(300, merge_capacity=3000, **COVERAGE, **options)
+    assert len(result.ids) == 300 and min(result.gains) >= 1
+    assert 0 < deciding.call_args.args[1].count("kept") <= 6000
+
+
+@pytest.mark.parametrize("options", [{}, {"min_gain": 1}], ids=str)
+def test_leaves_keep_every_row_if_k_may_cover_them_all(read, options):
+    vectors = normal(0, 210)[np.maximum(np.arange(20_000) % 10, 209 - np.arange(20_000))]
+    with tuned(TUNING, rows=(2000, 2000), small_rows=2000, least_candidates=256, candidates_per_pick=(4, 4)):
+        result = medoid.select(vectors, 300, merge_capacity=3000, partitions=8, **COVERAGE, **options)
+    assert result.value == 20_000
+
+
+def test_a_sample_for_a_least_gain_has_the_picks_of_a_far_shorter_list(read):
+    """Each of ten hubs has twenty arms, and the best 200 picks are the arms."""
+    rng, options = np.random.default_rng(0), {"objective": "rbf", "gamma": 1.2}
+    hubs = rng.normal(size=(10, 64)) * 3
+    arms = np.concatenate([hub + np.linalg.qr(rng.normal(size=(64, 20)))[0].T for hub in hubs])
+    vectors = np.vstack([hubs, arms[np.arange(100_000) % 200] + 0.005 * normal(1, 100_000)])
+    points = medoid.Points(vectors.astype(np.float16), partitions=8, threads=2)
+    result = points.select(200, min_gain=2000, merge_capacity=20_000, **options)
+    assert sorted(result.ids) == list(range(10)) and len(read) <= 6000
 
 
 @pytest.mark.parametrize("least", [None, open_case(1, "the mergers' round goes to scoring what stays")])

@@ -1,4 +1,4 @@
-"""Under `coverage`, the leaves keep their rows for the root, which reads them in pieces: see `tree.idle`."""
+"""Under `coverage`, the leaves keep rows for the root, which reads them in pieces: see `tree.idle`."""
 
 import bisect
 from collections.abc import Callable, Iterator, Sequence
@@ -56,22 +56,22 @@ def sliced(job: Job, rows: Rows) -> Iterator[Rows]:
         yield rows if len(rows) <= step else rows[np.arange(start, min(start + step, len(rows)))]
 
 
-def rows_in(job: Job, pull: Sequence[pa.Table]) -> Iterator[Rows]:
-    """A row's weight has a minus sign if it is known not to pass."""
+def rows_in(job: Job, pull: Sequence[pa.Table], largest: int = 0) -> Iterator[Rows]:
+    """From sources that keep at most so many, or a share. A minus sign marks a row that does not pass."""
 
     def slices(piece: pa.Table) -> Iterator[Rows]:
         weight = wire.weights_in(piece)
         return sliced(job, Rows(wire.candidates_in(piece, job.schema), np.abs(weight), ~np.signbit(weight)))
 
-    return chain.from_iterable(map(slices, pieces(job, pull, max(job.rows))))
+    return chain.from_iterable(map(slices, pieces(job, pull, largest or max(job.rows))))
 
 
 def replacing(
-    job: Job, inputs: Inputs, pull: Sequence[pa.Table], more: Candidates | None = None
+    job: Job, inputs: Inputs, pull: Sequence[pa.Table], more: Candidates | None = None, largest: int = 0
 ) -> Callable[[Candidates], Candidates]:
     """For each finalist. Those of `more` may be picked too."""
     held = [] if more is None else [Rows(more, np.zeros(len(more)), np.ones(len(more), bool))]
     problem, passes = problem_of(job, inputs), avoid.check(job, inputs)
     return lambda picks: idle.replaced(
-        problem, picks, lambda: chain(held, rows_in(job, pull)), room(job), passes
+        problem, picks, lambda: chain(held, rows_in(job, pull, largest)), room(job), passes
     )

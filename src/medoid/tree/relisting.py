@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from medoid.kernels.codes import total
 from medoid.kernels.exact import cover, gains_over
 from medoid.kernels.objectives import Coverage
 from medoid.tree import root, target
@@ -29,6 +30,9 @@ _MOST_NUMBERS = 1 << 25  # of a sample, as vectors
 _READ_NUMBERS = 1 << 29  # one task reads so many, and more only if the least gain is that of few rows
 _ROWS_PER_STAY = 200  # they tell a gain within 7%
 _NEARLY_ALL = 0.8  # of k: so long a list is as good as one that was made for its length
+_CHEAP_PAIRS = 1 << 32  # of picks and rows: a second of a core, for each time that they are read
+_ROWS_PER_GUESS = 32  # for each pick. They tell about how many stay
+_MOST_WEAK = 0.7  # of k. With more, the length of what stays can be a tenth off greedy's
 _SAME_VALUE, _SAME_LENGTH = 0.02, 0.05
 _FEW = 8  # picks
 _CLOSE = 1.5  # times more or less than the least gain
@@ -107,7 +111,7 @@ def with_relisted_from(
     if not problem.least_gain or not len(first):
         return sets
     judges, judged = _enough(problem, pieces, size, first.vectors.shape[1])  # but any row may be a pick
-    if not (count := _length(problem, _summed(problem, first, judges, _NEARLY_ALL * len(first)))):
+    if not (count := _length_from(problem, first, judges, judged)):
         return sets
     whole = _Whole(
         lambda: (piece.points[np.flatnonzero(piece.allowed)] for piece in pieces()),
@@ -178,6 +182,23 @@ def _length(problem: Problem, gains: np.ndarray) -> int:
     stays = gains >= problem.least_gain
     is_good = stays.sum() >= _NEARLY_ALL * len(gains) or not gains[~stays].any()
     return 0 if is_good else int(stays.sum()) * 5 // 4 + 1
+
+
+def _length_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int) -> int:
+    """The same, from as few of so many rows as show that the list is good."""
+    gains, seen, is_dear = np.zeros(len(picks)), 0, len(picks) * size > _CHEAP_PAIRS
+    for piece in pieces():
+        gains += _gains(problem, picks, Target(piece.points.vectors, piece.weight))
+        if np.count_nonzero(gains >= problem.least_gain) >= _NEARLY_ALL * len(picks):
+            return 0
+        if (seen := seen + len(piece)) >= _ROWS_PER_GUESS * len(picks) and is_dear and problem.is_even:
+            # No shorter list is worth more than all the picks, so a new one could not be clearly better.
+            is_weak = gains * (size / seen) < problem.least_gain
+            if is_weak.sum() <= _MOST_WEAK * len(picks) and total(gains[is_weak]) <= _SAME_VALUE * total(
+                gains
+            ):
+                return 0
+    return _length(problem, gains)
 
 
 def _relisted(
@@ -323,11 +344,6 @@ def _gains(problem: Problem, picks: Candidates, rows: Target) -> np.ndarray:
     return gains[len(centres) - len(picks) :]
 
 
-def _summed(problem: Problem, picks: Candidates, pieces: Pieces, enough: float = math.inf) -> np.ndarray:
-    """The gains, or a part of them if that shows `enough` picks to stay."""
-    gains = np.zeros(len(picks))
-    for piece in pieces():
-        gains += _gains(problem, picks, Target(piece.points.vectors, piece.weight))
-        if np.count_nonzero(gains >= problem.least_gain) >= enough:
-            break
-    return gains
+def _summed(problem: Problem, picks: Candidates, pieces: Pieces) -> np.ndarray:
+    each = (_gains(problem, picks, Target(piece.points.vectors, piece.weight)) for piece in pieces())
+    return sum(each, np.zeros(len(picks)))

@@ -27,6 +27,13 @@ class Tuning:
     coarse_error: float = 0.035
     """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
 
+    # What they keep for the root to read.
+    kept_numbers: int = 1 << 29
+    kept_per_pick: int = 64
+    """A sample has so many vectors times dimensions, or so many rows for each pick."""
+    least_saving: int = 4
+    """All rows tell more than a sample, so they are kept until they are so many times as many."""
+
     # A leaf's greedy.
     picks_per_stand_in: int = 3
     leaf_pairs: tuple[int, int] = (180, 2400)

@@ -28,7 +28,7 @@ from medoid.kernels.codes import Codes, spread, total
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.placement import mix, partition_of
 from medoid.rows.schema import HASH
-from medoid.tree import wire
+from medoid.tree import kept, wire
 from medoid.tree.coreset import Candidates, Role
 from medoid.tree.costs import Costs
 from medoid.tree.frame import Frame
@@ -57,7 +57,7 @@ class Part(IntEnum):
     """The buckets of a leaf's output."""
 
     ROWS = 0
-    """Every eligible row, with its weight. That has a minus sign if the row may not be picked."""
+    """Every eligible row, or those that are `kept`. A weight has a minus sign if its row is barred."""
     FINALIST = 1
     HEAVY = 2
     """A small sample of the demand, as stored."""
@@ -86,6 +86,7 @@ class LeafReport(Scan, frozen=True, gc=False):
     """Whether those parts are filled."""
     picks: int = 0
     sampled: int = 0
+    kept: int = 0
     bits: int = 0
     left: float = 0.0
     """The weight that the given points leave to gain."""
@@ -251,17 +252,17 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     has_coreset = by_hash or order.buckets < 2
     has_coreset |= (len(core.picks) + sampled) * leaves <= _SLACK * TUNING.flat_rows
     heavy, times, in_few = heavy_rows(job, problem, core)
+    held = None if has_rows or keeps_rows else _NONE
     if keeps_rows and not has_rows:
+        drawn = kept.sample(problem, core.opening, screen, job.schema.dim, leaves)
         signed = np.copysign(weight, screen.is_open - 0.5)
+        if drawn:
+            held, signed = drawn[0], signed[drawn[0]] * drawn[1]
+    kept_rows = len(share if held is None else held)
     finalist = core.finalist if task.partition == 0 else _NONE
 
     packer, costs = wire.Packer(share, core.twins, core.sample, core.bits, problem.threads), costs_of(job)
-    vectors = (
-        len(share) * (has_rows or keeps_rows)
-        + len(finalist)
-        + len(heavy)
-        + len(core.picks) * (1 + has_coreset)
-    )
+    vectors = kept_rows + len(finalist) + len(heavy) + len(core.picks) * (1 + has_coreset)
     if by_hash:
         # Another key than the placement's, or a leaf's picks would stay together.
         bucket = partition_of(mix(rows[HASH].to_numpy()[core.picks], ~problem.seed), order.buckets)
@@ -278,7 +279,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     unrouted = np.arange(0 if visits else sampled)
     pieces = np.array([(0, len(each)) for each in np.array_split(unrouted, PIECES)])
     parts = {
-        Part.ROWS: packer.bucket(None, signed) if has_rows or keeps_rows else packer.bucket(_NONE),
+        Part.ROWS: packer.bucket(held, signed[:kept_rows]),
         Part.FINALIST: packer.bucket(finalist),
         Part.HEAVY: packer.bucket(heavy, weight[heavy] * times),
         Part.STAND_INS: packer.bucket(
@@ -299,6 +300,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         has_coreset=has_coreset,
         picks=len(core.picks),
         sampled=sampled,
+        kept=kept_rows,
         bits=(wire.FLOAT_BITS if core.sample.space.centre is None else core.bits) * (sampled > 0),
         left=left,
         earned=core.evidence.earned * left,

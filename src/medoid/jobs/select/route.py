@@ -73,13 +73,13 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     stage: Stage = _PLANS[route].after_leaves(job, totals, reports, reason)
     stage = folded.stage(job, totals, stage) if job.request.min_gain and stage.name == "merge" else stage
     if stage.name == "root" and route is not Route.FOR_TARGET and (rows := totals.kept_rows):
-        (task,), counts = stage.tasks, [leaf.candidates for leaf in totals.reports]
+        (task,), counts = stage.tasks, [leaf.kept or leaf.candidates for leaf in totals.reports]
         memory, seconds = idle_picks.cost(job, (task.memory, task.seconds), sum(counts), max(counts))
         relists = bool(job.request.min_gain) and not direct.takes_rows(job, totals)
         if relists:
             sizes = job.request.k, sum(counts), max(counts)
             memory = max(memory, relisting_memory(job, task.memory, *sizes))
-        params = msgspec.msgpack.encode(_ThenRows(task.params, sum(counts) * relists))
+        params = msgspec.msgpack.encode(_ThenRows(task.params, sum(counts) * relists, max(counts)))
         task = msgspec.structs.replace(
             task, pulls=(rows, *task.pulls), params=params, memory=memory, seconds=seconds
         )
@@ -102,6 +102,8 @@ class _ThenRows(msgspec.Struct, frozen=True, array_like=True, tag="rows"):
     params: bytes
     rows: int
     """How many, if it is to relist from them."""
+    largest: int
+    """The most of one leaf."""
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         order = msgspec.msgpack.decode(self.params, type=_Order)
@@ -109,9 +111,12 @@ class _ThenRows(msgspec.Struct, frozen=True, array_like=True, tag="rows"):
         sets = {name: Candidates.of(picks) for name, picks in unpack(output.table).items()}
         leads = sets.pop(LEADS, None)
         if self.rows:
-            rows, passes = partial(idle_picks.rows_in, job, inputs.tables("kept")), avoid.check(job, inputs)
+            rows, passes = (
+                partial(idle_picks.rows_in, job, inputs.tables("kept"), self.largest),
+                avoid.check(job, inputs),
+            )
             sets = relisting.with_relisted_from(problem_of(job, inputs), sets, rows, self.rows, passes, leads)
-        mended = idle_picks.replacing(job, inputs, inputs.tables("kept"))
+        mended = idle_picks.replacing(job, inputs, inputs.tables("kept"), largest=self.largest)
         round = msgspec.msgpack.decode(output.report, type=Round)
         return for_scoring(
             {name: mended(each) for name, each in sets.items()}, round.candidates, round.number

@@ -1,0 +1,61 @@
+"""Which rows a leaf keeps for its root to read, under `coverage` or a least gain: see `idle` and `relisting`.
+
+In a large job that is a sample, whose size follows k. All are kept only if k picks may cover nearly all
+rows, since the root must then find the last few. journal/kept-rows.md has the designs.
+"""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+
+from medoid.greedy.demand import Demand
+from medoid.kernels import search
+from medoid.kernels.codes import total
+from medoid.tree.leaf import leaf_picks
+from medoid.tree.problem import Problem
+from medoid.tree.screen import Screen
+from medoid.tree.tuning import TUNING
+
+_SHORTER = 16  # times, from one length that a leaf picks for to the next
+_SEEN = 8  # rows of a sample, which it lacks about once in 3,000 times
+_TRIAL_ERROR = 0.05
+
+
+def sample(
+    problem: Problem, rows: Demand, screen: Screen, dim: int, leaves: int
+) -> tuple[np.ndarray, np.ndarray] | None:
+    """Of one of so many leaves, with how many rows each stands for. None if it must keep all."""
+    count = -(-max(TUNING.kept_numbers // max(dim, 64), TUNING.kept_per_pick * problem.k) // leaves)
+    if len(rows) <= TUNING.least_saving * count:
+        return None
+    drawn, times = rows.urn.draw(count, problem.salt(11))
+    # A share with little at stake knows too little of the others.
+    if len(drawn) == rows.urn.count:
+        return None
+    shows_all_that_stay = problem.least_gain >= _SEEN * rows.left * rows.unit / count
+    if not (problem.objective.smooth or shows_all_that_stay or _outnumber_picks(problem, rows, screen)):
+        return None
+    more = np.setdiff1d(_for_shorter_lists(problem, rows, count // 8 + 1, leaves), drawn)
+    return np.append(drawn, more), np.append(times, np.zeros(len(more)))
+
+
+def _outnumber_picks(problem: Problem, rows: Demand, screen: Screen) -> bool:
+    """Whether more rows are alone in the share than k piles could leave so.
+
+    A pile with a share p of m rows leaves p exp(-p m) of them alone, which is at most 1 / (e m).
+    """
+    tried, times = rows.urn.draw(TUNING.trial_rows, problem.salt(12))
+    trial = rows.take(tried, times)
+    to_another = search.top(trial.codes, rows.codes, 2, problem.threads)[1][:, 1]
+    alone = total(trial.capped(to_another).at_stake * screen.passes(tried)) / trial.left
+    return alone > problem.k / (math.e * rows.effective_rows) + _TRIAL_ERROR
+
+
+def _for_shorter_lists(problem: Problem, rows: Demand, most: int, leaves: int) -> np.ndarray:
+    """The best picks of a short list may be no use in a long one, and too few to be drawn."""
+    found, k, demand = [np.empty(0, np.int64)], problem.k, rows.paired(1 / leaves)
+    while problem.least_gain and k > _SHORTER // 4:
+        k = -(-k // _SHORTER)
+        found.append(leaf_picks(replace(problem, k=k), rows.codes, demand, min(4 * k + 64, most), leaves)[0])
+    return np.concatenate(found)
