@@ -8,11 +8,12 @@ import pytest
 
 import medoid
 from medoid.jobs import idle_picks
-from medoid.jobs.select import route
-from medoid.jobs.select.common import problem_of
+from medoid.jobs.select import leaves, route
+from medoid.jobs.select.common import problem_of, sizes_of
 from medoid.jobs.tasks import Inputs
 from medoid.tree import idle
 from medoid.tree.coreset import Candidates
+from medoid.tree.sizes import Sizes
 from medoid.tree.tuning import TUNING
 from tests.support.snapshot import job_of
 from tests.support.tuning import tuned
@@ -100,6 +101,14 @@ def test_leaves_with_many_lone_rows_keep_a_sample_that_leaves_no_pick_idle(read,
     assert 0 < deciding.call_args.args[1].count("kept") <= 6000
 
 
+def test_a_large_groups_task_reads_a_sample_too(read, monkeypatch):
+    vectors = np.where(np.arange(20_000)[:, None] < 15_000, normal(0, 1), 0) + 0.1 * normal(1, 20_000)
+    points = medoid.Points(vectors, attributes={"one": 1}, partitions=8, threads=2)
+    monkeypatch.setattr(idle, "replaced", replacing := mock.Mock(wraps=idle.replaced))
+    assert points.select(100, balance="one", merge_capacity=3000, **COVERAGE).value == 15_099
+    assert 0 < sum(map(len, replacing.call_args.args[2]())) <= 4000
+
+
 @pytest.mark.parametrize("options", [{}, {"min_gain": 1}], ids=str)
 def test_leaves_keep_every_row_if_k_may_cover_them_all(read, options):
     vectors = normal(0, 210)[np.maximum(np.arange(20_000) % 10, 209 - np.arange(20_000))]
@@ -123,3 +132,21 @@ def test_a_sample_for_a_least_gain_has_the_picks_of_a_far_shorter_list(read):
 def test_mergers_share_the_search_beside_given_points(piles, least):
     result = piles.select(100, given=[0, 1], min_gain=least, merge_capacity=1000, **COVERAGE)
     assert any(stage.name == "merge" and stage.tasks > 1 for stage in result.trace)
+
+
+def test_each_of_800_machines_can_have_a_merger():
+    for dim in 64, 768:
+        sizes = sizes_of(job_of((200_000,) * 10_000, dim, k=50_000))
+        assert 700 <= sizes.buckets(sizes.budget(10_000)) <= 800
+
+
+def test_a_leaf_with_few_eligible_rows_makes_no_core_set(piles, monkeypatch):
+    monkeypatch.setattr(leaves, "coreset", None)
+    assert piles.select(10, where="id < 1000", merge_capacity=3000, **COVERAGE).value == 1000
+
+
+def test_leaves_that_wrongly_made_no_core_set_run_again_for_the_same_subset(piles, monkeypatch):
+    usual = piles.select(10, merge_capacity=3000)
+    monkeypatch.setattr(Sizes, "bare", 2500)
+    result = piles.select(10, merge_capacity=3000)
+    assert leaves.FULL in [stage.name for stage in result.trace] and result.ids == usual.ids

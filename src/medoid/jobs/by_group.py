@@ -55,7 +55,7 @@ from medoid.kernels.exact import cover
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR, to_matrix
-from medoid.tree import few, idle, relisting, root, target, unsent, wire
+from medoid.tree import few, idle, kept, relisting, root, target, unsent, wire
 from medoid.tree.coreset import Candidates
 from medoid.tree.costs import TASK_MEMORY
 from medoid.tree.finalists import ranked
@@ -144,10 +144,6 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     return Stage(name="root", round=3, tasks=tasks, picks=sum(picks), demand=sum(rows), reason=reason)
 
 
-def _reads_pieces(job: Job) -> bool:
-    return bool(job.request.min_gain) or _may_have_target(job) or idle_picks.needs_rows(job)
-
-
 def _may_have_target(job: Job) -> bool:
     """Demand that lies in a few rows is served as a target is."""
     return has_target(job.request) or is_uneven(job)
@@ -198,8 +194,22 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         core = coreset(
             problem, candidates.vectors, own_weight, budget, *leaf, room, census.can_take_all(job, group.rows)
         )
-        kept = len(own) * (_reads_pieces(job) or core.is_unsearched)
-        buckets.append({_WHOLE: rows.take(own[:kept]).append_column("twin", [core.twins[:kept]])})
+        reads_all = bool(job.request.min_gain) or _may_have_target(job) or core.is_unsearched
+        held = np.arange(len(own) * (reads_all or idle_picks.needs_rows(job)))
+        times = np.ones(len(held))
+        if len(held) and not reads_all:
+            held, times = kept.sample(problem, core.opening, leaf[-1], job.schema.dim, len(job.rows)) or (
+                held,
+                times,
+            )
+        later = rows.take(own[held]).append_column("twin", [core.twins[held]])
+        buckets.append(
+            {
+                _WHOLE: later.set_column(
+                    rows.column_names.index("weight"), "weight", [weight[own[held]] * times]
+                )
+            }
+        )
         buckets[group.task][f"{place}.unsearched"] = pa.table({"leaf": [core.is_unsearched]})
         is_unsearched[group.task] |= core.is_unsearched
         packer = wire.Packer(candidates, core.twins, core.sample, core.bits)

@@ -70,8 +70,11 @@ def replacing(
     job: Job, inputs: Inputs, pull: Sequence[pa.Table], more: Candidates | None = None, largest: int = 0
 ) -> Callable[[Candidates], Candidates]:
     """For each finalist. Those of `more` may be picked too."""
-    held = [] if more is None else [Rows(more, np.zeros(len(more)), np.ones(len(more), bool))]
     problem, passes = problem_of(job, inputs), avoid.check(job, inputs)
-    return lambda picks: idle.replaced(
-        problem, picks, lambda: chain(held, rows_in(job, pull, largest)), room(job), passes
-    )
+    return lambda picks: idle.replaced(problem, picks, after(more, job, pull, largest), room(job), passes)
+
+
+def after(more: Candidates | None, job: Job, pull: Sequence[pa.Table], largest: int = 0) -> idle.Pieces:
+    """Those candidates, with no weight, and then the rows."""
+    held = [] if more is None else [Rows(more, np.zeros(len(more)), np.ones(len(more), bool))]
+    return lambda: chain(held, rows_in(job, pull, largest))

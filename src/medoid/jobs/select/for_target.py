@@ -10,7 +10,6 @@ If every partition added its candidates, the root follows at once.
 """
 
 from dataclasses import dataclass
-from functools import partial
 
 import msgspec
 import numpy as np
@@ -21,6 +20,7 @@ from medoid.greedy.evidence import Evidence
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs import avoid, eligible, idle_picks, least_gain
 from medoid.jobs.parts import pack, unpack
+from medoid.jobs.request import has_target
 from medoid.jobs.score import Round
 from medoid.jobs.select.common import (
     Scan,
@@ -91,7 +91,11 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="target"):
             check_seen(evidence, self.seen_rows)
         has_rows = "kept" in inputs.pulled  # for `idle_picks` and a least gain
         if has_rows and len(candidates) < self.round.candidates:
-            rows, passes = partial(idle_picks.rows_in, job, inputs.tables("kept")), avoid.check(job, inputs)
+            # Leaves that knew of no target may have kept only a sample.
+            rows = idle_picks.after(
+                None if has_target(job.request) else candidates, job, inputs.tables("kept")
+            )
+            passes = avoid.check(job, inputs)
             sets = with_relisted_for(problem, sets, demand, rows, self.round.candidates, passes)
         else:
             sets = with_relisted(problem, sets, candidates, demand)
