@@ -12,6 +12,7 @@ from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.jobs import bundles, local, plan
+from medoid.jobs.dedup import plan as dedup
 from medoid.net.loops import running
 from medoid.node.box.board import Board
 from medoid.node.tasks import cache, runner
@@ -38,7 +39,11 @@ JOBS = {
     "groups": ("select", {"k": 9, "balance": "label", "where": "row > 900"}, {}),
     "score": ("score", {"where": "row > 900", "columns": ("row",)}, {"ids": range(20)}),
     "describe": ("describe", {}, {}),
+    "dedup": ("dedup", {"where": "row > 90"}, {}),
+    "match": ("match", {"where": "row > 90"}, {}),
+    "ids": ("ids", {"where": "row > 900"}, {}),
 }
+OPTIONS = {"dedup": {"threshold": 0.9, "prefer": "w"}, "match": {"above": 0.8}}
 
 
 async def on_one_node(job, tables, runs, folder, draw):
@@ -103,8 +108,14 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     if name == "pieces":
         with_little_room(monkeypatch.setattr, 1500, is_routed=False)
     (kind, request, lists), draw = JOBS[name], random.Random(f"{name} {large}")
-    job = msgspec.structs.replace(DATA.job(kind, **request), attachments={n: len(lists[n]) for n in lists})
+    job = DATA.job(kind, **request)
     tables = {each: DATA.id_list([DATA.ids[row] for row in rows]) for each, rows in lists.items()}
+    monkeypatch.setattr(dedup, "REGION_ROWS", 100)
+    if name == "match":
+        tables["against-0"] = DATA.table[:50].select(["$id", "$vector"])
+    job = msgspec.structs.replace(
+        job, options=OPTIONS.get(name, {}), attachments={n: len(tables[n]) for n in tables}
+    )
     tables["frame"] = local.frame_of(job, DATA.share, 1, None)
     right = local.run(job, DATA.share, tables, 1)
 

@@ -50,7 +50,9 @@ class CreateCollection(
     msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 ):
     name: Name
-    dim: int
+    dim: int = 0
+    annotates: Name | None = None
+    """Make an annotation of that collection: it has no vectors, and its IDs and placement are that one's."""
     id_type: IdType = "int64"
     vector_type: VectorType = "float32"
     attributes: dict[str, AttributeType] = {}
@@ -85,6 +87,8 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Seconds for which a ticket is good."""
     id_columns: list[str] | None = None
     """The columns from which its imports took their IDs. None if any import did not say."""
+    annotates: str | None = None
+    """For an annotation, its parent."""
 
 
 class Drop(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

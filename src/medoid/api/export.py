@@ -73,7 +73,7 @@ class ExportWriter:
         import pyarrow.parquet as pq  # slow to import
 
         self._names = {ID: stamp.id_column, VECTOR: stamp.vector_column}
-        self._own = [ID, VECTOR, *sorted(schema.attributes)]
+        self._own = [ID, *[VECTOR] * bool(schema.dim), *sorted(schema.attributes)]
         empty = pa.Table.from_batches([], schema.arrow()).select(self._own).rename_columns(self._names)
         origins = {name: origin for name in schema.attributes if (origin := schema.origin(name))}
         self._narrow = [name for name, origin in origins.items() if narrows and origin == "float32"]

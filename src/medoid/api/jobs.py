@@ -16,6 +16,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from medoid.api.collections import Name
 from medoid.jobs.request import Request
 from medoid.jobs.summary import Examples, Group, MapPoints
 from medoid.jobs.tasks import Stage
@@ -28,7 +29,7 @@ PURGED = "this job is no longer repeatable: a purge has retired its snapshot"
 Ids = list[int | str]
 JobId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{8,64}\Z")]
 Timeout = Annotated[float, msgspec.Meta(gt=0, le=604_800)]
-Role = Literal["against"]
+Role = Literal["with", "against"]
 State = Literal["running", "done", "refused", "cancelled"]
 
 
@@ -44,6 +45,12 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """An ID of the client's choosing makes a retry start the job only once."""
     where: str | list[str] | None = None  # type: ignore[assignment]
     """Several filters must all hold."""
+    with_: str | list[str] | UnsetType = msgspec.field(default=UNSET, name="with")
+    """Annotations, each NAME or NAME@SNAPSHOT, whose columns can be used as attributes are."""
+    given_where: str | UnsetType = UNSET
+    """A filter: these rows are given too."""
+    save_as: Name | UnsetType = UNSET
+    """Make an annotation with each point's representative."""
     ids: Ids | None = None
     given: Ids | None = None
     exclude: Ids | None = None
@@ -123,6 +130,7 @@ class JobInfo(msgspec.Struct, kw_only=True):
     """Those of a job that gives verdicts, such as dedup's `threshold`."""
     reads: list[Cited] | UnsetType = UNSET
     against_pieces: int | UnsetType = UNSET
+    save_as: str | UnsetType = UNSET
     state: State
     submitted: float
     """Unix time."""
@@ -143,6 +151,8 @@ class Result(msgspec.Struct, kw_only=True):
     collection: str
     snapshot: str
     snapshot_digest: str
+    reads: list[Cited] = []
+    """The snapshots of the annotations that it read."""
     algorithm: int
     partitions: int
     request: Request

@@ -32,6 +32,10 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Kept jobs that lose their snapshot, and whose results stay."""
     backups: list[str] = []
     """They held some of the rows, and restore the collection without them."""
+    annotations: list[str] = []
+    """They lose the entries that name the rows."""
+    waits_for_annotations: list[str] = []
+    """They cannot be searched or changed just now."""
     waits_for_nodes: list[str] = []
     """They do not answer or cannot delete, and will erase their copies when they can."""
     waits_for_space: list[str] = []
@@ -53,6 +57,7 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
             ],
             "these may hold the rows until `medoid catalog abandon NAME`": catalogs,
             "no segment is deleted until these can be read or are dropped": self.waits_for_collections,
+            "it waits for these annotations, or their files in backups": self.waits_for_annotations,
         }
         told = [] if self.state == "waiting" else [_PURGE_STATES[self.state]]
         return "; ".join(told + [f"{what}: {some_of(names)}" for what, names in waits.items() if names])

@@ -10,7 +10,9 @@ GET  /v1/jobs/{job}/rows?part=      -> an Arrow stream, or JSON lines
 from typing import Annotated, Any, ClassVar
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
+from medoid.api.collections import Name
 from medoid.api.jobs import Cited, JobId, StageTrace, Timeout
 from medoid.jobs.match.against import MAX_PIECES
 
@@ -27,6 +29,8 @@ class SubmitVerdicts(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     partial: bool = False
     job: JobId | None = None
     where: str | list[str] | None = None
+    with_: str | list[str] | UnsetType = msgspec.field(default=UNSET, name="with")
+    save_as: Name | UnsetType = UNSET
     seed: int = 0
     timeout: Timeout | None = None
 

@@ -152,7 +152,8 @@ def encode(backup: Backup) -> bytes:
     parts = (part for saved in backup.collections for part in (saved.head, *saved.snapshots.values()))
     latest = max((part.least_format for part in parts), default=1)
     # An earlier release would pass over these, and over the purges in a recovery location.
-    if any(each.tables for each in _with_tables(backup)) or backup.recovery:
+    has_annotations = any(saved.collection.annotates for saved in backup.collections)
+    if any(each.tables for each in _with_tables(backup)) or has_annotations or backup.recovery:
         latest = records.FORMAT
     content = msgspec.Raw(msgspec.json.encode(backup))
     return records.encode(_Sealed(digest_of(content), content, latest))

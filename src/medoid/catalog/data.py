@@ -3,12 +3,14 @@
 from typing import ClassVar, Literal, Self
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from xxhash import xxh3_64_hexdigest
 
 from medoid.catalog.etcd import Op
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.errors import Conflict
-from medoid.rows.schema import Schema
+from medoid.rows.annotating import NEAREST, REPRESENTATIVE
+from medoid.rows.schema import ID, Schema
 
 
 class File(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -29,6 +31,18 @@ class _Splittable(msgspec.Struct, frozen=True, kw_only=True):
         return 2 if self.splits else 1
 
 
+class Relative(msgspec.Struct, frozen=True, array_like=True):
+    """A collection whose IDs an annotation holds."""
+
+    name: str
+    uid: str
+    owner: str
+
+    @staticmethod
+    def of(collection: "Collection") -> "Relative":
+        return Relative(collection.name, collection.uid, collection.owner)
+
+
 class Collection(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     uid: str
@@ -45,6 +59,18 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
     """How many were ever begun."""
     noted_id_columns: list[str] | None = None
     """An earlier release drops this when it rewrites the record."""
+    annotates: Relative | UnsetType = UNSET
+    matched_against: Relative | UnsetType = UNSET
+
+    @property
+    def least_format(self) -> int:
+        return 5 if self.annotates else 1
+
+    @property
+    def relatives(self) -> dict[str, Relative]:
+        """For each column that holds another collection's IDs, that collection."""
+        found = {ID: self.annotates, REPRESENTATIVE: self.annotates, NEAREST: self.matched_against}
+        return {name: each for name, each in found.items() if each and name in (ID, *self.schema.attributes)}
 
     @property
     def id_columns(self) -> list[str] | None:

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from medoid.api.operations import MOST_BACKUPS, HeldBackup
-from medoid.catalog.data import BLOBS, Collection
+from medoid.catalog.data import BLOBS, Collection, Relative
 from medoid.catalog.etcd import MAX_OPS, Etcd
 from medoid.catalog.purges import Moment
 from medoid.catalog.tables import InBackup, Table
@@ -41,19 +41,28 @@ class Since(msgspec.Struct, frozen=True):
     """The files of the kept jobs on later snapshots."""
 
 
-class Identity(msgspec.Struct, frozen=True, array_like=True):
+class Identity(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """What a purge must know of a collection that only a backup has."""
 
     name: str
     owner: str
     id_type: IdType
     placement_key: int
+    relatives: dict[str, Relative] = {}
 
     @staticmethod
     def of(collection: Collection) -> "Identity":
         return Identity(
-            collection.name, collection.owner, collection.schema.id_type, collection.placement_key
+            collection.name,
+            collection.owner,
+            collection.schema.id_type,
+            collection.placement_key,
+            collection.relatives,
         )
+
+    def columns_naming(self, name: str, owner: str) -> list[str]:
+        """Those with IDs of any of the team's collections of that name."""
+        return [column for column, each in self.relatives.items() if (each.name, each.owner) == (name, owner)]
 
 
 class Label(msgspec.Struct, frozen=True):

@@ -59,7 +59,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def least_format(self) -> int:
         """A release that cannot keep jobs would let a kept one expire."""
-        return 5 if self.info.options or self.info.reads else 2 if self.info.kept else 1
+        return 5 if self.info.options or self.info.reads or self.info.save_as else 2 if self.info.kept else 1
 
     @property
     def uids(self) -> list[str]:
@@ -163,8 +163,8 @@ def still_running(info: JobInfo) -> list[Compare]:
     return [etcd.exists(f"{_RUNNING}{info.job}"), etcd.exists(_history_key(info))]
 
 
-def _kept_pin(job: JobRecord | Outline) -> str:
-    return f"{job.snapshot_key}/{job.info.job}/kept"
+def _kept_pins(job: JobRecord | Outline) -> list[str]:
+    return [f"{key}/{job.info.job}/kept" for key in snapshot_keys(job)]
 
 
 def storing(record: JobRecord) -> list[Op]:
@@ -174,7 +174,9 @@ def storing(record: JobRecord) -> list[Op]:
         JOBS.put(info.job, record),
         *(etcd.put(key, records.encode(info.team)) for key in _listing_keys(info)),
     ]
-    return ops + [PINS.put(_kept_pin(record), f"{info.job} of team {info.team!r}")] * info.kept
+    return ops + [
+        PINS.put(key, f"{info.job} of team {info.team!r}") for key in _kept_pins(record) if info.kept
+    ]
 
 
 def driven_by(job: str, url: str) -> Compare:
@@ -191,7 +193,7 @@ def erasing(job: JobRecord | Outline) -> list[Op]:
     return [
         *map(etcd.delete, _listing_keys(job.info)),
         BLOBS.delete_under(job_blob(job.info, "")),
-        PINS.delete(_kept_pin(job)),
+        *map(PINS.delete, _kept_pins(job)),
         etcd.only_if([etcd.holds(result, records.encode(job.info.job))], [etcd.delete(result)]),
     ]
 
@@ -211,7 +213,7 @@ def refusing(old: JobRecord, failure: Failure) -> list[Op]:
         JOBS.put(job, new),
         *map(etcd.delete, gone),
         *unpinning(old),
-        PINS.delete(_kept_pin(old)),
+        *map(PINS.delete, _kept_pins(old)),
         BLOBS.delete_under(job_blob(old.info, "")),
     ]
 
@@ -298,7 +300,7 @@ class JobCatalog:
             old = stored.record
             lists = [BLOBS.delete(job_blob(old.info, name)) for name in old.attachments]
             await self._etcd.txn(
-                [JOBS.unchanged(stored), SNAPSHOTS.absent(old.snapshot_key), *when],
+                [JOBS.unchanged(stored), *when],
                 [JOBS.put(job, unrepeatable(old)), *lists, *also],
             )
 

@@ -46,7 +46,9 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     formers: list[str] = []
     """Dropped collections of this name and owner that backups hold, by uid. Each has a purge with this ID."""
     part_of: str = ""
-    """In the purge of such a one, the key of the purge that was asked for."""
+    """In the purge of such a one, or of an annotation's entries, the key of the purge that was asked for."""
+    followed: list[str] = []
+    """The annotations, by uid, whose entries for these rows have purges of their own, or need none."""
     asked: Moment | None = None
     """When it began. Release 0.3.0 did not say."""
 

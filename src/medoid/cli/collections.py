@@ -32,9 +32,17 @@ def list_collections(as_json: bool) -> None:
     if as_json:
         return print_json(infos)
     print_table(
-        ("collection", "owner", "rows", "dim", "vectors", "IDs", "partitions"),
+        ("collection", "owner", "rows", "dim", "vectors", "IDs", "partitions", "annotates"),
         (
-            (c.name, c.owner, c.rows, c.schema.dim, c.schema.vector_type, c.schema.id_type, c.partitions)
+            (
+                c.name,
+                c.owner,
+                c.rows,
+                *((c.schema.dim, c.schema.vector_type) if c.schema.dim else (None, None)),
+                c.schema.id_type,
+                c.partitions,
+                c.annotates,
+            )
             for c in infos
         ),
     )
@@ -117,16 +125,16 @@ def delete_snapshot(name: str, snapshot_name: str) -> None:
 @click.command()
 @click.argument("target", metavar="COLLECTION[@SNAPSHOT]")
 @_PARTIAL
+@options.with_annotations
 @options.as_json
-def describe(target: str, partial: bool, as_json: bool) -> None:
+def describe(target: str, with_: tuple[str, ...], partial: bool, as_json: bool) -> None:
     """Show the number of rows, and each attribute's type, nulls, range and common values."""
     name, at = options.split_target(target)
-    found = Client().collection(name).describe(at, partial=partial)
+    found = Client().collection(name).describe(at, partial=partial, with_=with_)
     if as_json:
         return print_json(found)
-    click.echo(
-        f"{target}: {counted(found.rows, 'row')} of {found.dim} x {found.vector_type}, {found.id_type} IDs"
-    )
+    vectors = f"of {found.dim} x {found.vector_type}" if found.dim else "with no vectors"
+    click.echo(f"{target}: {counted(found.rows, 'row')} {vectors}, {found.id_type} IDs")
     if found.attributes:
         print_table(
             ("attribute", "type", "nulls", "distinct", "min", "max", "most common"),
@@ -201,6 +209,8 @@ def _purge_lines(info: PurgeInfo) -> Iterator[str]:
     yield f"{did('erase')} {counted(info.results, 'result')}{naming(info.kept_erased, 'kept: ')}"
     if info.kept_unrepeatable:
         yield f"{did('mark')} kept results as no longer repeatable{naming(info.kept_unrepeatable)}"
+    if info.annotations:
+        yield f"{did('remove')} the entries that name the rows from annotations{naming(info.annotations)}"
     if info.backups:
         yield f"{did('remove')} the rows from backups, which keep all others{naming(info.backups)}"
     yield info.explained()

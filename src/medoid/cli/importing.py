@@ -21,6 +21,7 @@ _LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a termin
 @click.command("import")
 @click.argument("collection")
 @click.argument("paths", nargs=-1, required=True, metavar="PATH...")
+@click.option("--annotates", metavar="COLLECTION", help="The files have IDs and columns for its rows.")
 @options.reading
 @click.option("--replace", is_flag=True, help="With --id-from-path: replace earlier files of the same names.")
 @options.placing

@@ -1,5 +1,6 @@
 """`medoid jobs` and `medoid report`."""
 
+import itertools
 import os
 import shlex
 import zlib
@@ -58,10 +59,12 @@ def list_jobs(kept: bool, as_json: bool) -> None:
 
 
 def _spelled(info: JobInfo) -> dict[str, Any]:
+    fields = spelled(info.request)
     if info.options:
-        against = {each.role: f"{each.collection}@{each.snapshot}" for each in info.reads or ()}
-        return against | info.options | {"seed": info.request.seed, "where": info.request.where}
-    return spelled(info.request)
+        fields = info.options | {name: fields[name] for name in ("seed", "where")}
+    for role, reads in itertools.groupby(info.reads or (), lambda each: each.role):
+        fields[role] = ",".join(f"{each.collection}@{each.snapshot}" for each in reads)
+    return fields | {"save_as": info.save_as or None}
 
 
 def _options(info: JobInfo) -> str:

@@ -70,7 +70,13 @@ where = click.option(
     help="Only these rows: \"source in ('a', 'b') and day >= 270\". Repeated: all of them.",
 )
 
+with_annotations = click.option(
+    "--with", "with_", metavar="NAME[@SNAPSHOT]", multiple=True, help="Use this annotation's columns too."
+)
+
 running = together(
+    with_annotations,
+    click.option("--save-as", metavar="NAME", help="Make an annotation with the answer for each row."),
     click.option("--recompute", is_flag=True, help="Use no stored result and no cached task output."),
     click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished."),
     click.option(
@@ -114,6 +120,7 @@ request = together(
         multiple=True,
         help="Points already chosen: they cover, and are not returned. May be repeated.",
     ),
+    click.option("--given-where", metavar="EXPR", help="Points already chosen, as a filter."),
     click.option(
         "--exclude",
         metavar="FILE",

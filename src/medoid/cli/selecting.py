@@ -80,6 +80,8 @@ def take_files(values: dict[str, Any]) -> tuple[str, list[str], dict[str, Any]]:
     """From a command's options: the collection, or else the paths and the options for reading them."""
     target, paths = values.pop("target"), values.pop("paths")
     reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
+    if paths and (values["with_"] or values["save_as"] is not None):
+        raise click.UsageError("annotations live on a cluster, so --with and --save-as do not go with --from")
     if paths:
         return "", list(paths), reading
     if len(target) != 1:

@@ -76,7 +76,7 @@ def _run(kind: str, values: dict[str, Any]) -> None:
         job = getattr(Client().collection(name), f"submit_{kind}")(**request, snapshot=snapshot)
     if detach:
         return print_json(job.info) if as_json else click.echo(job.id)
-    wait_or_cancel(job, lambda verdicts: deliver(verdicts, out, as_json))
+    wait_or_cancel(job, lambda verdicts: deliver(verdicts, out, as_json, "save_as" in request))
 
 
 def _run_here(
@@ -101,7 +101,7 @@ def _files_of(against: str | None) -> Iterator[str]:
             yield from (path for file in found.files if (path := file.on_disk))
 
 
-def deliver(verdicts: Verdicts, out: str | None, as_json: bool) -> None:
+def deliver(verdicts: Verdicts, out: str | None, as_json: bool, is_saved: bool = False) -> None:
     """Stdout gets JSON if asked for; else the IDs, if the rows go nowhere else; else a summary."""
     summary = f"{verdicts}, in {verdicts.seconds:.1f} s"
     if verdicts.copies_left_estimate is not None:
@@ -111,7 +111,7 @@ def deliver(verdicts: Verdicts, out: str | None, as_json: bool) -> None:
         verdicts.write(out)
     if as_json:
         click.echo(verdicts.to_json())
-    elif out:
+    elif out or is_saved:
         click.echo(summary)
     else:
         note(summary)

@@ -13,6 +13,7 @@ from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
 from medoid.api.jobs import JobInfo
 from medoid.api.operations import Status, some_of
 from medoid.api.usage import DAYS, TeamUsage
+from medoid.client.annotating import import_entries
 from medoid.client.collection import Collection, checked_name, new_id
 from medoid.client.discovery import connect
 from medoid.client.exporter import Export, Exported
@@ -133,16 +134,22 @@ class Client:
         paths: Paths,
         *,
         replace: bool = False,
+        annotates: str | None = None,
         progress: Progress | None = None,
         **options: Unpack[FileOptions],
     ) -> Imported:
         """Load files or folders into a collection, which is created if need be. Run it again to resume.
 
         With `id_from_path`, a file may take the IDs of another of its name only if `replace` is true.
-        None of the other file's rows then stay.
+        None of the other file's rows then stay. With `annotates`, the files have only IDs and columns, and
+        go into an annotation of that collection.
         """
-        paths = path_list(paths)
-        collection = self._find(name)
+        paths, collection = path_list(paths), self._find(name)
+        if parent := annotates or (collection and collection.info.annotates):
+            given = {**options, "replace": replace or None}
+            return import_entries(
+                self._transport, name, collection, self.collection(parent), paths, given, progress
+            )
         source = open_files(paths, options, collection.schema if collection else None)
         placing = {key: options.get(key) for key in ("partitions", "placement_key")}
         expected = options.get("expected_rows")

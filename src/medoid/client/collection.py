@@ -8,7 +8,7 @@ import os
 import re
 import secrets
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Unpack
 
 import msgspec
@@ -22,6 +22,7 @@ from medoid.api.collections import (
     PART_WAITS,
     BeginImport,
     CollectionInfo,
+    CreateCollection,
     CreateSnapshot,
     Delete,
     Deleted,
@@ -55,13 +56,13 @@ from medoid.pool import Pool
 from medoid.readers import read_ids
 from medoid.readers.files import shown
 from medoid.rows.attributes import attributes_of, merge_attributes
-from medoid.rows.batches import from_arrays, from_table
+from medoid.rows.batches import entries_from_arrays, from_arrays, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.describe import Description
 from medoid.rows.ids import are_padded, show_id
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import hash_ids, last_write_order
-from medoid.rows.schema import ID, Schema
+from medoid.rows.schema import ID, AttributeType, Schema
 
 _log = logging.getLogger(__name__)
 
@@ -101,6 +102,8 @@ class Collection:
         self._headers = {COLLECTION: info.uid}
 
     def __repr__(self) -> str:
+        if self.info.annotates:
+            return f"<Collection {self.name}: annotates {self.info.annotates}>"
         return f"<Collection {self.name}: {self.schema.dim} x {self.schema.vector_type}>"
 
     @property
@@ -117,13 +120,16 @@ class Collection:
 
         Give IDs, a 2-D array and any attributes (a column or one value each). Or give one Arrow table or
         pandas or polars frame, with `id_column=` and `vector_column=` if those are not clear.
+        For an annotation, leave the vectors out.
         One bad row refuses them all. More than 16 MB is sent in pieces, which take effect one by one.
         """
         if vectors is not None:
             batch = from_arrays(ids, vectors, attributes)
         elif is_table(ids):
             check_names(attributes, ("id_column", "vector_column"))
-            batch = from_table(ids, **attributes)
+            batch = from_table(ids, **attributes, has_vectors=bool(self.schema.dim))
+        elif not self.schema.dim:
+            batch = entries_from_arrays(ids, attributes)
         else:
             raise BadRequest("insert takes IDs and vectors, or one table that holds both")
         if not len(batch):
@@ -266,6 +272,18 @@ class Collection:
             self.refresh()
         return _Once(request_id=new_id(), ticket=self._ticket[0])
 
+    def annotate(self, name: str, attributes: Mapping[str, AttributeType] | None = None) -> "Collection":
+        """A new, empty annotation of this collection, which the caller's team owns."""
+        message = CreateCollection(
+            name=checked_name(name),
+            annotates=self.name,
+            attributes=dict(attributes or {}),
+            request_id=new_id(),
+        )
+        return Collection(
+            self._transport, self._transport.call("POST", "/v1/collections", CollectionInfo, message)
+        )
+
     def snapshot(self, name: str | None = None, *, partial: bool = False) -> SnapshotInfo:
         """Name the rows as they are now. A snapshot without a name is automatic, and expires."""
         message = CreateSnapshot(
@@ -298,9 +316,12 @@ class Collection:
     def delete_snapshot(self, name: str) -> None:
         self._call("DELETE", "snapshots", name)
 
-    def describe(self, snapshot: str | None = None, *, partial: bool = False) -> Description:
+    def describe(
+        self, snapshot: str | None = None, *, partial: bool = False, with_: str | Sequence[str] = ()
+    ) -> Description:
         """Rows, attribute types, nulls and common values: of a snapshot, or of the rows as they are now."""
-        query = {"snapshot": snapshot, "partial": partial or None}
+        names = with_ if isinstance(with_, str) else ",".join(with_)
+        query = {"snapshot": snapshot, "partial": partial or None, "with": names or None}
         return self._call("GET", "describe", reply=Description, query=query)
 
     def imports(self) -> list[ImportInfo]:
@@ -413,13 +434,14 @@ class Collection:
     def _submit_verdicts(self, kind: type[SubmitVerdicts], **options: Any) -> Job:
         check_names(options, [name for name in kind.__struct_fields__ if name not in ("collection", "job")])
         _check_finite(options)
-        fields = {name: plain(value) for name, value in options.items()}
+        fields = _take_annotating(options) | {name: plain(value) for name, value in options.items()}
         return self._send(kind(collection=self.name, job=new_id(), **fields))
 
     def _submit(self, options: dict[str, Any]) -> Job:
         check_names(options.keys() - {"k", "ids"}, JobOptions.__annotations__)
         _check_finite(options)
         settings = {name: plain(options.pop(name)) for name in _CLUSTER_OPTIONS if name in options}
+        settings |= _take_annotating(options)
         request, lists = split_options(options, self.schema, self._read_ids)
         message = Submit(
             collection=self.name,
@@ -472,6 +494,14 @@ class Collection:
             if in_doubt or time.monotonic() - began > window / 2:
                 raise Unavailable(refusal) from None
         return self._call(method, *parts, **options | {"query": self._once()})
+
+
+def _take_annotating(options: dict[str, Any]) -> dict[str, Any]:
+    """Those that are not used are left out, since release 0.4.0 does not know them."""
+    taken = {name: options.pop(name, None) for name in ("with_", "given_where", "save_as")}
+    if taken["save_as"] is not None:
+        checked_name(taken["save_as"])
+    return {name: value for name, value in taken.items() if value is not None}
 
 
 def _check_finite(options: Mapping[str, Any]) -> None:

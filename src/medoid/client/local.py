@@ -33,7 +33,7 @@ from medoid.client.result import Result
 from medoid.client.ticking import ticking
 from medoid.client.verdicts import Verdicts, rows_to_match
 from medoid.errors import BadRequest, Unavailable
-from medoid.jobs import id_lists, local, parameter
+from medoid.jobs import id_filter, id_lists, local, parameter
 from medoid.jobs.eligible import has_id
 from medoid.jobs.kinds import accept, accept_options
 from medoid.jobs.match.against import piece_name
@@ -243,6 +243,10 @@ class Points:
 
     def _job(self, kind: str, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
         request, several = split_options(options, self.schema, self.read_ids)
+        if (passing := options.get("given_where")) is not None:
+            given = self._rows[ID].filter(filter_mask(passing, self._rows, self.schema)).combine_chunks()
+            id_filter.check_count(len(given), passing)
+            several.setdefault("given", []).append(given)
         for ids, refusal in id_lists.that_must_match(request, several):
             if not has_id(self._rows, pa.chunked_array([ids])).any():
                 raise refusal

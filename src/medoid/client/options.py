@@ -50,6 +50,7 @@ class Options(TypedDict, total=False):
     routing: Routing | None
     merge_capacity: int | None
     given: IdLists | None
+    given_where: str | None
     exclude: IdLists | None
     allow_unmatched_exclude: bool
     allow_missing_given: bool
@@ -66,6 +67,8 @@ class Options(TypedDict, total=False):
 
 
 class JobOptions(Options, total=False):
+    with_: str | Sequence[str] | None
+    save_as: str | None
     snapshot: str | None
     partial: bool
     recompute: bool
@@ -75,6 +78,8 @@ class JobOptions(Options, total=False):
 class VerdictJobOptions(TypedDict, total=False):
     where: str | Sequence[str] | None
     seed: int
+    with_: str | Sequence[str] | None
+    save_as: str | None
     snapshot: str | None
     partial: bool
     timeout: float | None

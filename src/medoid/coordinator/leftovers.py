@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from medoid.catalog import records
 from medoid.catalog.backups import Backup, Saved
+from medoid.catalog.data import Relative
 from medoid.catalog.holds import HOLDS, Hold, Identity, decode_hold, latest, part_of
 from medoid.catalog.layout import decode_layout
 from medoid.catalog.mends import Mend, mend_kind, mend_name
@@ -90,7 +91,8 @@ class Leftovers:
     def is_unmended(self, saved: Saved) -> bool:
         """Whether a purge may have passed the collection over, since the backup had been released."""
         backup, marks, collection = self._backup, self._last.roll.erased_by, saved.collection
-        by_name = marks.get(name_mark(collection.name, collection.owner), -1)
+        named = Relative.of(collection), *collection.relatives.values()
+        by_name = max(marks.get(name_mark(each.name, each.owner), -1) for each in named)
         mark = max(erased_by(marks, collection.uid), by_name)
         if mark < int(backup.time.now) or not (saved.head.layout or saved.blobs):
             return False

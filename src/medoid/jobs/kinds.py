@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from medoid.errors import BadRequest
-from medoid.jobs import describe, framing, on_ids, spacing
+from medoid.jobs import describe, framing, id_filter, on_ids, spacing
 from medoid.jobs.dedup import plan as dedup
 from medoid.jobs.kind import Kind
 from medoid.jobs.match import against
@@ -19,6 +19,8 @@ KINDS: dict[str, Kind] = {
     "select": select.KIND,
     "score": on_ids.SCORE,
     "assign": on_ids.ASSIGN,
+    "verdicts": on_ids.VERDICTS,
+    "ids": id_filter.KIND,
     "describe": describe.KIND,
     "spacing": spacing.KIND,
     "frame": framing.KIND,

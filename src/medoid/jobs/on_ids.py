@@ -2,13 +2,20 @@
 
 score    find ... find.end, score ... score.end
 assign   find ... find.end, assign
+
+"verdicts" is "assign" in the form of an annotation.
 """
+
+import numpy as np
+import pyarrow as pa
 
 from medoid.errors import BadRequest
 from medoid.jobs import eligible, lookup, needs, score, strata
 from medoid.jobs.kind import Kind
 from medoid.jobs.sweep import sweep_of
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
+from medoid.rows.annotating import REPRESENTATIVE
+from medoid.rows.schema import ID
 
 
 def _finding(job: Job, reports: Reports) -> Stage | None:
@@ -38,5 +45,21 @@ def _run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     return score.assign(job, inputs)
 
 
+def _verdicts(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
+    """Picks and given points are kept and represent themselves, even those that do not count."""
+    output = _run_task(job, stage_name, task, inputs)
+    if stage_name != "assign" or inputs.share is None:
+        return output
+    kept = inputs.share[ID].filter(eligible.listed(inputs, "ids") | eligible.given(inputs))
+    others = output.table.filter(~eligible.has_id(output.table, kept))
+    names = ["id", "kept", REPRESENTATIVE, "similarity"]
+    tables = (
+        pa.table([kept, np.ones(len(kept), bool), kept, np.ones(len(kept))], names),
+        others.add_column(1, "kept", [np.zeros(len(others), bool)]).rename_columns(names),
+    )
+    return Output(pa.concat_tables(tables).combine_chunks())
+
+
 SCORE = Kind(_scoring, _run_task, sure_stages=needs.of_scoring, checkpoints={lookup.OUTPUT.stage})
 ASSIGN = Kind(_assigning, _run_task, checkpoints=SCORE.checkpoints)
+VERDICTS = Kind(_assigning, _verdicts, checkpoints=SCORE.checkpoints)

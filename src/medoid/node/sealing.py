@@ -41,7 +41,7 @@ class Sealing:
                 for each in order.batches
                 if (rows := pulled[each.file])
             ]
-            tables = writes.label([piece for piece in own if piece[0].num_rows])
+            tables = writes.label([piece for piece in own if piece[0].num_rows], bool(order.schema.dim))
             inline = (Ragged.unfolded(decode_table(each)) for each in self._inline)
             if not (tables := tables + [rows for each in inline if (rows := each[span.rows_of(each.full)])]):
                 return None

@@ -14,14 +14,16 @@ from medoid.node.crew import Crew
 from medoid.node.files import Files
 from medoid.node.generations import Fence
 from medoid.node.joining import disk_id, stay_joined
-from medoid.node.storing import store
+from medoid.node.naming import naming
+from medoid.node.storing import save, store
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
+from medoid.protocol.annotations import NAMING
 from medoid.protocol.crews import ASK_CREW
 from medoid.protocol.dispatch import Dispatcher
 from medoid.protocol.nodes import DISK, WHO
 from medoid.protocol.release import WHICH_RELEASE, tell_release
-from medoid.protocol.storing import STORE
+from medoid.protocol.storing import SAVE, STORE
 from medoid.protocol.tasks import LINE
 
 _KEEP_CONNECTIONS = 300.0  # seconds; the handshakes of a shuffle cost more than its calls
@@ -52,6 +54,8 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         serve(app, ASK_CREW, crew.answer)
         runner.add_routes(app)
         serve(app, STORE, partial(store, files.shelf, runner.outputs))
+        serve(app, SAVE, partial(save, files.shelf, runner.outputs))
+        serve(app, NAMING, partial(naming, files.shelf))
         neighbours = Dispatcher(peers)
         serve_line(app, LINE, lambda line: Desk(config.url, runner, neighbours).serve(line))
         work = board.run(), files.background(), runner.background(), neighbours.run()

@@ -40,7 +40,17 @@ class Count(msgspec.Struct, frozen=True):
     epoch: int
 
 
-class PartitionRef(msgspec.Struct, frozen=True, kw_only=True):
+class Join(msgspec.Struct, frozen=True, array_like=True):
+    """Where some of a partition's columns are, if not with its vectors."""
+
+    pieces: tuple[Piece, ...]
+    epoch: int
+    names: dict[str, str]
+    """For each of those columns, its name there."""
+    size: int
+
+
+class PartitionRef(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """All that a node needs to load one partition at one snapshot."""
 
     index: int
@@ -53,6 +63,7 @@ class PartitionRef(msgspec.Struct, frozen=True, kw_only=True):
     schema: Schema
     pieces: tuple[Piece, ...]
     """More than one if it has been split since the snapshot."""
+    joins: tuple[Join, ...] = ()
 
     @property
     def wanted(self) -> list[Rows]:

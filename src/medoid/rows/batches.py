@@ -36,7 +36,11 @@ from medoid.rows.vectors import check_dim
 
 
 def from_table(
-    table: Any, id_column: str | None = None, vector_column: str | None = None, for_collection: bool = True
+    table: Any,
+    id_column: str | None = None,
+    vector_column: str | None = None,
+    for_collection: bool = True,
+    has_vectors: bool = True,
 ) -> pa.Table:
     """An Arrow table, a data frame or set, or a dict of columns. A column not named is found if it is clear.
 
@@ -55,13 +59,16 @@ def from_table(
     except CONVERSION_ERRORS as error:
         raise BadRequest(f"the rows cannot be read as an Arrow table: {error}") from None
     check_distinct(table.column_names)
-    if VECTOR in table.column_names:  # checked before, perhaps by a release that kept no origins
+    if (
+        VECTOR if has_vectors else ID
+    ) in table.column_names:  # checked before, perhaps by a release that kept no origins
         known = origins_in(table)
         table = labelled(table, {name: known.get(name, "unknown") for name in table.column_names})
     else:
         named = (id_column, vector_column)
         table = table.drop_columns([n for n in table.column_names if is_frame_index(n) and n not in named])
-        table = _with_vectors(flattened(table), id_column, vector_column, for_collection)
+        table = flattened(table)
+        table = _with_vectors(table, id_column, vector_column, for_collection) if has_vectors else table
         if isinstance(given, Mapping) and table.num_columns == 1 < len(given):
             raise BadRequest(
                 "the dict may lead from IDs to vectors, or from numbered columns to values; "
@@ -74,7 +81,8 @@ def from_table(
         raise BadRequest(f"no column is named 'id'; name the ID column, one of {listed(table.column_names)}")
     table = table.rename_columns({id_column: ID})
     for name, plain in (ID, as_id_column), (VECTOR, unwrapped):
-        table = table.set_column(table.column_names.index(name), name, plain(table[name]))
+        if name in table.column_names:
+            table = table.set_column(table.column_names.index(name), name, plain(table[name]))
     return table
 
 
@@ -112,25 +120,34 @@ def from_arrays(ids: Any, vectors: Any, attributes: Mapping[str, Any] | None = N
     """Parallel arrays. Without `ids` the rows are numbered from 0."""
     given, vectors = vectors, vector_array(vectors)
     ids = _row_labels(given, len(vectors)) if ids is None else ids
-    columns = {ID: as_id_column(id_array(ids)), VECTOR: vectors}
+    return _with_attributes({ID: as_id_column(id_array(ids)), VECTOR: vectors}, attributes)
+
+
+def entries_from_arrays(ids: Any, attributes: Mapping[str, Any]) -> pa.Table:
+    """The same for an annotation."""
+    return _with_attributes({ID: as_id_column(id_array(ids))}, attributes)
+
+
+def _with_attributes(columns: dict[str, Any], attributes: Mapping[str, Any] | None) -> pa.Table:
+    count, counted = (len(columns[VECTOR]), "vectors") if VECTOR in columns else (len(columns[ID]), "IDs")
     for name, values in (attributes or {}).items():
         if name in columns:
             raise BadRequest(f"{name!r} cannot name an attribute")
         try:
             if isinstance(values, datetime.date | np.datetime64):
-                columns[name] = _column([values]).take(np.zeros(len(vectors), int))
+                columns[name] = _column([values]).take(np.zeros(count, int))
             else:
-                columns[name] = pa.repeat(values, len(vectors)) if np.isscalar(values) else _column(values)
+                columns[name] = pa.repeat(values, count) if np.isscalar(values) else _column(values)
         except CONVERSION_ERRORS as error:
             raise BadRequest(f"attribute {name!r} must hold values of one type: {error}") from None
     for name, column in columns.items():
-        if len(column) != len(vectors):
+        if len(column) != count:
             what = "IDs" if name == ID else f"values of {name!r}"
-            raise BadRequest(f"there are {len(vectors):,} vectors but {len(column):,} {what}")
+            raise BadRequest(f"there are {count:,} {counted} but {len(column):,} {what}")
     return pa.table(columns)
 
 
-def from_json_rows(rows: Sequence[Mapping[str, Any]]) -> pa.Table:
+def from_json_rows(rows: Sequence[Mapping[str, Any]], has_vectors: bool = True) -> pa.Table:
     """Objects such as {"id": 7, "vector": [0.5, 1], "source": "web"}. A key that is left out is null."""
     having = defaultdict[str, list[int]](list)
     for number, row in enumerate(rows):
@@ -146,6 +163,8 @@ def from_json_rows(rows: Sequence[Mapping[str, Any]]) -> pa.Table:
         except CONVERSION_ERRORS as error:
             raise BadRequest(f"attribute {name!r} must hold values of one type: {error}") from None
         attributes[name] = values.take(positions_among(np.array(places), len(rows)))
+    if not (has_vectors or any("vector" in row for row in rows)):
+        return entries_from_arrays([row.get("id") for row in rows], attributes)
     return from_arrays([row.get("id") for row in rows], [row.get("vector") for row in rows], attributes)
 
 

@@ -73,15 +73,9 @@ def refusal(first: BadRow, count: int) -> BadRequest:
 
 def split_rows(batch: pa.Table, schema: Schema) -> tuple[pa.Table, Iterator[BadRow]]:
     """The sound rows, checked as by `check_rows`, and the bad ones."""
-    _check_names(batch)
-    if batch[VECTOR].null_count < batch.num_rows:
-        vector_type_of(batch[VECTOR].type)
+    _check_names(batch, bool(schema.dim))
+    vectors, faults = _sound_vectors(batch, schema)
     ids = usable_ids(batch[ID], schema.id_type)
-    parts = [read_vectors(chunk, schema) for chunk in batch[VECTOR].chunks]
-    faults = np.concatenate([np.zeros(0, np.uint8), *(faults for _, faults in parts)])
-    vectors = pa.chunked_array(
-        [from_matrix(matrix) for matrix, _ in parts], pa.list_(ARROW_TYPES[schema.vector_type], schema.dim)
-    )
     kinds = {**attributes_of(batch.schema), **schema.attributes}
     names = sorted(kinds.keys() & set(batch.column_names))
     rows = pa.table({ID: ids} | {name: cast_attribute(name, batch[name], kinds[name]) for name in names})
@@ -107,7 +101,19 @@ def split_rows(batch: pa.Table, schema: Schema) -> tuple[pa.Table, Iterator[BadR
             else:
                 yield BadRow(row, sent_id, id_fault(sent_id, schema.id_type))
 
-    return rows.add_column(1, VECTOR, vectors), bad_rows()
+    return rows.add_column(1, VECTOR, vectors) if schema.dim else rows, bad_rows()
+
+
+def _sound_vectors(batch: pa.Table, schema: Schema) -> tuple[pa.ChunkedArray, np.ndarray]:
+    """And each row's Fault."""
+    if not schema.dim:
+        return pa.chunked_array([pa.nulls(len(batch))]), np.zeros(len(batch), np.uint8)
+    if batch[VECTOR].null_count < batch.num_rows:
+        vector_type_of(batch[VECTOR].type)
+    parts = [read_vectors(chunk, schema) for chunk in batch[VECTOR].chunks]
+    faults = np.concatenate([np.zeros(0, np.uint8), *(faults for _, faults in parts)])
+    kind = pa.list_(ARROW_TYPES[schema.vector_type], schema.dim)
+    return pa.chunked_array([from_matrix(matrix) for matrix, _ in parts], kind), faults
 
 
 def with_attributes(rows: pa.Table, schema: Schema) -> pa.Table:
@@ -119,10 +125,12 @@ def with_attributes(rows: pa.Table, schema: Schema) -> pa.Table:
     return labelled(pa.table(columns), origins_in(rows))
 
 
-def _check_names(batch: pa.Table) -> None:
+def _check_names(batch: pa.Table, has_vectors: bool = True) -> None:
     names = batch.column_names
     check_distinct(names)
-    if ID not in names or VECTOR not in names:
+    if VECTOR in names and not has_vectors:
+        raise BadRequest("an annotation takes only IDs and columns, and no vectors")
+    if ID not in names or (VECTOR not in names and has_vectors):
         raise BadRequest(f"a batch needs the columns {ID!r} and {VECTOR!r}")
     for name in names:
         if name.startswith("$") and name not in (ID, VECTOR):

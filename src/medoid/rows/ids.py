@@ -107,6 +107,13 @@ def usable_ids(ids: Column, id_type: IdType) -> Column:
     return _only(ids, pc.and_(pc.greater(size, 0), pc.less_equal(size, MAX_ID_BYTES)))
 
 
+def spelled_alike(ids: Column, id_type: IdType) -> pa.Array:
+    """The distinct IDs of that type that are spelled as one of these is: "20.0" is not 20."""
+    if id_type == "int64" and not pa.types.is_integer(ids.type):
+        ids = integers_in_text(ids)
+    return usable_ids(ids, id_type).drop_null().unique()
+
+
 def integers_in_text(texts: Column) -> Column:
     """Each text that is exactly how an int64 prints, as that integer; else null. So "020" is not 20."""
     plain = _only(texts, pc.match_substring_regex(texts, r"^(0|-?[1-9][0-9]{0,18})$"))

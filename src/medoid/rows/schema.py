@@ -39,6 +39,7 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
     """What the rows of a collection or snapshot look like."""
 
     dim: int
+    """0 for an annotation, whose rows have no VECTOR."""
     id_type: IdType = "int64"
     vector_type: VectorType = "float32"
     attributes: dict[str, AttributeType] = {}
@@ -54,11 +55,8 @@ class Schema(msgspec.Struct, frozen=True, kw_only=True):
 
     def arrow(self) -> pa.Schema:
         """The schema of a share."""
-        fields = [
-            (ID, ARROW_TYPES[self.id_type]),
-            (HASH, pa.uint64()),
-            (VECTOR, pa.list_(ARROW_TYPES[self.vector_type], self.dim)),
-        ]
+        fields = [(ID, ARROW_TYPES[self.id_type]), (HASH, pa.uint64())]
+        fields += [(VECTOR, pa.list_(ARROW_TYPES[self.vector_type], self.dim))] if self.dim else []
         return pa.schema(
             fields + [(name, ARROW_TYPES[kind]) for name, kind in sorted(self.attributes.items())]
         )

@@ -32,7 +32,8 @@ class ArrowRows:
     vector_column: str | None
 
     def __call__(self, schema: Schema) -> pa.Table:
-        return check_rows(from_table(from_ipc(self.body), self.id_column, self.vector_column), schema)
+        columns = self.id_column, self.vector_column
+        return check_rows(from_table(from_ipc(self.body), *columns, has_vectors=bool(schema.dim)), schema)
 
 
 @dataclass(frozen=True)
@@ -75,7 +76,7 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
     """There is no file if there are no rows."""
     rows = check(shape.schema)
     kind: BatchKind = "delete" if isinstance(check, IdsToDelete) else "rows"
-    if kind == "rows" and VECTOR not in rows.column_names:
+    if kind == "rows" and VECTOR not in rows.column_names and shape.schema.dim:
         raise Error("rows with no vector cannot be written")
     attributes = attributes_of(rows.schema)
     merge_attributes(shape.schema.attributes, attributes)

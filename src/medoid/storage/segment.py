@@ -95,7 +95,7 @@ def is_ragged(versions: Ragged) -> bool:
 
 def with_vectors(versions: Ragged, schema: Schema) -> Ragged:
     """So that even a segment of tombstones alone has the column."""
-    if VECTOR in versions.names:
+    if VECTOR in versions.names or not schema.dim:
         return versions
     none = Cells(np.zeros(0, np.int32), pa.chunked_array([], schema.arrow().field(VECTOR).type))
     return Ragged(versions.full, versions.sparse | {VECTOR: none})

@@ -58,14 +58,14 @@ def origin_of(import_number: int, part: int) -> int:
     return import_number << PART_BITS | part
 
 
-def label(pieces: Sequence[tuple[pa.Table, int, int]]) -> list[Ragged]:
+def label(pieces: Sequence[tuple[pa.Table, int, int]], has_vectors: bool = True) -> list[Ragged]:
     """Batches' rows, each with its order and origin, as at most two tables of writes: inserts and deletes."""
     writes = []
     for deleted in (False, True):
         if chosen := [piece for piece in pieces if (kind_of(piece[0]) == "delete") == deleted]:
             tables, orders, origins = zip(*chosen, strict=True)
-            if not deleted and not all(VECTOR in table.schema.names for table in tables):
-                raise Error("a batch has rows with no vector, which this release cannot seal")
+            if has_vectors and not deleted and not all(VECTOR in table.schema.names for table in tables):
+                raise Error("a batch has rows with no vector, though its collection has vectors")
             counts = [table.num_rows for table in tables]
             rows = ragged.join([Ragged(table.replace_schema_metadata()) for table in tables])
             for name, values in (ORDER, orders), (ORIGIN, origins):

@@ -2,6 +2,9 @@
 
 import secrets
 import time
+from collections.abc import Sequence
+
+from msgspec import UNSET
 
 from medoid.api.collections import CreateCollection
 from medoid.catalog.backups import RESTORE, no_restore, none_unfinished
@@ -15,19 +18,21 @@ from medoid.catalog.data import (
     Collection,
     Dropped,
     Head,
+    Relative,
     in_the_way,
     name_bucket,
 )
-from medoid.catalog.etcd import Etcd
+from medoid.catalog.etcd import Etcd, Op
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import TABLES, Stored
 from medoid.catalog.used_names import joined
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.errors import BadRequest, Conflict, NotFound
+from medoid.rows.attributes import merge_attributes
 from medoid.rows.checks import check_schema
 from medoid.rows.origins import unwritten
 from medoid.rows.placement import SPLIT_AT, check_partitions, default_partitions
-from medoid.rows.schema import Schema
+from medoid.rows.schema import AttributeType, Schema
 
 
 class Collections:
@@ -64,6 +69,8 @@ class Collections:
         return [(each, heads[each.uid]) for each in found if each.uid in heads]
 
     async def create(self, request: CreateCollection, owner: str) -> Collection:
+        if request.annotates:
+            return await self._annotate(request, request.annotates, owner)
         if request.placement_key >= 1 << 64:
             raise BadRequest("the placement key must be below 2**64")
         shape = Schema(
@@ -86,18 +93,63 @@ class Collections:
             created=time.time(),
             request_id=request.request_id or secrets.token_hex(8),
         )
+        return await self.add(new)
+
+    async def _annotate(self, request: CreateCollection, name: str, owner: str) -> Collection:
+        own = {each: getattr(request, each) for each in ("name", "annotates", "attributes", "request_id")}
+        if request != CreateCollection(**own):
+            raise BadRequest(
+                "an annotation has no vectors, and its type of ID and its placement are its parent's"
+            )
+        parent, request_id = (await self.get(name)).record, request.request_id or secrets.token_hex(8)
+        return await self.add(
+            await self.draft_annotation(request.name, parent, owner, request_id, request.attributes)
+        )
+
+    async def draft_annotation(
+        self,
+        name: str,
+        parent: Collection,
+        owner: str,
+        request_id: str,
+        attributes: dict[str, AttributeType],
+        matched_against: Relative | None = None,
+    ) -> Collection:
+        """For `add`."""
+        if parent.annotates:
+            raise BadRequest(f"{parent.name!r} is itself an annotation: annotate {parent.annotates.name!r}")
+        head, columns = await HEADS.get(self._etcd, parent.uid), merge_attributes({}, attributes)
+        return Collection(
+            name=name,
+            uid=secrets.token_hex(8),
+            owner=owner,
+            schema=unwritten(
+                Schema(dim=0, id_type=parent.schema.id_type, attributes=dict(sorted(columns.items())))
+            ),
+            partitions=parent.partitions_of(head.record) if head else parent.partitions,
+            split_at=parent.split_at,
+            placement_key=parent.placement_key,
+            created=time.time(),
+            request_id=request_id,
+            annotates=Relative.of(parent),
+            matched_against=matched_against or UNSET,
+        )
+
+    async def add(self, new: Collection, also: Sequence[Op] = ()) -> Collection:
+        """Returns it, or the one that an earlier copy of its request has made."""
+        owner, schema = new.owner, new.schema
         if not await COLLECTIONS.get(self._etcd, new.name):
             await self._quota.reserve(owner, catalog=collection_bytes(schema))
         head, unrestored = Head(schema=schema), await no_restore(self._etcd)
         outcome = await self._etcd.txn(
             [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}"), unrestored],
-            [COLLECTIONS.put(new.name, new), HEADS.put(new.uid, head), OLD_SEGMENTS.put(new.uid, [])],
+            [COLLECTIONS.put(new.name, new), HEADS.put(new.uid, head), OLD_SEGMENTS.put(new.uid, []), *also],
             [COLLECTIONS.read(new.name)],
         )
         if outcome.succeeded:
             return new
         if await no_restore(self._etcd) != unrestored:
-            return await self.create(request, owner)
+            return await self.add(new, also)
         known = COLLECTIONS.one(outcome.reads[0])
         if known is None:
             raise Conflict(f"this request has created {new.name!r} before, and it has been dropped since")

@@ -124,7 +124,7 @@ class Epochs:
         builds = Builds(self._peers, self._clock, self._replicas, collection.uid, failures)
         epoch, ref = head.epoch + 1, cache(self._replicas.ref)
         is_small = not is_purge and tail.may_take(layout, [batch.record for batch in batches])
-        inline = await self._read([batch for batch in batches if is_small or not batch.record.bulk])
+        inline = await self._read(collection, [each for each in batches if is_small or not each.record.bulk])
         pulled = [] if is_small else [batch for batch in batches if batch.record.bulk]
         bulk = [
             BulkBatch(
@@ -197,7 +197,7 @@ class Epochs:
             sealed.update(zip((layout.tablets[at].span for at in turn), done, strict=True))
         return _Outcome([each.built for each in sealed.values()], partial(_with_segments, sealed, epoch))
 
-    async def _read(self, batches: Sequence[Stored[Batch]]) -> list[Ragged]:
+    async def _read(self, collection: Collection, batches: Sequence[Stored[Batch]]) -> list[Ragged]:
         """Their writes, sorted by hash. Sending those along saves each node many tiny pulls."""
         if not batches:
             return []
@@ -215,7 +215,7 @@ class Epochs:
             ]
             return [
                 rows.gather(np.argsort(rows.full[HASH].to_numpy(), kind="stable"))
-                for rows in writes.label(pieces)
+                for rows in writes.label(pieces, bool(collection.schema.dim))
             ]
 
         return await asyncio.to_thread(in_order)

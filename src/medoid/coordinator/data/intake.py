@@ -4,7 +4,7 @@ import asyncio
 import math
 import secrets
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NamedTuple, TypeGuard
 
@@ -37,6 +37,8 @@ from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.net.loops import Lingering
+from medoid.protocol.files import Taken
+from medoid.protocol.transfers import BatchOrder
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.origins import after_write, origins_in
 from medoid.rows.schema import Schema
@@ -72,6 +74,14 @@ class _Once(NamedTuple):
         return [self.key, self.by_name] if self.by_name else [self.key]
 
 
+class ByNode(NamedTuple):
+    """In place of a `Check`: rows that a node has, and writes itself."""
+
+    node: str
+    ask: Callable[[BatchOrder], Awaitable[tuple[Taken | None, str]]]
+    """Gives the batch, unless there are no rows, and a name for the rows."""
+
+
 class Intake:
     def __init__(
         self,
@@ -98,7 +108,7 @@ class Intake:
         self,
         stored: Stored[Collection],
         write: Write,
-        check: Check,
+        check: Check | ByNode,
         size: int,
         body: str,
         by_name: bool = False,
@@ -161,14 +171,14 @@ class Intake:
             collection.partitions,
             head.record.splits if head else 0,
             collection.placement_key,
-            is_known_finished(self._context),
+            is_known_finished(self._context) or bool(collection.annotates),
         )
 
     async def _write_alone(
         self,
         stored: Stored[Collection],
         write: Write,
-        check: Check,
+        check: Check | ByNode,
         size: int,
         body: str,
         unfolded: int,
@@ -182,12 +192,17 @@ class Intake:
             shape = await self._shape(collection, size)
             async with self._clock.stamp() as stamp:
                 taken = None
-                if is_handed_over(check, unfolded):
+                if isinstance(check, ByNode):
+                    once = once if attempt else await self._admit(collection, write, once, size)
+                    taken, name = await self._from_node(check, shape, stamp)
+                elif is_handed_over(check, unfolded):
                     once = once if attempt else await self._admit(collection, write, once, size)
                     taken = await self._replicas.hand_over(uid, check, shape, stamp)
                 if taken:
                     prepared = taken.prepared
                     file: File | None = File(taken.name, taken.size, taken.digest, taken.holders)
+                elif isinstance(check, ByNode):
+                    prepared, file = Prepared(), None
                 else:
                     prepared, packed = await _prepare_here(check, shape, max(size, unfolded // _MOST_GROWTH))
                     added = len(packed.data) if packed and prepared.adds_rows else 0
@@ -218,6 +233,15 @@ class Intake:
                 break
         raise Unavailable(f"the write was not made: {self._mismatch(expected, stored, stamp)}")
 
+    async def _from_node(self, rows: ByNode, shape: Shape, stamp: int) -> tuple[Taken | None, str]:
+        targets = self._replicas.targets([rows.node])
+        taken, name = await rows.ask(BatchOrder(shape, self._clock.new_name("batch"), stamp, targets))
+        if taken:
+            file = File(taken.name, taken.size, taken.digest, taken.holders)
+            file = await self._replicas.completed(file, stamp, targets, use_reserve=False)
+            taken = msgspec.structs.replace(taken, holders=file.holders)
+        return taken, NAMED + name
+
     def _mismatch(self, expected: Stored[Collection], found: Stored[Collection], stamp: int) -> str:
         """Why the last commit failed."""
         if found.revision != expected.revision:
@@ -242,6 +266,8 @@ class Intake:
         try:
             await self._quota.reserve(collection.owner, **sizes)
         except TooLarge:
+            if once.along[1] and write == Write():  # another team's purge, which reaches this annotation
+                return once
             if await once.table.get(self._etcd, once.key):  # a retry, which stores nothing more
                 return once
             raise

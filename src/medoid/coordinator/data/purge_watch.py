@@ -18,26 +18,30 @@ _UNSURE_FOR = 20.0  # seconds without the catalog, which is less than any purge 
 
 class PurgeWatch:
     def __init__(
-        self, data: Data, uids: list[str], read: Op, is_there: Callable[[list[Entry]], bool]
+        self, data: Data, uids: list[str], reads: list[Op], is_there: Callable[[list[Entry]], bool]
     ) -> None:
-        """`read` gives the download's source. Make this before any of its rows is read."""
+        """`reads` give the download's sources. Make this before any of its rows is read."""
         self._etcd = data.context.etcd
         self._uids = uids
-        self._read = read
+        self._reads = reads
         self._is_there = is_there
         self._began = int(data.clock.time.now)
         self._sure_at = self._due = time.monotonic()
 
     @classmethod
     def of_snapshot(cls, data: Data, uid: str, name: str) -> "PurgeWatch":
-        return cls(data, [uid], SNAPSHOTS.read(f"{uid}/{name}"), bool)
+        return cls.of_snapshots(data, [f"{uid}/{name}"])
+
+    @classmethod
+    def of_snapshots(cls, data: Data, keys: list[str]) -> "PurgeWatch":
+        return cls(data, [key.partition("/")[0] for key in keys], list(map(SNAPSHOTS.read, keys)), bool)
 
     @classmethod
     def of_blob(cls, data: Data, uids: list[str], key: str, file: str) -> "PurgeWatch":
         def is_same(found: list[Entry]) -> bool:
             return any(BLOBS.decode(entry).record.name == file for entry in found)
 
-        return cls(data, uids, BLOBS.read(key), is_same)
+        return cls(data, uids, [BLOBS.read(key)], is_same)
 
     async def check(self) -> None:
         """Call it before each piece is sent."""
@@ -54,7 +58,7 @@ class PurgeWatch:
 
     async def _look(self) -> None:
         start = time.monotonic()
-        if not self._is_there((await self._etcd.txn((), [self._read])).reads[0]):
+        if not all(map(self._is_there, (await self._etcd.txn((), self._reads)).reads)):
             for uid in self._uids:
                 if await self._has_purged(uid):
                     raise NotFound("a purge has stopped this download")

@@ -38,7 +38,7 @@ from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.roll import Rolls
 from medoid.errors import Busy, Conflict, NotFound, Unavailable
 from medoid.net.loops import every
-from medoid.rows.ids import integers_in_text, usable_ids
+from medoid.rows.ids import spelled_alike
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import arrange
 from medoid.rows.schema import ID
@@ -78,20 +78,17 @@ async def former_purges(
     purge: Purge, wanted: pa.Table, formers: Mapping[str, Identity]
 ) -> list[tuple[Purge, pa.Table]]:
     """As `new_purge`, for each dropped collection that could have had any of the IDs."""
-
-    def arranged(former: Identity) -> pa.Table:
-        ids = wanted[ID].combine_chunks()
-        if former.id_type == "int64" and not pa.types.is_integer(ids.type):
-            ids = integers_in_text(ids)  # as it is spelled: "20.0" is not 20
-        ids = usable_ids(ids, former.id_type).drop_null().unique()
-        return arrange(pa.table({ID: ids}), 1, former.placement_key)[0]
-
-    tables = {uid: await asyncio.to_thread(arranged, former) for uid, former in formers.items()}
+    tables = {uid: await asyncio.to_thread(ids_for, wanted[ID], former) for uid, former in formers.items()}
     return [
         (Purge(info=purge.info, uid=uid, owner=purge.owner, through=0, at=0, part_of=purge.key), ids)
         for uid, ids in tables.items()
         if len(ids)
     ]
+
+
+def ids_for(ids: pa.Array | pa.ChunkedArray, other: Identity) -> pa.Table:
+    """Those that another collection could have, with its hashes, in order."""
+    return arrange(pa.table({ID: spelled_alike(ids, other.id_type)}), 1, other.placement_key)[0]
 
 
 def encode_list(purge: Purge, ids: pa.Table) -> pa.Buffer:
@@ -214,6 +211,8 @@ class Purges:
         if stored := PURGES.one(unfinished or finished):
             keys = [f"{former}/{purge}" for former in stored.record.formers]
             parts = await PURGES.get_many(self._etcd, keys) if keys else []
+            if stored.record.info.annotations:
+                parts = [each for each in await PURGES.scan(self._etcd) if each.record.part_of == key]
             return _joined([each.record.info for each in (stored, *parts)])
         raise NotFound(f"there is no purge {purge[:64]!r}: unless it was seen to be done, ask for it again")
 

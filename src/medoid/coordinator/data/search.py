@@ -18,13 +18,15 @@ from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import M, R, Rpc
+from medoid.protocol.annotations import NAMING, Naming
 from medoid.protocol.fetching import ask_holders
 from medoid.protocol.files import LIFETIMES, MADE_FROM, TRACE, FileRef, MadeFrom, Piece, Trace, Traces
-from medoid.rows.ipc import encode_table
+from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span, arrange, partition_offsets
 from medoid.rows.schema import HASH, ID
 
 _AT_ONCE = 128
+_SCANNED_AT_ONCE = 16  # each reply may have a million IDs
 
 
 @dataclass
@@ -127,6 +129,23 @@ class Search:
             found.matched += [start + place for place in answer.ids]
         found.clean = {each.file.name for each in segments}.difference(found.files)
         clean |= found.clean
+        return found
+
+    async def naming(self, layout: Layout, columns: list[str], ids: pa.Table, most: int) -> list[pa.Array]:
+        """The IDs of the versions that have one of `ids` in those columns: all, or at least `most`."""
+        files, found, bulk = [each.file for each, _ in layout.stored()], list[pa.Array](), [encode_table(ids)]
+        await self._replicas.know(files)
+        turns, hedges = asyncio.Semaphore(_SCANNED_AT_ONCE), Hedges(8)
+
+        async def look(file: FileRef) -> None:
+            async with turns:
+                if sum(map(len, found)) < most:
+                    asked, what = Naming(file, columns, most), f"file {file.name}"
+                    _, reply = await ask_holders(self._peers, [file], NAMING, asked, hedges, what, bulk)
+                    if len(more := decode_table(reply)[ID]):
+                        found[:] = [pa.chunked_array([*found, *more.chunks]).unique()]
+
+        await all_of(look(self._replicas.ref(file)) for file in files)
         return found
 
     async def _ask(

@@ -1,14 +1,16 @@
 """Snapshots: names for epochs, and the files that hold their rows today."""
 
+import asyncio
 import secrets
 import time
+from collections.abc import Sequence
 
 import msgspec
 
 from medoid.api.collections import AUTOMATIC
 from medoid.api.jobs import UNREPEATABLE, Cited, Role
 from medoid.catalog import records
-from medoid.catalog.backups import LEAP
+from medoid.catalog.backups import LEAP, RESTORE
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import (
     BATCHES,
@@ -28,10 +30,13 @@ from medoid.catalog.data import (
     in_the_way,
 )
 from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.holds import Identity
 from medoid.catalog.jobs import JobRecord
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
+from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.annotated import with_joins
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.collections import Collections
@@ -40,12 +45,14 @@ from medoid.coordinator.data.locating import locate
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
-from medoid.errors import BadRequest, Conflict, NotFound
+from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.protocol.files import PartitionRef
+from medoid.rows.annotating import joined_schema, names_of
 from medoid.rows.digest import rows_digest
 from medoid.rows.schema import Schema
 
+MAX_JOINED = 8
 _WIDE = 512  # bytes of a schema that is not repeated in each snapshot's record
 _RETIRED_SINCE = {
     RETIRED_BY_PURGE: "held purged rows, and was retired",
@@ -64,6 +71,8 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     rows: tuple[int, ...]
     """Live rows in each partition."""
     placement_key: int
+    joined: tuple["Snapshot", ...] = ()
+    """If it is read with annotations: itself without them, and then theirs. `schema` has all columns."""
 
     def cited_as(self, role: Role) -> Cited:
         return Cited(
@@ -97,6 +106,9 @@ class Snapshots:
         self._schemas: Cache[Schema] = Cache(50_000, lambda schema: len(schema.attributes))
         self._manifests: Cache[Manifest] = Cache(500_000, lambda manifest: len(manifest.rows) + 100)
         self._refs: Cache[list[PartitionRef]] = Cache(50_000, lambda refs: len(refs) + 100)
+        self._joins: Cache[list[list[PartitionRef]]] = Cache(
+            200_000, lambda lists: sum(map(len, lists)) + 100
+        )
 
     async def take(
         self, collection: str, name: str | None, partial: bool = False, uid: str | None = None, team: str = ""
@@ -110,11 +122,31 @@ class Snapshots:
         )
         return await self.open(found, record)
 
+    async def annotated(self, snapshot: Snapshot, names: Sequence[str], partial: bool, team: str) -> Snapshot:
+        """With the columns of each annotation NAME or NAME@SNAPSHOT."""
+        if len(names) > MAX_JOINED:
+            raise TooLarge(f"--with may name {MAX_JOINED} annotations")
+        others: list[Snapshot] = []
+        for name, at, version in (each.partition("@") for each in names):
+            found = (await self._collections.get(name)).record
+            if not found.annotates or found.annotates.uid != snapshot.uid:
+                is_namesake = found.annotates and found.annotates.name == snapshot.collection
+                but = ", but of an earlier collection of that name" if is_namesake else ""
+                raise BadRequest(f"{name!r} is no annotation of {snapshot.collection!r}{but}")
+            if any(each.uid == found.uid for each in others):
+                raise BadRequest(f"--with names {name!r} more than once")
+            others.append(await self.take(name, version if at else None, partial, found.uid, team))
+        return _joining(snapshot, others)
+
     async def of_job(self, job: JobRecord) -> Snapshot:
         """The snapshot that a job names, even if its name has been deleted since."""
         if not (info := job.info).repeatable:
             raise NotFound(UNREPEATABLE)
-        return await self.cited(info.collection, job.collection_uid, info.snapshot)
+        own = await self.cited(info.collection, job.collection_uid, info.snapshot)
+        annotations = [each for each in info.reads or () if each.role == "with"]
+        return _joining(
+            own, [await self.cited(each.collection, each.uid, each.snapshot) for each in annotations]
+        )
 
     async def cited(self, collection: str, uid: str, name: str) -> Snapshot:
         found = await COLLECTIONS.get(self._etcd, collection)
@@ -165,6 +197,8 @@ class Snapshots:
         )
 
     async def open(self, collection: Collection, record: SnapshotRecord) -> Snapshot:
+        if collection.annotates:
+            await self._await_resumed_purges(collection)
         return Snapshot(
             collection=collection.name,
             uid=collection.uid,
@@ -255,6 +289,8 @@ class Snapshots:
 
     async def partitions(self, snapshot: Snapshot) -> list[PartitionRef]:
         """Where the snapshot's rows are now. Files that are later replaced stay for half a minute."""
+        if snapshot.joined:
+            return await self._joined_partitions(snapshot)
         uid, count = snapshot.uid, len(snapshot.rows)
         reads = (await self._etcd.txn((), [HEADS.read(uid), SNAPSHOTS.read(f"{uid}/{snapshot.name}")])).reads
         head = HEADS.one(reads[0])
@@ -283,6 +319,26 @@ class Snapshots:
             ops += [PINS.put(f"{key}/{job}", job), LAST_JOBS.put(key, job)]
         return when, ops
 
+    async def _joined_partitions(self, snapshot: Snapshot) -> list[PartitionRef]:
+        located = [await self.partitions(each) for each in snapshot.joined]
+        own, *names = names_of({each.collection: each.schema for each in snapshot.joined}).values()
+        # A column of the parent's that has another name here is read as an annotation's is.
+        renamed = {name: stored for name, stored in own.items() if name != stored}
+        others = [each for each in zip(located, [renamed, *names], strict=True) if each[1]]
+
+        async def build() -> list[list[PartitionRef]]:
+            return [await asyncio.to_thread(with_joins, located[0], others, snapshot.schema), *located]
+
+        return (await self._joins.get(tuple(map(id, located)), build))[0]  # it keeps those lists alive
+
+    async def _await_resumed_purges(self, annotation: Collection) -> None:
+        """A restore hides an unfinished purge's rows at once, but their entries take a search."""
+        restore, identity = await RESTORE.get(self._etcd, ""), Identity.of(annotation)
+        for each in await PURGES.scan(self._etcd) if restore else ():
+            is_resumed = restore and each.created <= restore.revision and each.record.info.state == "erasing"
+            if is_resumed and identity.columns_naming(each.record.info.collection, each.record.owner):
+                raise Unavailable(f"since the restore, a purge has yet to reach {annotation.name!r}")
+
     async def _with_wide_schema_aside(
         self, uid: str, record: SnapshotRecord, schema: Schema
     ) -> SnapshotRecord:
@@ -309,6 +365,13 @@ class Snapshots:
             return records.decode(bytes(await self._blobs.read(manifest_name(uid, epoch))), Manifest)
 
         return await self._manifests.get((uid, epoch), read)
+
+
+def _joining(own: Snapshot, others: list[Snapshot]) -> Snapshot:
+    if not others:
+        return own
+    schema = joined_schema({each.collection: each.schema for each in (own, *others)})
+    return msgspec.structs.replace(own, schema=schema, joined=(own, *others))
 
 
 def _record(

@@ -33,6 +33,7 @@ from medoid.coordinator.http.meaning import collection_to_change, is_untimed
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import Guard, rows_to_skip, stream_parquet, stream_tables
+from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest, Error, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.wire import UNREADABLE
@@ -119,6 +120,8 @@ class _Handlers:
     async def create_collection(self, call: Call) -> api.CollectionInfo:
         """Create a collection, which the caller's team then owns."""
         call.means(f"{DROPPED.prefix}{call.body.name}/")
+        if call.body.annotates:
+            await require_finished(self._data.context, "an annotation")
         return await self._info(await self._data.collections.create(_named(call), call.caller.team))
 
     async def list_collections(self, _: Call) -> list[api.CollectionInfo]:
@@ -163,7 +166,7 @@ class _Handlers:
                 ) from None
             if 8 * len(rows) * len({name for row in rows for name in row}) > MAX_UNFOLDED_BYTES:
                 raise TooLarge("these rows have too many attributes between them: send fewer at a time")
-            return check_rows(from_json_rows(rows), schema)
+            return check_rows(from_json_rows(rows, bool(schema.dim)), schema)
 
         check: Check = ArrowRows(body, write.id_column, write.vector_column) if is_arrow else check_json
 
@@ -227,7 +230,7 @@ class _Handlers:
         record = await self._data.snapshots.create(
             collection, request.name, request.partial, request.request_id, call.caller.team
         )
-        if request.name and record.rows:
+        if request.name and record.rows and not collection.annotates:
             try:
                 await self._prepare(await self._data.snapshots.open(collection, record))
             except Error as error:  # the snapshot stands, so this is no refusal
@@ -344,6 +347,7 @@ class _Handlers:
             ticket=await self._data.clock.now(),
             request_window=self._data.context.config.request_ttl,
             id_columns=collection.id_columns,
+            annotates=collection.annotates.name if collection.annotates else None,
         )
 
     async def _snapshot_info(self, collection: Collection, record: SnapshotRecord) -> api.SnapshotInfo:

@@ -12,7 +12,7 @@ from aiohttp import web
 from medoid.api.jobs import JobInfo, Result, Submit
 from medoid.api.results import outline_of, read_result, reissued, rescored, with_public_names
 from medoid.api.verdicts import VERDICTS_KEY
-from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob
+from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob, snapshot_keys
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.http.allowance import DOWNLOADS
@@ -44,6 +44,8 @@ class Waiting(msgspec.Struct, forbid_unknown_fields=True):
 class Describing(msgspec.Struct, forbid_unknown_fields=True):
     snapshot: str | None = None
     partial: bool = False
+    with_: str = msgspec.field(default="", name="with")
+    """Annotations, with commas between them."""
 
 
 class Fetching(msgspec.Struct, forbid_unknown_fields=True):
@@ -97,6 +99,8 @@ class JobRoutes:
 
     async def _submit(self, call: Call) -> JobInfo:
         """Start a job. Once this returns, the job survives any restart."""
+        if call.body.save_as and call.caller.role == "read":
+            raise Forbidden("--save-as makes an annotation, so it needs a token with the role write")
         uid = call.uid
         if call.fence and not uid:
             uid = (await collection_to_change(self._data, call, call.body.collection, None)).record.uid
@@ -168,7 +172,7 @@ class JobRoutes:
     async def _assignments(self, call: Call) -> web.StreamResponse:
         """Each point's representative and its similarity to it, as JSON lines or Arrow."""
         record = await self._own(call, needs_picks=True)
-        watch = PurgeWatch.of_snapshot(self._data, record.collection_uid, record.info.snapshot)
+        watch = PurgeWatch.of_snapshots(self._data, snapshot_keys(record))
         async with self._stored(record, call) as (stored, _):
             outputs = await self._on_picks("assign", record, decode_table(stored), ())
         del stored  # the stream may last long
@@ -182,6 +186,8 @@ class JobRoutes:
         snapshot = await self._data.snapshots.take(
             call.path["collection"], call.query.snapshot, call.query.partial, call.uid, call.caller.team
         )
+        names = list(filter(None, call.query.with_.split(",")))
+        snapshot = await self._data.snapshots.annotated(snapshot, names, call.query.partial, call.caller.team)
         return await self._executor.describe(call.caller.team, snapshot)
 
     async def _as_of_now(self, record: JobRecord, stored: pa.Buffer) -> pa.Buffer:

@@ -10,6 +10,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Mapping
 from functools import partial
 
 import msgspec
+import pyarrow as pa
 
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.context import Context
@@ -67,6 +68,11 @@ class Executor:
     async def describe(self, team: str, snapshot: Snapshot) -> Description:
         (output,) = await self._all(team, "describe", snapshot)
         return msgspec.msgpack.decode(output.report, type=Description)
+
+    async def ids(self, team: str, snapshot: Snapshot, where: str) -> pa.Array:
+        """Of the rows that pass the filter."""
+        (output,) = [each async for each in self.stream(team, "ids", snapshot, Request(where=where), {})]
+        return output.table.column(0).combine_chunks()
 
     async def stream(
         self,

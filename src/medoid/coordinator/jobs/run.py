@@ -15,7 +15,16 @@ from medoid.api.jobs import Failure, JobInfo, StageTrace
 from medoid.api.results import outline_of, reissued, rescored, result_table
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare
-from medoid.catalog.jobs import REASON, ROWS, JobCatalog, JobRecord, driven_by, job_blob, unpinning
+from medoid.catalog.jobs import (
+    REASON,
+    ROWS,
+    JobCatalog,
+    JobRecord,
+    driven_by,
+    job_blob,
+    still_running,
+    unpinning,
+)
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
@@ -24,6 +33,7 @@ from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REFUSED, Requests
+from medoid.coordinator.jobs.saving import save
 from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable, is_shortage
 from medoid.jobs import parameter
 from medoid.jobs.kinds import kind_named, resolve
@@ -31,10 +41,13 @@ from medoid.jobs.match.against import AGAINST
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 _CLOCK_LAG = 5.0  # seconds by which a coordinator's copy of the cluster's clock may trail
+_PICKS = "picks"  # among a job's files, while it saves
+_ENTRY_BYTES = 40
 _LONGEST_FAILURE = 1000  # characters in a job's record
 
 
@@ -59,6 +72,7 @@ async def end_job(
     )
     unpin = unpinning(record)
     useless = [BLOBS.delete(job_blob(info, name)) for name in record.attachments if error]
+    useless += [BLOBS.delete(job_blob(info, _PICKS))] if info.save_as else []
     if info.options:
         useless += [BLOBS.delete_under(job_blob(info, start)) for start in [AGAINST, *[ROWS] * bool(error)]]
     async with data.blobs.staged(files) as (in_time, named):
@@ -136,7 +150,7 @@ class Run:
         limit = record.timeout and record.timeout - age(record, self._data.clock.time.now, self._sealing)
         try:
             async with asyncio.timeout(limit):
-                result = encode_table(await self._patiently(self._compute))
+                result = encode_table(await self._answer())
                 await self._patiently(lambda: self._data.quota.reserve(record.info.team, jobs=len(result)))
                 await self._patiently(lambda: end_job(self._catalog, self._data, record, result))
         except TimeoutError:
@@ -156,6 +170,40 @@ class Run:
         if error:
             with contextlib.suppress(Unavailable):  # the record then says "running", and the job runs again
                 await end_job(self._catalog, self._data, record, error, when)
+
+    async def _answer(self) -> pa.Table:
+        table, info = await self._patiently(self._compute), self._record.info
+        if info.save_as:
+            await self._patiently(lambda: self._save(table))
+        return (
+            reissued(table, reads=info.reads or [], seconds=self.info.seconds)
+            if info.reads or info.save_as
+            else table
+        )
+
+    async def _save(self, picks: pa.Table) -> None:
+        record, blobs = self._record, self._data.blobs
+        lists = {name: job_blob(record.info, name) for name in record.attachments}
+        lists["ids"] = job_blob(record.info, _PICKS)
+        async with blobs.staged({lists["ids"]: encode_table(pa.table({ID: picks.column(0)}))}) as (
+            when,
+            named,
+        ):
+            await self._data.context.etcd.txn(
+                [*when, *still_running(record.info), BLOBS.absent(lists["ids"])], named
+            )
+        snapshot = await self._data.snapshots.of_job(record)
+        job = Job(
+            kind="verdicts",
+            request=resolve(outline_of(picks).request, "verdicts", snapshot.schema),
+            schema=snapshot.schema,
+            rows=snapshot.rows,
+            attachments=record.attachments | {"ids": len(picks)},
+        )
+        size = _ENTRY_BYTES * outline_of(picks).points // len(job.rows)
+        async with self._executor.execute(self._work(job, snapshot, lists, "-verdicts")) as execution:
+            self._execution, self._obstacle = execution, None
+            await save(self._data, record, execution, lambda _: size)
 
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
         """Wait out a while in which the catalog or the files cannot be reached."""

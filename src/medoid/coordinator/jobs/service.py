@@ -9,6 +9,7 @@ import random
 import secrets
 import time
 from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
@@ -21,7 +22,16 @@ from medoid.api.operations import Gauge, Health
 from medoid.api.results import as_json, json_digest, list_digest
 from medoid.api.verdicts import SubmitVerdicts
 from medoid.catalog.data import SNAPSHOTS
-from medoid.catalog.jobs import DELETED_JOBS, JOBS, REQUEST, JobCatalog, JobRecord, driving, job_blob
+from medoid.catalog.jobs import (
+    DELETED_JOBS,
+    JOBS,
+    REQUEST,
+    JobCatalog,
+    JobRecord,
+    driving,
+    job_blob,
+    snapshot_keys,
+)
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
@@ -32,6 +42,7 @@ from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
+from medoid.coordinator.jobs.saving import left_over
 from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, take_against
 from medoid.coordinator.jobs.verdict_run import VerdictRun
 from medoid.coordinator.upgrade import require_finished
@@ -43,6 +54,7 @@ from medoid.jobs.plan import ALGORITHM_VERSION, largest_sure_stage
 from medoid.jobs.request import ID_LISTS, Request
 from medoid.jobs.tasks import Job
 from medoid.net.wire import Rpc
+from medoid.rows.annotating import names_of
 from medoid.rows.filters import all_of
 from medoid.rows.ids import cast_ids
 from medoid.rows.ipc import encode_table
@@ -84,8 +96,8 @@ class Jobs:
     async def submit(self, message: Submit | SubmitVerdicts, team: str, uid: str | None = None) -> JobInfo:
         """With `uid`, only on that collection."""
         asked, own = (message, None) if isinstance(message, Submit) else (common_part(message), message)
-        if own:
-            await require_finished(self._context, f"a {own.kind} job")
+        if own or asked.with_ or asked.save_as or asked.given_where:
+            await require_finished(self._context, f"a {own.kind} job" if own else "a job with these options")
         if asked.k and asked.ids is not None:
             raise BadRequest("give k to select or ids to score, not both")
         job, submitted = asked.job or secrets.token_hex(8), time.time()
@@ -124,11 +136,11 @@ class Jobs:
 
     async def as_of_now(self, records: list[JobRecord]) -> list[JobRecord]:
         """With `repeatable` read off their snapshots, so that whatever removes one need not find its jobs."""
-        needed = {each.snapshot_key for each in records if each.info.state == "done"}
+        needed = {key for each in records if each.info.state == "done" for key in snapshot_keys(each)}
         gone = needed - {each.key for each in await SNAPSHOTS.get_many(self._context.etcd, list(needed))}
         return [
             replace(each, info=replace(each.info, repeatable=False))
-            if each.info.state == "done" and each.snapshot_key in gone
+            if each.info.state == "done" and gone.intersection(snapshot_keys(each))
             else each
             for each in records
         ]
@@ -173,13 +185,15 @@ class Jobs:
 
     async def keep(self, record: JobRecord) -> JobInfo:
         if record.info.options:
-            raise BadRequest(f"a {record.info.kind} job cannot be kept: write its rows with --out")
+            raise BadRequest(f"a {record.info.kind} job cannot be kept: use --out or --save-as")
         while not (stored := await self._ended(record)).record.info.kept:
             if stored.record.info.state != "done":
                 raise Conflict(
                     f"the job {stored.key!r} has no result to keep: it was {stored.record.info.state}"
                 )
-            await self._data.snapshots.of_job(stored.record)
+            snapshot = await self._data.snapshots.of_job(stored.record)
+            if snapshot.joined:
+                _check_own_columns((await self.requests.whole(stored.record)).columns, snapshot)
             await self.catalog.keep(stored)
         return await self.shown(stored.record)
 
@@ -279,11 +293,22 @@ class Jobs:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
         as_of = self._context.etcd.revision
         snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid, team)
+        if not snapshot.schema.dim:
+            raise BadRequest(f"{asked.collection!r} is an annotation: run the job on its parent, with --with")
+        names = [asked.with_] if isinstance(asked.with_, str) else asked.with_ or []
+        snapshot = await self._data.snapshots.annotated(snapshot, names, asked.partial, team)
+        # A copy of this request may have been accepted meanwhile, and have made the annotation.
+        if asked.save_as and not await self._may_save(job, asked.save_as, team):
+            return None
         kind, own_info = (own.kind, own_fields(own, snapshot)) if own else (asked.kind, {})
         against = await take_against(self._data.snapshots, own, snapshot, team)
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
         several = await asyncio.to_thread(_several, asked, snapshot)
+        if isinstance(asked.given_where, str):
+            several.setdefault("given", []).append(
+                await self._executor.ids(team, snapshot, asked.given_where)
+            )
         request = accept(Request(**fields), kind, snapshot.schema, several)
         for ids, refusal in id_lists.that_must_match(request, several):
             collection = (await self._data.collections.get(asked.collection, snapshot.uid)).record
@@ -293,6 +318,7 @@ class Jobs:
         if request.group_parameters:  # release 0.4.0 could not read the job's record
             await require_finished(self._context, "a job with --group-parameters")
         outline, long_request = set_aside(request)
+        annotations = snapshot.joined[1:]
         info = JobInfo(
             job=job,
             kind=kind,
@@ -303,7 +329,12 @@ class Jobs:
             state="running",
             submitted=submitted,
             seconds=0,
-            reads=[each.cited_as("against") for each in against] or msgspec.UNSET,
+            reads=[
+                *(each.cited_as("with") for each in annotations),
+                *(each.cited_as("against") for each in against),
+            ]
+            or msgspec.UNSET,
+            save_as=asked.save_as,
             **own_info,
         )
         files = {job_blob(info, name): encode_table(pa.table({ID: ids})) for name, (ids, _) in lists.items()}
@@ -313,6 +344,7 @@ class Jobs:
         contents = await asyncio.to_thread(_contents, lists)
         # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
         rows, picking = (snapshot.uid, snapshot.epoch, snapshot.digest), replace(request, columns=())
+        contents |= {each.uid: digest_of(each.epoch, each.digest) for each in annotations}
         record = JobRecord(
             info=info,
             submission=submission,
@@ -341,12 +373,21 @@ class Jobs:
                 options=info.options or {},
             ),
         )
-        exists, pin = self._data.snapshots.pin([snapshot, *against], job, as_of)
+        exists, pin = self._data.snapshots.pin([snapshot, *annotations, *against], job, as_of)
         async with self._data.blobs.staged(files) as (in_time, named):
             lease = self._context.lease.id  # claimed at once, or another would take it for an orphan
             claim = [driving(job, self._context.config.url, lease)] if lease else []
             created = await self.catalog.create(record, exists + in_time, pin + named + claim)
         return record if created else None
+
+    async def _may_save(self, job: str, name: str, team: str) -> bool:
+        try:
+            await left_over(self._data, name, team)
+        except Conflict:
+            if not await self.catalog.get(job):
+                raise
+            return False
+        return True
 
     async def _check_memory(self, record: JobRecord, job: Job) -> None:
         try:
@@ -363,6 +404,16 @@ class Jobs:
                 self.catalog, self._data, self._executor, self.requests, record, sealing
             )
             run.task.add_done_callback(lambda _: self._runs.pop(job))
+
+
+def _check_own_columns(columns: Sequence[str], snapshot: Snapshot) -> None:
+    """A backup has a kept result among its collection's files, where no purge of an annotation looks."""
+    _, *others = names_of({each.collection: each.schema for each in snapshot.joined}).values()
+    for column in (column for column in columns for names in others if column in names):
+        raise BadRequest(
+            f"a kept result cannot hold {column!r}, which is an annotation's: run the job without that "
+            "column and keep it, and `medoid jobs result --columns` will give the column"
+        )
 
 
 def _submission(asked: Submit, team: str) -> str:

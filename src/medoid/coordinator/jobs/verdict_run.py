@@ -10,11 +10,12 @@ import pyarrow as pa
 from medoid.api.verdicts import VERDICTS_KEY, Verdicts
 from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS, File
-from medoid.catalog.jobs import job_blob, part_name, still_running
+from medoid.catalog.jobs import ROWS, job_blob, part_name, still_running
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import STUCK_SECONDS
 from medoid.coordinator.jobs.run import Run
+from medoid.coordinator.jobs.saving import save
 from medoid.errors import BadRequest, Unavailable
 from medoid.jobs.kinds import kind_named
 from medoid.jobs.match import against
@@ -22,13 +23,15 @@ from medoid.jobs.plan import largest_sure_stage
 from medoid.jobs.request import Request
 from medoid.jobs.tasks import Job
 from medoid.protocol.outputs import Slices
-from medoid.protocol.storing import STORE, Store
+from medoid.protocol.storing import STORE, WITHIN, Store
 
-_STORED_WITHIN = 600  # seconds; a node that is silent is given up long before
 _LOOK_EVERY = 0.05
 
 
 class VerdictRun(Run):
+    async def _answer(self) -> pa.Table:
+        return await self._patiently(self._compute)
+
     async def _compute(self) -> pa.Table:
         record, info = self._record, self._record.info
         snapshot = await self._data.snapshots.of_job(record)
@@ -102,9 +105,7 @@ class VerdictRun(Run):
                 return True
             async with data.clock.stamp() as stamp:
                 order = Store(output, data.clock.new_name("blob"), stamp, data.replicas.targets())
-                kept = await data.context.peers.call(
-                    output.wanted[0].holder, STORE, order, (), _STORED_WITHIN
-                )
+                kept = await data.context.peers.call(output.wanted[0].holder, STORE, order, (), WITHIN)
                 if kept is None:
                     return False
                 await data.quota.reserve(info.team, jobs=kept.size)
@@ -118,4 +119,9 @@ class VerdictRun(Run):
         work = self._work(job, snapshot, {name: job_blob(info, name) for name in job.attachments}, part)
         async with self._executor.execute(work) as execution:
             self._execution, self._obstacle = execution, None
-            return await execution.hand_over(store)
+            reports = await execution.hand_over(store)
+            if info.save_as and not part:
+                files = await BLOBS.scan(data.context.etcd, job_blob(info, ROWS))
+                sizes = dict(enumerate(each.record.size for each in files))
+                await save(data, self._record, execution, lambda index: sizes.get(index, 0))
+            return reports

@@ -103,7 +103,9 @@ class Erasure:
                 await jobs.erase({job: reach.gone[job]}, kept=True, when=[BLOBS.unchanged(result)])
             else:
                 async with self._data.blobs.staged({result.key: rest}) as (in_time, named):
-                    await jobs.mark_unrepeatable(job, [BLOBS.unchanged(result), *in_time], named)
+                    await jobs.mark_unrepeatable(
+                        job, [BLOBS.unchanged(result), SNAPSHOTS.absent(reach.gone[job]), *in_time], named
+                    )
         for blob, content in reach.lists:
             async with self._data.blobs.staged({blob.key: content}) as (in_time, named):
                 await self._etcd.txn([BLOBS.unchanged(blob), *in_time], named)

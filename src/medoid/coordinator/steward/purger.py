@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from medoid.api.operations import some_of
-from medoid.api.purges import PurgeInfo
+from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
@@ -19,6 +19,7 @@ from medoid.coordinator import upgrade
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import former_purges, new_purge
+from medoid.coordinator.steward.entries import Entries
 from medoid.coordinator.steward.erasure import Erasure
 from medoid.coordinator.steward.held import Held, HeldFiles
 from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
@@ -95,7 +96,8 @@ class Purger:
         await self._count_formers(reach, purge, wanted, holds)
         live = {stored.record.uid for stored in await COLLECTIONS.scan(self._etcd)}
         reach.unsearched += strangers(purge, math.inf, holds, live).difference(reach.unsearched)
-        return reach.told(replace(purge.info, state="dry-run"))
+        annotations = sorted(await Entries(self._data, wanted, holds).names(purge))[:MOST_NAMED]
+        return reach.told(replace(purge.info, state="dry-run", annotations=annotations))
 
     async def _count_formers(self, reach: Reach, purge: Purge, wanted: pa.Table, holds: list[Held]) -> None:
         """Add what the backups have of earlier collections of its name."""
@@ -153,4 +155,6 @@ class Purger:
         reach = await look.take(self._stocktaker, holds)
         if purge.is_uncounted:
             await self._count_formers(reach, purge, wanted, holds)
-        return await Erasure(self._data, stored, reach).step()
+        if not (purge.erased or reach.snapshots):
+            stored, reach.in_annotations = await Entries(self._data, wanted, holds).step(stored)
+        return await Erasure(self._data, stored, reach).step() or stored.record != purge

@@ -79,12 +79,13 @@ class Reach:
     """The backups that have the rows in an earlier collection of this name."""
     unsearched: list[str] = field(default_factory=list)
     """Other backups that may hold the rows."""
+    in_annotations: bool = False
 
     @property
     def in_catalog(self) -> bool:
         """Whether the catalog still lists anything with the rows."""
         of_jobs = self.results, self.refusals, self.kept, self.lists
-        return any([self.segments.files, self.snapshots, self.frames, *of_jobs])
+        return any([self.segments.files, self.snapshots, self.frames, self.in_annotations, *of_jobs])
 
     def told(self, info: PurgeInfo) -> PurgeInfo:
         names = [each.record.name for each in self.snapshots]
@@ -224,7 +225,7 @@ class Look:
             elif not info.kept:
                 (reach.refusals if info.state == "refused" else reach.results).append(job)
             elif result := blobs.get(job_blob(info, "result")):
-                for rest in (await self._in_blob(result.record)).values():
+                for rest in (await self._in_blob(result.record, is_own=is_own)).values():
                     reach.kept[job] = result, rest
             else:  # it has ended since the blobs were read
                 raise Unavailable(f"the result of job {job} has yet to be searched")
@@ -259,16 +260,20 @@ class Look:
         since = held.label.purges.get(self._purge.key, Since(self._purge.through, []))
         names = sorted(held.files.difference(self._clean, since.results))
         for layout in (name for name in names if "-layout-" in name):
-            content = await self._data.replicas.read(await identify(context, layout, places.get(layout, ())))
-            found = await self._search(places.moved_layout(_layout_of(held, content)), since.through)
+            found = await self._search(await layout_in(self._data, held, layout, places), since.through)
         # No snapshot of a dropped collection is left to ask, but none had rows that the segments lack.
         retires = bool(found.files) or not self._purge.part_of
         for name in (name for name in names if "-blob-" in name):
             blobs |= await self._in_blob(await identify(context, name, places.get(name, ())), retires)
         return InBackup(held, layout, found, blobs)
 
-    async def _in_blob(self, file: File, retires: bool = True) -> dict[str, pa.Buffer | None]:
-        """Nothing, if a job's file may stay as it is. Else, under its name, what may stay of it."""
+    async def _in_blob(
+        self, file: File, retires: bool = True, is_own: bool = True
+    ) -> dict[str, pa.Buffer | None]:
+        """Nothing, if a job's file may stay as it is. Else, under its name, what may stay of it.
+
+        A kept job that only read the collection, as an annotation, has none of its values.
+        """
         if file.name in self._clean:
             return {}
         content = await self._data.replicas.read(file)
@@ -281,7 +286,7 @@ class Look:
                     return {file.name: rest}
             elif self._staying.get(result.snapshot) != result.snapshot_digest:
                 named = pc.is_in(self._wanted[ID], table.column(0).combine_chunks()).to_numpy()
-                if named.any():
+                if named.any() and is_own:
                     self._reach.matched |= named
                     return {file.name: None}
                 if retires and result.repeatable:
@@ -290,10 +295,12 @@ class Look:
         return {}
 
 
-def _layout_of(held: Held, content: memoryview) -> Layout:
+async def layout_in(data: Data, held: Held, name: str, places: Whereabouts) -> Layout:
+    """A backup's, with its files where they are now."""
+    content = await data.replicas.read(await identify(data.context, name, places.get(name, ())))
     layout = decode_layout(bytes(content))
     if {each.file.name for each, _ in layout.stored()} != {
         name for name in held.files if "-segment-" in name
     }:
         raise Unavailable("another file has taken the place of its layout")
-    return layout
+    return places.moved_layout(layout)

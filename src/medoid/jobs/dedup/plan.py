@@ -25,6 +25,7 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 REGION_ROWS = 4_096
 """At least. Smaller regions would be quicker, but more copies would lie across their borders."""
 _LEAST_REGIONS = 8  # with fewer, nearly every row would visit nearly all
+_SMALL_PIECE = 8 << 10
 _PRODUCTS = 3e11  # a second
 _MAP = Pull("map", (0, 1), name="map")
 _encode = msgspec.msgpack.encode
@@ -97,7 +98,9 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
         )
 
     if "route" not in reports:
-        return on_shares(job, "route", 1, scan, 4 + 2 * atlas.VISITS, _seconds(job, regions))
+        # Outputs that join may take a second hop, which pays only if the pieces are small.
+        joins = share_bytes(job, sum(loads)) < _SMALL_PIECE * len(loads) * len(job.rows)
+        return on_shares(job, "route", 1, scan, 4 + 2 * atlas.VISITS, _seconds(job, regions), joins)
     if "probe" not in reports:
         return on_shares(job, "probe", 2, scan, 4, _seconds(job, piles.PROBES))
     if "cover" not in reports:

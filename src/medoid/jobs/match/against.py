@@ -55,7 +55,11 @@ def joined(pieces: list[pa.Table]) -> pa.Table:
 
 
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
-    return None if reports else on_shares(job, "against", 0, Task(index=0), 3, 1e-9 * job.schema.dim)
+    return (
+        None
+        if reports
+        else on_shares(job, "against", 0, Task(index=0), 3, 1e-9 * job.schema.dim, joins=False)
+    )
 
 
 def _run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:

@@ -31,7 +31,12 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     if "match" not in reports:
         dim, others = job.schema.dim, sum(job.attachments.values())
         memory = exact.cover_bytes(max(job.rows), min(others, _block_rows(job)), dim) + 3 * _BLOCK_BYTES
-        task = Task(index=0, attachments=tuple(sorted(job.attachments)), memory=memory)
+        task = Task(
+            index=0,
+            attachments=tuple(sorted(job.attachments)),
+            memory=memory,
+            filtered=bool(job.request.where),
+        )
         return on_shares(job, "match", 1, task, 5, (others + 1_000) * dim / 3.6e11)
     level = sum(name.startswith("gather") for name in reports)
     last = f"gather-{level}" if level else "match"

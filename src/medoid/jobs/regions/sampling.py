@@ -14,7 +14,9 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.placement import gather
 
 
-def on_shares(job: Job, name: str, round: int, task: Task, copies: float, seconds_a_row: float) -> Stage:
+def on_shares(
+    job: Job, name: str, round: int, task: Task, copies: float, seconds_a_row: float, joins: bool = True
+) -> Stage:
     """That task on each partition, with more memory for so many copies of its share."""
     tasks = (
         msgspec.structs.replace(
@@ -26,12 +28,12 @@ def on_shares(job: Job, name: str, round: int, task: Task, copies: float, second
         )
         for partition, rows in enumerate(job.rows)
     )
-    return Stage(name=name, round=round, tasks=tuple(tasks))
+    return Stage(name=name, round=round, tasks=tuple(tasks), joins=joins)
 
 
 def next_stage(job: Job, reports: Reports, size_for: Callable[[int], int]) -> Stage | None:
     if job.request.where and "count" not in reports:
-        return on_shares(job, "count", 0, Task(index=0), 2, 3e-8)
+        return on_shares(job, "count", 0, Task(index=0, filtered=True), 2, 3e-8)
     if "sample" in reports:
         return None
     eligible.check_matched(job, found := points(job, reports))
@@ -59,7 +61,8 @@ def _draws(job: Job, numbers: np.ndarray) -> np.ndarray:
 
 
 def count(job: Job, task: Task, inputs: Inputs) -> Output:
-    return Output(pa.table({}), msgspec.msgpack.encode(int(eligible.counted(job, inputs).sum())))
+    report = msgspec.msgpack.encode(int(eligible.counted(job, inputs).sum()))
+    return Output(pa.table({ROW: np.empty(0, np.int64)}), report, np.zeros(2, np.int64))
 
 
 def sample(job: Job, task: Task, rows: pa.Table) -> Output:

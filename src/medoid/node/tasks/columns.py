@@ -24,4 +24,5 @@ def attribute_bytes(partition: PartitionRef | None) -> int:
     schema = partition.schema
     vectors = partition.rows * schema.dim * ARROW_TYPES[schema.vector_type].byte_width
     texts = max(partition.size - vectors, 0) if "string" in schema.attributes.values() else 0
-    return texts + 8 * partition.rows * len(schema.attributes)
+    entries = sum(2 * join.size for join in partition.joins if join.names.keys() & schema.attributes.keys())
+    return texts + entries + 8 * partition.rows * len(schema.attributes)

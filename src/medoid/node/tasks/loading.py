@@ -11,8 +11,10 @@ from medoid.errors import Unavailable
 from medoid.jobs.bundles import AT_ONCE, Read, Sieve
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
+from medoid.protocol.annotations import fetch_entries
 from medoid.protocol.files import PartitionRef, Piece
 from medoid.rows.placement import TOPS, Span
+from medoid.rows.schema import HASH, ID
 from medoid.storage.live import Live
 
 T = TypeVar("T")
@@ -27,9 +29,12 @@ class Loader:
         self._reading = Reading(shelf, partitions.schema.arrow().names)
         self._loop = asyncio.get_running_loop()
         self._has_all = False
+        self._fill: Callable[[pa.Table], pa.Table] | None = None
 
     async def run(self, work: Callable[[Read], Awaitable[T]]) -> T:
         """What `work` makes of the shares in a thread, which must be a copy. After damage it starts over."""
+        if self._partitions.joins:
+            self._fill = await fetch_entries(self._shelf.peers, self._partitions)
 
         async def attempt() -> T:
             files = {file for piece in self._partitions.pieces for file in piece.segments}
@@ -61,7 +66,10 @@ class Loader:
     def _table(
         self, live: Live, columns: list[str] | None = None, rows: np.ndarray | None = None
     ) -> pa.Table:
-        return live.table(self._partitions.schema, columns, rows)
+        if not self._fill:
+            return live.table(self._partitions.schema, columns, rows)
+        wanted = None if columns is None else [ID, HASH, *columns]
+        return self._fill(live.table(self._partitions.schema, wanted, rows))
 
     def _pieces(self, some: range) -> list[Piece]:
         """Cut down to those partitions. They may have been split since the snapshot."""

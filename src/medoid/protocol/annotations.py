@@ -1,0 +1,51 @@
+"""Fetching the entries that annotations have for a partition, and finding those that name purged rows."""
+
+from collections.abc import Callable
+
+import msgspec
+import pyarrow as pa
+
+from medoid.net.loops import all_of
+from medoid.net.peers import Peers
+from medoid.net.wire import Rpc
+from medoid.protocol.fetching import fetch_rows
+from medoid.protocol.files import FileRef, Join, PartitionRef, Rows
+from medoid.rows.annotating import filled
+from medoid.rows.schema import Schema
+
+
+class Naming(msgspec.Struct, frozen=True):
+    """The versions, live or not, that have one of the bulk's IDs in one of these columns."""
+
+    segment: FileRef
+    columns: list[str]
+    most: int
+
+
+NAMING = Rpc("files.naming", Naming, type(None))
+"""The reply's bulk has their IDs."""
+
+
+async def fetch_entries(peers: Peers, partition: PartitionRef) -> Callable[[pa.Table], pa.Table]:
+    """Returns what fills in the annotations' columns, in any table with the partition's IDs and hashes."""
+    schema = partition.schema
+    needed = [
+        join for join in partition.joins if join.pieces and join.names.keys() & schema.attributes.keys()
+    ]
+
+    async def fetch(join: Join) -> pa.Table:
+        kinds = {
+            own: schema.attributes[name] for name, own in join.names.items() if name in schema.attributes
+        }
+        shape = Schema(dim=0, id_type=schema.id_type, attributes=kinds)
+        return (
+            await fetch_rows(peers, [Rows(piece, join.epoch, shape) for piece in join.pieces])
+        ).combine_chunks()
+
+    def fill(rows: pa.Table) -> pa.Table:
+        for join, entries in zip(needed, tables, strict=True):
+            rows = filled(rows, entries, join.names)
+        return rows
+
+    tables = await all_of(map(fetch, needed)) if needed else []
+    return fill

@@ -1,0 +1,72 @@
+"""An *annotation* is a collection with no vectors. Its *entries* add columns to its parent's rows."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from medoid.errors import BadRequest
+from medoid.rows.schema import HASH, ID, Schema
+
+REPRESENTATIVE, NEAREST = "representative", "nearest"
+"""The columns whose values are IDs too."""
+
+Names = dict[str, str]
+"""For each name that a job knows a column by, the column's own."""
+
+
+def names_of(schemas: Mapping[str, Schema]) -> dict[str, Names]:
+    """By collection. A name that several have is given to none of them: each gets COLLECTION.NAME."""
+    having = Counter(name for schema in schemas.values() for name in schema.attributes)
+    names = {
+        owner: {(name if having[name] == 1 else f"{owner}.{name}"): name for name in schema.attributes}
+        for owner, schema in schemas.items()
+    }
+    for name, count in Counter(name for own in names.values() for name in own).items():
+        if count > 1:
+            raise BadRequest(f"two of the columns would be named {name!r}")
+    return names
+
+
+def joined_schema(schemas: Mapping[str, Schema]) -> Schema:
+    """The parent's is the first."""
+    columns = sorted(
+        (name, own, owner) for owner, its in names_of(schemas).items() for name, own in its.items()
+    )
+    return replace(
+        next(iter(schemas.values())),
+        attributes={name: schemas[owner].attributes[own] for name, own, owner in columns},
+        origins={name: origin for name, own, owner in columns if (origin := schemas[owner].origins.get(own))},
+    )
+
+
+def filled(rows: pa.Table, entries: pa.Table, names: Names) -> pa.Table:
+    """The rows with their entries' values in those of the named columns that they have. Both are sorted."""
+    wanted = {name: own for name, own in names.items() if name in rows.column_names}
+    if not (wanted and len(rows) and len(entries)):
+        return rows
+    places = _places(rows, entries)
+    for name, own in wanted.items():
+        values = entries[own][places] if isinstance(places, slice) else entries[own].take(places)
+        rows = rows.set_column(rows.column_names.index(name), name, values)
+    return rows
+
+
+def _places(rows: pa.Table, entries: pa.Table) -> pa.Array | slice:
+    """Of each row's entry, or null."""
+    hashes, known = rows[HASH].to_numpy(), entries[HASH].to_numpy()
+    run = slice(first := int(known.searchsorted(hashes[0])), first + len(rows))
+    if entries[ID][run].equals(rows[ID]):
+        return run
+    at = np.minimum(known.searchsorted(hashes), len(known) - 1)
+    places = pa.array(at, mask=known[at] != hashes)
+    # Two texts may share a hash, though two numbers cannot.
+    if (
+        pa.types.is_integer(rows[ID].type)
+        or not pc.any(pc.not_equal(entries[ID].take(places), rows[ID])).as_py()
+    ):
+        return places
+    return pc.index_in(rows[ID], entries[ID].combine_chunks())

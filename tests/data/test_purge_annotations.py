@@ -1,0 +1,125 @@
+"""A purge reaches the entries that name its rows, in any team's annotations and in their backups."""
+
+import pytest
+
+from medoid.coordinator.steward import entries as following
+from medoid.errors import NotFound, Unavailable
+from tests.support.backups import back_up
+from tests.support.cluster import team_client
+from tests.support.purging import NODES, Crowd, holders, lose_catalog_without, refusal
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=3, coordinators=1)
+
+
+@pytest.fixture(autouse=True)
+def no_backup_is_left(cluster):
+    yield
+    cluster.up().transport().request("DELETE", "/v1/catalog/backups")
+
+
+def annotated(cluster, crowd, suffix, client=None):
+    """Its values count as the rows' own bytes."""
+    marks = (client or cluster.client()).collection(crowd.name).annotate(f"{crowd.name}-{suffix}")
+    values = [f"{suffix} of {name[::-1]}" for name in crowd.names]
+    marks.insert(crowd.names, **{suffix: values})
+    for name, value in zip(crowd.names, values, strict=True):
+        crowd.written[name].append(value.encode())
+    return marks
+
+
+def entries(cluster, name, patience=60):
+    client = cluster.client()
+    client._transport.patience = patience
+    annotation = client.collection(name)
+    pieces = annotation.read_rows(annotation.snapshot().name)
+    return {row.pop("$id"): row for piece in pieces for row in piece.to_pylist()}
+
+
+def test_a_purge_reaches_entries_representatives_and_nearest_rows(cluster, steward, tmp_path):
+    crowd, other = Crowd(cluster), Crowd(cluster)
+    labels, dropped = (
+        annotated(cluster, crowd, "label", team_client(cluster)),
+        annotated(cluster, crowd, "old"),
+    )
+    unique, leaks, untouched = (f"{crowd.name}-{suffix}" for suffix in ("unique", "leaks", "untouched"))
+    crowd.points.dedup(0.5, save_as=unique)
+    other.points.match(crowd.name, above=0, save_as=leaks)
+    before = {name: entries(cluster, name) for name in (labels.name, dropped.name, unique, leaks)}
+    kept = crowd.keep(2, with_=labels.name, where="label is not null")
+    heads = {row["representative"] for row in before[unique].values() if not row["kept"]}
+    purged = min((heads & {row["nearest"] for row in before[leaks].values()}) - set(kept.wait().ids))
+    crowd.points.annotate(untouched).insert(["somebody else"], n=[1])
+    spared = cluster.client().collection(untouched).snapshot("v1")
+    labels.delete([purged])  # it lives on in a snapshot
+    back_up(cluster, file := tmp_path / "backup.json")
+    dropped.drop()
+    after = {
+        name: {key: row for key, row in rows.items() if purged not in (key, *row.values())}
+        for name, rows in before.items()
+    }
+
+    assert crowd.points.delete([purged], purge=True, dry_run=True).purges[0].annotations == sorted(before)
+    state = crowd.purge([purged])
+    steward.until()
+    assert (state()["state"], state()["annotations"], crowd.left_of([purged])) == (
+        "done",
+        sorted(before),
+        set(),
+    )
+    assert all(entries(cluster, name) == after[name] for name in (labels.name, unique, leaks))
+    assert cluster.client().collection(untouched).snapshot_info("v1") == spared
+    assert not kept.wait().repeatable
+
+    crowd.restore(file)
+    assert {name: entries(cluster, name) for name in before} == after
+    assert not crowd.left_of([purged])
+
+
+def test_a_restore_serves_no_entry_of_an_unfinished_purge(cluster, steward, tmp_path, monkeypatch):
+    monkeypatch.setattr(following, "MAX_DELETE", 3)  # so that it takes several purges of entries
+    crowd = Crowd(cluster)
+    table = crowd.points.dedup(0.4, save_as=(unique := f"{crowd.name}-unique")).to_arrow()
+    heads = table["representative"].to_pylist()
+    purged = max(heads, key=heads.count)
+    back_up(cluster, file := tmp_path / "backup.json")
+    crowd.purge([purged])
+
+    crowd.restore(file)
+    with pytest.raises(Unavailable, match="a purge has yet to reach"):
+        entries(cluster, unique, patience=0.2)
+    steward.until()
+    assert len(entries(cluster, unique)) == len(heads) - heads.count(purged) < len(heads) - 6
+    assert not crowd.left_of([purged])
+
+
+def test_a_purge_of_entries_leaves_the_rows_and_the_kept_picks(cluster, steward):
+    crowd = Crowd(cluster)
+    labels = annotated(cluster, crowd, "label")
+    kept, plain = (
+        crowd.keep(2, with_=labels.name),
+        crowd.points.submit(2, with_=labels.name, columns=["label"]),
+    )
+    picks = plain.wait().ids
+    message = {"ids": picks, "purge": True}
+    cluster.transport().call("POST", f"/v1/collections/{labels.name}/deletes", message=message)
+    steward.until()
+    assert (crowd.ids(), kept.wait().ids, kept.wait().repeatable) == (set(crowd.names), picks, False)
+    assert not holders(cluster, [crowd.written[pick][-1] for pick in picks], NODES)
+    with pytest.raises(NotFound, match="erased by a purge"):
+        plain.wait()
+
+
+def test_a_released_backup_does_not_bring_entries_back(cluster, steward, tmp_path):
+    crowd = Crowd(cluster)
+    labels = annotated(cluster, crowd, "label")
+    back_up(cluster, file := tmp_path / "backup.json")
+    cluster.transport().request("DELETE", "/v1/catalog/backups")
+    labels.drop()
+    crowd.purge(crowd.names[:1])
+    steward.until()
+    lose_catalog_without(cluster)
+    assert labels.name in refusal(cluster, file).partition("have been purged")[0]
+    cluster.run("catalog", "restore", file, "--skip-lost")
