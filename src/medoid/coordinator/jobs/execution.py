@@ -166,11 +166,12 @@ class Execution:
         reports, failures = dict[int, bytes](), Counter[int]()
 
         async def hand(index: int, stage: str, url: str, report: bytes) -> None:
-            output = Slices(self._work.id, [Slice(output_key(self._work.digest, stage, index), url)])
+            output = Slices(self._work.id, [Slice(output_key(self._digest, stage, index), url)])
             try:
                 async with turns:
-                    if await take(index, output):
-                        reports[index] = report
+                    if not await take(index, output):
+                        raise Unavailable(f"the output of {stage} task {index} is lost again and again")
+                reports[index] = report
             except Unavailable:
                 failures[index] += 1
                 if failures[index] >= _MOST_HANDINGS:

@@ -109,7 +109,8 @@ class VerdictRun(Run):
                 if kept is None:
                     return False
                 await data.quota.reserve(info.team, jobs=kept.size)
-                put = BLOBS.put(blob, File(order.name, kept.size, kept.digest, kept.holders))
+                file = File(order.name, kept.size, kept.digest, kept.holders)
+                put = BLOBS.put(blob, await data.replicas.completed(file, stamp, order.targets))
                 when = [*still_running(info), floor_allows(stamp), BLOBS.absent(blob)]
                 outcome = await data.context.etcd.txn(when, [put], [BLOBS.read(blob)])
             if not (outcome.succeeded or outcome.reads[0]):
