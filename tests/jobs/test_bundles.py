@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from medoid.jobs.kinds import KINDS
 from medoid.coordinator.jobs import bundling, hops
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.placement import Fleet
@@ -121,6 +122,8 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
 
     runs = bundling.Runs(draw.sample([1, 2, 3, 5, 7, 11, 19], 7), 16 if large else 1)
     table, report, trace = await on_one_node(job, tables, runs, tmp_path, draw)
+    if figures := KINDS[kind].figures:
+        report = msgspec.msgpack.encode(figures(job, [report]))
     assert (table, report) == (right.table, right.report)
     assert all(stage.done == stage.tasks for stage in trace)
     assert max(stage.tasks for stage in trace) >= PARTITIONS

@@ -8,6 +8,7 @@ assign   find ... find.end, assign
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.errors import BadRequest
 from medoid.jobs import eligible, lookup, needs, score, strata
@@ -38,6 +39,12 @@ def _assigning(job: Job, reports: Reports) -> Stage | None:
     return _finding(job, reports) or (None if "assign" in reports else score.assign_stage(job, round=2))
 
 
+def _judging(job: Job, reports: Reports) -> Stage | None:
+    if not (stage := _assigning(job, reports)) or stage.name != "assign":
+        return stage
+    return replace(stage, tasks=tuple(replace(each, attachments=tuple(job.attachments)) for each in stage.tasks))
+
+
 def _run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     inputs = strata.labelled(job.request, inputs)
     if sweep := sweep_of(stage_name, (lookup.SWEEP, score.SWEEP)):
@@ -62,4 +69,4 @@ def _verdicts(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
 
 SCORE = Kind(_scoring, _run_task, sure_stages=needs.of_scoring, checkpoints={lookup.OUTPUT.stage})
 ASSIGN = Kind(_assigning, _run_task, checkpoints=SCORE.checkpoints)
-VERDICTS = Kind(_assigning, _verdicts, checkpoints=SCORE.checkpoints)
+VERDICTS = Kind(_judging, _verdicts, checkpoints=SCORE.checkpoints)
