@@ -7,13 +7,13 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from medoid.jobs.kinds import KINDS
 from medoid.coordinator.jobs import bundling, hops
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.jobs import bundles, local, plan
 from medoid.jobs.dedup import plan as dedup
+from medoid.jobs.kinds import KINDS
 from medoid.net.loops import running
 from medoid.node.box.board import Board
 from medoid.node.tasks import cache, runner

@@ -72,7 +72,7 @@ class ExportWriter:
     def __init__(self, sink: Any, schema: Schema, stamp: Stamp, narrows: bool = False) -> None:
         import pyarrow.parquet as pq  # slow to import
 
-        self._names = {ID: stamp.id_column, VECTOR: stamp.vector_column}
+        self._names = {ID: stamp.id_column} | ({VECTOR: stamp.vector_column} if schema.dim else {})
         self._own = [ID, *[VECTOR] * bool(schema.dim), *sorted(schema.attributes)]
         empty = pa.Table.from_batches([], schema.arrow()).select(self._own).rename_columns(self._names)
         origins = {name: origin for name in schema.attributes if (origin := schema.origin(name))}

@@ -159,7 +159,7 @@ class Export:
                 return self._count_again(path)
         # The lock may not reach a run on another machine, whose half-written file must not pass for this one.
         writing = self._drafts / f"{name}.{secrets.token_hex(8)}.tmp"
-        size, counted = min(_GROUP_ROWS, _GROUP_VALUES // self._schema.dim), 0
+        size, counted = min(_GROUP_ROWS, _GROUP_VALUES // max(self._schema.dim, 1)), 0
         for narrows in (True, False):
             with self._unless_stopped():
                 file = pa.OSFile(str(writing), "wb")
@@ -185,7 +185,9 @@ class Export:
             yield
 
     def _count_again(self, path: Path) -> None:
-        names = {self._stamp.id_column: ID, self._stamp.vector_column: VECTOR}
+        names = {self._stamp.id_column: ID} | (
+            {self._stamp.vector_column: VECTOR} if self._schema.dim else {}
+        )
         with reading(str(path)), pq.ParquetFile(path, pre_buffer=False) as file:
             for group in range(file.num_row_groups):
                 rows = file.read_row_group(group).rename_columns(names)

@@ -42,7 +42,9 @@ def _assigning(job: Job, reports: Reports) -> Stage | None:
 def _judging(job: Job, reports: Reports) -> Stage | None:
     if not (stage := _assigning(job, reports)) or stage.name != "assign":
         return stage
-    return replace(stage, tasks=tuple(replace(each, attachments=tuple(job.attachments)) for each in stage.tasks))
+    return replace(
+        stage, tasks=tuple(replace(each, attachments=tuple(job.attachments)) for each in stage.tasks)
+    )
 
 
 def _run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:

@@ -24,7 +24,7 @@ from medoid.protocol.outputs import Slices
 from medoid.protocol.storing import SAVE, WITHIN, Save
 from medoid.protocol.transfers import BatchOrder
 from medoid.rows.annotating import NEAREST, REPRESENTATIVE
-from medoid.rows.schema import AttributeType
+from medoid.rows.schema import AttributeType, IdType
 
 _SOURCE = "job "  # starts the source of such an import
 
@@ -42,9 +42,18 @@ async def left_over(data: Data, name: str, team: str) -> Collection | None:
     raise Conflict(f"collection {name!r} exists already: drop it, or give --save-as another name")
 
 
-async def save(data: Data, record: JobRecord, execution: Execution, size_of: Callable[[int], int]) -> None:
-    """The outputs of the last stage are the rows. `size_of` gives about the bytes of each."""
-    stored = await _annotation(data, record)
+async def save(
+    data: Data,
+    record: JobRecord,
+    execution: Execution,
+    size_of: Callable[[int], int],
+    nearest: IdType | None = None,
+) -> None:
+    """The outputs of the last stage are the rows. `size_of` gives about the bytes of each.
+
+    `nearest` is the type of that column, which only a match has.
+    """
+    stored = await _annotation(data, record, nearest)
     import_id = import_id_of(stored.record, _import_of(record.info))
     # A purge searches the annotations once it has retired the snapshots, so nothing may come after that.
     unpurged = [*still_running(record.info), *map(SNAPSHOTS.exists, snapshot_keys(record))], ()
@@ -70,7 +79,7 @@ async def save(data: Data, record: JobRecord, execution: Execution, size_of: Cal
     await data.imports.finish(stored.record, import_id)  # which passes if another driver has finished it
 
 
-async def _annotation(data: Data, record: JobRecord) -> Stored[Collection]:
+async def _annotation(data: Data, record: JobRecord, nearest: IdType | None) -> Stored[Collection]:
     info, name, begun = record.info, record.info.save_as or "", _import_of(record.info)
     known = await COLLECTIONS.get(data.context.etcd, name)
     if known and known.record.request_id == begun.fingerprint:
@@ -81,10 +90,8 @@ async def _annotation(data: Data, record: JobRecord) -> Stored[Collection]:
     columns: dict[str, AttributeType] = {"similarity": "float64"}
     against = None
     for cited in (each for each in info.reads or () if each.role == "against"):
-        other = (await data.collections.get(cited.collection, cited.uid)).record
-        against, columns[NEAREST] = Relative.of(other), other.schema.id_type
-    if info.kind != "match":
-        columns |= {"kept": "bool", REPRESENTATIVE: parent.schema.id_type}
+        against = Relative.of((await data.collections.get(cited.collection, cited.uid)).record)
+    columns |= {NEAREST: nearest} if nearest else {"kept": "bool", REPRESENTATIVE: parent.schema.id_type}
     new = await data.collections.draft_annotation(
         name, parent, info.team, begun.fingerprint, columns, against
     )

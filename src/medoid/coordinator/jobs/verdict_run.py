@@ -14,6 +14,7 @@ from medoid.catalog.jobs import ROWS, job_blob, part_name, still_running
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import STUCK_SECONDS
+from medoid.coordinator.jobs.execution import Execution
 from medoid.coordinator.jobs.run import Run
 from medoid.coordinator.jobs.saving import save
 from medoid.errors import BadRequest, Unavailable
@@ -24,6 +25,9 @@ from medoid.jobs.request import Request
 from medoid.jobs.tasks import Job
 from medoid.protocol.outputs import Slices
 from medoid.protocol.storing import STORE, WITHIN, Store
+from medoid.rows.annotating import NEAREST
+from medoid.rows.ids import id_type_of
+from medoid.rows.ipc import decode_table
 
 _LOOK_EVERY = 0.05
 
@@ -122,7 +126,14 @@ class VerdictRun(Run):
             self._execution, self._obstacle = execution, None
             reports = await execution.hand_over(store)
             if info.save_as and not part:
-                files = await BLOBS.scan(data.context.etcd, job_blob(info, ROWS))
-                sizes = dict(enumerate(each.record.size for each in files))
-                await save(data, self._record, execution, lambda index: sizes.get(index, 0))
+                await self._save_parts(execution)
             return reports
+
+    async def _save_parts(self, execution: Execution) -> None:
+        info, data, nearest = self._record.info, self._data, None
+        files = await BLOBS.scan(data.context.etcd, job_blob(info, ROWS))
+        sizes = dict(enumerate(each.record.size for each in files))
+        if info.kind == "match":  # the column must be there even if no row is
+            smallest = part_name(min(sizes, key=sizes.__getitem__, default=0))
+            nearest = id_type_of(decode_table(await data.blobs.read(job_blob(info, smallest)))[NEAREST].type)
+        await save(data, self._record, execution, lambda index: sizes.get(index, 0), nearest)
