@@ -33,3 +33,12 @@ They had 3 to 17 leaves of full size, which sent only 2 to 20 candidates for eac
 
 A small k already had a cut, and few pairs to give up. So the first cut is made only from k = 20,000 on, with 560 and 340 pairs, and on the frame's usual axes.
 Fewer axes would save about 3% of the job at 768 dimensions, and could not be shown to be safe. No job of the panel has leaves enough to take this way, and no whole job at k = 50,000 has been compared.
+
+## Time
+
+A whole leaf for k = 50,000, as a share of 0.4.0's CPU time. Both ran at once on one core of a Xeon.
+
+| | 64 dimensions | 768 |
+|---|---|---|
+| VNNI, three runs | 0.81, 0.74, 0.74 | 0.68, 0.67, 0.68 |
+| AVX2, one run | 0.64 | 0.63 |

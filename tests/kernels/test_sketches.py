@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from bench.corpus import Corpus
 from medoid.kernels import search, sketches
 from medoid.kernels._native import KERNELS
 from medoid.kernels.codes import Space
@@ -51,3 +52,8 @@ def test_rows_without_main_axes_and_copies_get_no_sketch():
     noise = np.random.default_rng(1).normal(size=(5000, 256))
     for vectors in noise, noise[np.arange(5000) % 7]:
         assert not sketches.sketched(*encoded(vectors), MANY_PAIRS, 1)[0].sketch
+
+
+def test_the_benchmark_corpus_gets_a_sketch():
+    rows, sites = encoded(Corpus(7000, 768)[np.random.default_rng(2).permutation(7000)])
+    assert sketches.sketched(rows, sites, 5e7, 1)[0].sketch

@@ -20,7 +20,6 @@ from medoid.greedy.shortlist import Effort, hub_rows, possible_hubs, stand_ins
 from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Traced, total
-from medoid.kernels.sketches import sketched
 
 _TRIAL_ROWS, _SERVED_ROWS = 2048, 32
 
@@ -46,9 +45,7 @@ def greedy(
         picks = graph.greedy(demand.weight, demand.loss, k, threads, EXACT).index
     else:
         least = TUNING.least_pairs / max(candidates.pair_cost / 4, 1) / (16 if is_hurried else 1)
-        pairs = len(candidates) * TUNING.shortlist_pairs + 4 * least
-        rows, candidates = sketched(demand.codes, candidates, pairs, threads)
-        picks = _searched(candidates, replace(demand, codes=rows), k, Effort(least, 0, threads), is_hurried)
+        picks = _searched(candidates, demand, k, Effort(least, 0, threads), is_hurried)
     return np.append(picks, np.delete(everything, picks)[: k - len(picks)])
 
 

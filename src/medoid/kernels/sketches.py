@@ -18,7 +18,7 @@ _FITTED_ROWS, _ROUNDS, _MOST_AXES = 4096, 2, 256
 _LEAST_AXES = 128  # cells on 64 lose up to 0.008 of the gain
 _TRIAL_ROWS, _TRIAL_SITES, _NEIGHBOURS = 256, 2048, 4
 _RECALL = 0.95  # of the pairs at a row's very limit, which gain nothing. Nearer ones are far surer
-_EDGE_SHARE = 1 / 200  # of the pairs in a usual search
+_EDGE_SHARE = 1 / 400  # of the pairs in a usual search
 
 
 def sketched(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Codes]:
