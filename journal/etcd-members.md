@@ -43,6 +43,7 @@ ahead of a lagging member's.
 
 Two restarted members do not form a cluster while the third is unreachable, though plain etcd would. That is forced: their view
 is the same as in the example above. It takes two machines failing at once, and an empty replacement ends the wait.
+Since 0.5.0 [a spare can vouch for the two](etcd-trips.md#two-of-three-after-a-power-cut).
 
 ## A spare takes a dead member's seat
 

@@ -29,6 +29,8 @@ The machines that vouch and those that a restore tells must overlap.
 | A majority | half are down | half. The test of a restore with three of five away would need `--skip-lost` |
 | Over two thirds, or all but one (chosen) | a third are down, or two of up to six | a third, and two at least |
 
+A machine whose ports refuse connections counts as stopped, since that is all an operator could check before `--skip-lost`.
+
 With no location a restore tells all but one, so two would do. Half are asked, which also covers most uses of `--skip-lost`.
 
 The word is checked when the reply is ready. For a write the question is sent as it arrives, and again once the word is 1 s old, so it runs beside the write. An idle cluster asks no more than before.
@@ -76,6 +78,6 @@ The repair for a catalog that 0.3.0 restored after 0.4.0 had restored it is gone
 
 ## Limits
 
-- After `--skip-lost` or `abandon`, a lost catalog that cannot reach the location, and keeps enough untold machines to vouch for it, goes on until it meets two that know. To it, that looks just like an outage.
+- After `--skip-lost` or `abandon`, or if it is started again on over two thirds of its machines, a lost catalog that cannot reach the location, and keeps enough untold machines to vouch for it, goes on until it meets two that know. To it, that looks just like an outage.
 - A lost catalog's coordinator of 0.4.0 or earlier does not look at the location.
 - fsspec has an atomic exclusive create for S3 and GCS, and ours for a folder is a hard link. Elsewhere, as over SFTP, it is a check and then a write. Two restores can then both get past it, and the nodes serve the higher token.
