@@ -17,10 +17,10 @@ from tests.data.helpers import coordinator
 ROWS, DIM, PARTITIONS = 100_000, 8, 5
 
 
-def frames(cluster):
+def frames(cluster, points):
     async def read():
         async with cluster.etcd() as store:
-            return {blob.record.name for blob in await BLOBS.scan(store, FRAMES)}
+            return {blob.record.name for blob in await BLOBS.scan(store, FRAMES + points.info.uid)}
 
     return asyncio.run(read())
 
@@ -40,16 +40,16 @@ def test_frames_are_shared_while_they_can_be_and_dropped_when_idle(cluster, monk
 
     points.insert(ids[1:-3], vectors[1:-3])
     points.snapshot("first")
-    shared = frames(cluster)
+    shared = frames(cluster, points)
     for row in range(ROWS - 3, ROWS):
         points.insert(ids[[row]], vectors[[row]])
         points.snapshot(f"with-{row}")
-    assert frames(cluster) == shared and len(shared) == 1
+    assert frames(cluster, points) == shared and len(shared) == 1
     subset(f"with-{row}", slice(1, None))
 
     points.insert(ids[:1], vectors[:1])
     points.snapshot("lower")
-    (latest,) = frames(cluster) - shared
+    (latest,) = frames(cluster, points) - shared
     subset("lower", slice(None))
 
     async def expire_idle_frames():
@@ -61,5 +61,17 @@ def test_frames_are_shared_while_they_can_be_and_dropped_when_idle(cluster, monk
     monkeypatch.setattr(expiry, "_FRAME_IDLE_FOR", 0)
     monkeypatch.setattr(expiry, "_FRAME_BYTES_A_NUMBER", 0)  # or both would be small enough to stay
     asyncio.run(expire_idle_frames())
-    assert frames(cluster) == {latest}
+    assert frames(cluster, points) == {latest}
     subset("first", slice(1, -3))
+
+
+def test_a_filtered_job_has_a_frame_made_only_if_it_reads_one(cluster):
+    vectors = np.random.default_rng(1).normal(size=(ROWS, DIM)).astype(np.float32)
+    points = cluster.client().create_collection("filtered", DIM, partitions=100)
+    points.insert(range(ROWS), vectors)
+    alone = medoid.Points(vectors, partitions=100)
+    for where, made in ("id < 50", 0), ("id >= 50", 1):
+        options = {"where": where, "merge_capacity": 20_000}
+        assert points.select(20, **options).ids == alone.select(20, **options).ids
+        assert len(frames(cluster, points)) == made
+    points.drop()

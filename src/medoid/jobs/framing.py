@@ -26,7 +26,7 @@ _FEW_DRAWS = 16  # more have enough connections, and may be bundled
 
 
 def next_stage(job: Job, reports: Reports, fits: bool = True) -> Stage | None:
-    if ("frame" if fits else "draw") in reports:
+    if "frame" in reports:
         return None
     wanted, counts = sample_size(sum(job.rows), job.schema.dim), _counts(job, fits)
     if counts and "draw" not in reports:
@@ -41,6 +41,11 @@ def next_stage(job: Job, reports: Reports, fits: bool = True) -> Stage | None:
             for partition, (rows, count) in enumerate(zip(job.rows, counts, strict=False))
         )
         return Stage(name="draw", round=0, tasks=tuple(draws), joins=_pieces(counts) == 1)
+    if not fits:  # a last stage cannot be bundled, so many draws are followed by one task
+        if _pieces(counts) > 1:
+            return None
+        digest = xxh3_128_digest(b"".join(reports["draw"]))
+        return Stage(name="frame", round=0, tasks=(Task(index=0, params=digest),))
     task = Task(
         index=0,
         partition=0,
@@ -71,7 +76,8 @@ def _pieces(counts: list[int]) -> int:
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs, fits: bool = True) -> Output:
-    assert inputs.share is not None
+    if inputs.share is None:
+        return Output(pa.table({}), task.params)
     vectors = inputs.share.select([VECTOR])
     if stage_name == "frame":
         rows, dim = sum(job.rows), job.schema.dim

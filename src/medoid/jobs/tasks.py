@@ -27,6 +27,9 @@ from medoid.rows.schema import Schema
 T = TypeVar("T")
 Reports = Mapping[str, Sequence[bytes]]
 
+NO_FRAME = "the task needs the snapshot's frame"
+"""Said in a Conflict by a task that was run without it, in the hope that it would not."""
+
 
 class Job(msgspec.Struct, frozen=True, kw_only=True):
     """All that a plan may depend on, besides the reports of its own earlier stages."""

@@ -25,7 +25,7 @@ T = TypeVar("T")
 
 _MOST_DAMAGED = 4
 # Every node reads the tail from its three holders, in each stage of each job.
-_KEPT_SECONDS, _MOST_KEPT, _LARGEST_KEPT = 10.0, 256, 128 << 10
+_KEPT_SECONDS, _MOST_KEPT, _LARGEST_KEPT = 10.0, 64, 128 << 10
 
 
 class Reading:

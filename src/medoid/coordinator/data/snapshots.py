@@ -73,6 +73,8 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     placement_key: int
     joined: tuple["Snapshot", ...] = ()
     """If it is read with annotations: itself without them, and then theirs. `schema` has all columns."""
+    has_frame: bool = False
+    """One has been made for it."""
 
     def cited_as(self, role: Role) -> Cited:
         return Cited(
@@ -208,6 +210,7 @@ class Snapshots:
             schema=await self.schema(collection, record),
             rows=(await self._manifest(collection.uid, record.epoch, collection.partitions_of(record))).rows,
             placement_key=collection.placement_key,
+            has_frame=bool(record.frame),
         )
 
     async def create(

@@ -113,11 +113,7 @@ class Bundler:
 
     def _bundled(self, stage: Stage) -> Stage:
         tasks = stage.tasks
-        if (
-            not (stage.joins or stage.adds)
-            or len(tasks) != sum(self._runs.lengths)
-            or tasks[-1].partition is None
-        ):
+        if not (stage.joins or stage.adds) or tasks[-1].partition != len(tasks) - 1:
             return stage
         # A stage that adds comes after the rows that pass have been counted.
         passing = _PASSING if tasks[0].filtered and not stage.adds else 1

@@ -34,12 +34,12 @@ from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REFUSED, Requests
 from medoid.coordinator.jobs.saving import save
-from medoid.errors import BadRequest, Cancelled, Error, NotFound, Unavailable, is_shortage
+from medoid.errors import BadRequest, Cancelled, Conflict, Error, NotFound, Unavailable, is_shortage
 from medoid.jobs import parameter
 from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.match.against import AGAINST
 from medoid.jobs.summary import Summary
-from medoid.jobs.tasks import Job, Output
+from medoid.jobs.tasks import NO_FRAME, Job, Output
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
 
@@ -261,6 +261,22 @@ class Run:
             (output,) = [output async for output in execution.outputs()]
         return output
 
+    async def _framed(self, job: Job, snapshot: Snapshot, blobs: dict[str, str]) -> Output:
+        """Inserts soon outdate a frame, and a job whose filter leaves few rows never reads it."""
+        if not kind_named(job.kind).uses_frame:
+            return await self._execute(job, snapshot, blobs)
+        if job.request.where and not snapshot.has_frame:
+            try:
+                return await self._execute(job, snapshot, blobs)
+            except Conflict as error:
+                if str(error) != NO_FRAME:
+                    raise
+                self._execution = None
+        started = time.monotonic()
+        frame = await self._executor.frame(snapshot)
+        self._preparation[0].seconds += time.monotonic() - started
+        return await self._execute(job, snapshot, blobs | {"frame": frame})
+
     async def _compute(self) -> pa.Table:
         record, info = self._record, self._record.info
         snapshot = await self._data.snapshots.of_job(record)
@@ -283,11 +299,7 @@ class Run:
             job = replace(job, request=parameter.with_number(job.request, found.report))
             assert self._execution is not None
             self._preparation[1:], self._execution = self._execution.driver.trace, None
-        if kind_named(job.kind).uses_frame:
-            started = time.monotonic()
-            attachments["frame"] = await self._executor.frame(snapshot)
-            self._preparation[0].seconds += time.monotonic() - started
-        output = await self._execute(job, snapshot, attachments)
+        output = await self._framed(job, snapshot, attachments)
         return result_table(
             job,
             output.table,

@@ -9,13 +9,14 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from medoid.errors import Conflict
 from medoid.greedy.evidence import Evidence
 from medoid.jobs import eligible, lookup
 from medoid.jobs.parts import pack
 from medoid.jobs.request import has_target, objective_of
 from medoid.jobs.score import Round
 from medoid.jobs.sweep import check_whole, share_bytes
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Task
+from medoid.jobs.tasks import NO_FRAME, Inputs, Job, Output, Pull, Task
 from medoid.rows.schema import VECTOR, to_matrix
 from medoid.tree import relisting
 from medoid.tree.coreset import Candidates
@@ -69,6 +70,8 @@ def _problem(job: Job) -> Problem:
 
 
 def frame_of(job: Job, inputs: Inputs) -> Frame:
+    if "frame" not in inputs.attachments:
+        raise Conflict(NO_FRAME)
     return Frame.of(inputs.attachments["frame"], objective_of(job.request).unit)
 
 

@@ -215,7 +215,8 @@ class Runner:
                 later[pull] if pull.in_pieces else [shared[each] for each in of_pull]
                 for pull, of_pull in zip(task.pulls, slices, strict=True)
             ]
-            named, loop = dict(zip(task.attachments, attachments, strict=True)), asyncio.get_running_loop()
+            pairs, loop = zip(task.attachments, attachments, strict=True), asyncio.get_running_loop()
+            named = {name: table for name, table in pairs if table is not None}
 
             def grow(memory: int) -> bool:
                 return asyncio.run_coroutine_threadsafe(self._board.grow(turn, memory), loop).result()
@@ -243,7 +244,9 @@ class Runner:
             run=time.monotonic() - started,
         )
 
-    async def _attachment(self, order: Order, name: str) -> pa.Table:
+    async def _attachment(self, order: Order, name: str) -> pa.Table | None:
+        if name == "frame" and name not in order.files:  # the job is tried without it
+            return None
         file = order.files[name]
         wanted = Shared(job=order.job, key=f"file/{file.digest}", file=file)
         try:
