@@ -79,7 +79,11 @@ def main():
 
     def one(seed):
         folder = args.folder.resolve() / f"seed-{seed}"
-        own = options + ["--restore"] * (seed % 3 == 0) + ["--wide"] * (seed // 4 % 2)
+        own = (
+            options
+            + ["--restore"] * (seed % 3 == 0 and "--racks" not in options)
+            + ["--wide"] * (seed // 4 % 2)
+        )
         own += ["--shrunk"] * (seed % 5 < 2) + ["--extremes"] * (seed % 7 < 3)
         report, ops = run_and_check(folder, seed, own, overlap=seed % 4 == 0, workers=3)
         print(f"\nseed {seed}\n{report}", flush=True)

@@ -276,8 +276,10 @@ RECORD_FLIPS = {
     fault.__name__: fault for fault in (flip_records, flip_records_offline, flip_records_blackout)
 }
 STRAINS = {fault.__name__: fault for fault in (overload, slow_disk, power_cut)}
-ON_REQUEST = STRAINS | RENAMINGS | RECORD_FLIPS
+ON_REQUEST = (
+    STRAINS | RENAMINGS | RECORD_FLIPS | {"lossy": functools.partial(_cut, out="numgen random mod 10 < 3")}
+)
 """These are run only if they are asked for, and do not overlap with others."""
-NEED_ISOLATION = {*CUTS, "full_disk"}
+NEED_ISOLATION = {*CUTS, "full_disk", "lossy"}
 LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline", "unseat", *RECORD_FLIPS}
 NEED_A_DISK = LOSE_DATA | {"full_disk", "slow_disk"}

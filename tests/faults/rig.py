@@ -22,6 +22,7 @@ from tests.support.cluster import MEDOID, clean_env, run_medoid, start_server
 
 MACHINES = ("m0", "m1", "m2", "m3")
 NODES_EACH = 2
+IN_A_RACK = 3
 HEAL_LIMIT = 300
 TAKEOVER_AFTER = 4
 
@@ -61,12 +62,23 @@ class Rig:
     With `wide`, coordinators and nodes act as they would in a large cluster; see `wide`.
     With `shrunk`, all act as they would on large data too; see `shrunk`.
     With `spare`, the fourth machine has an etcd spare, which takes the seat of a member after a few seconds.
+    With `racks`, each of the four is a rack of several machines, and a seat is a machine of two nodes.
     Each start of a node takes the next of the numbers of `cores`, and of the `kernels`.
     """
 
     def __init__(
-        self, folder, isolated, postal=False, spare=False, wide=False, shrunk=False, cores=(1,), kernels=("",)
+        self,
+        folder,
+        isolated,
+        postal=False,
+        spare=False,
+        wide=False,
+        shrunk=False,
+        cores=(1,),
+        kernels=("",),
+        racks=False,
     ):
+        self._racks, self.dead = racks, []
         self.folder, self._home, self._postal, self._wide = folder, Home(folder), postal, wide
         self._shrunk, self._serials, self._cores = shrunk, itertools.count(), itertools.cycle(cores)
         self._kernels = itertools.cycle(kernels)
@@ -75,7 +87,10 @@ class Rig:
         (folder / "logs").mkdir(parents=True)
         places = [("etcd", machine, f"etcd-{machine}") for machine in MACHINES[: 3 + spare]]
         places += [("coordinator", machine, f"coordinator-{machine}") for machine in MACHINES[1:]]
-        places += [("node", machine, self.new_name(machine)) for machine in MACHINES * NODES_EACH]
+        places += [
+            ("node", machine, self.new_name(machine))
+            for machine in MACHINES * (IN_A_RACK if racks else NODES_EACH)
+        ]
         places += [("node", machine, None) for machine in MACHINES]
         self.all_seats = [Seat(*place, folder / "disks" / str(number)) for number, place in enumerate(places)]
         for seat in self.all_seats:
@@ -137,6 +152,8 @@ class Rig:
             ",".join(each.address for each in self.seats(role)) for role in ("etcd", "coordinator")
         )
         labels = ["--machine", seat.machine + seat.rack, "--name", seat.name]
+        if self._racks and seat.role == "node":
+            labels = ["--machine", seat.name, "--rack", seat.machine, "--count", 2]
         own = {
             "etcd": ["--members", members, "--data-dir", seat.data, "--takeover-after", TAKEOVER_AFTER],
             "coordinator": ["--etcd", members, "--recovery", self.folder / "recovery", *labels],
@@ -175,6 +192,14 @@ class Rig:
             if seat.process:
                 seat.process.wait()
 
+    def kill_for_good(self, seats):
+        """With `racks`. They stay members, and the cluster counts as healed once it is safe without them."""
+        self.kill(seats)
+        for seat in seats:
+            self.dead.append(seat.name)
+            shutil.rmtree(seat.data)
+            seat.name = None
+
     def wait_healthy(self, only_up=False, away=()):
         """Until the cluster says, twice in a row, that all is up and everything has all its copies."""
         deadline, streak = time.monotonic() + HEAL_LIMIT, 0
@@ -209,4 +234,6 @@ class Rig:
         up = sum(process["up"] for process in status["processes"])
         self.spares = [each["url"] for each in status["processes"] if each["spare"]]
         well = up == len(seats) and (only_up or status["healthy"])
+        if self._racks:
+            well = up == len(seats) + len(self.seats("node")) and status["safe"]
         return [] if well else [f"{up} up", *status["problems"]]

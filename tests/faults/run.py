@@ -19,7 +19,7 @@ from medoid.kernels._native import KERNELS
 from tests.faults import network
 from tests.faults.backups import Backups
 from tests.faults.draws import tight_capacity
-from tests.faults.faults import FAULTS, NEED_ISOLATION, ON_REQUEST, back_up
+from tests.faults.faults import FAULTS, NEED_ISOLATION, ON_REQUEST, RENAMINGS, back_up
 from tests.faults.history import Recorder
 from tests.faults.late import FLUSH, users_post
 from tests.faults.rig import MACHINES, Rig
@@ -138,6 +138,7 @@ def run(args, steps):
         "spare": bool({"unseat", "power_cut"} & kinds),
         "wide": args.wide,
         "shrunk": args.shrunk,
+        "racks": args.racks,
     }
     with Rig(folder, args.inside, cores=CORES, kernels=KERNELS[:-1] or KERNELS, **modes) as rig:
         rig.start(rig.seats())
@@ -155,6 +156,9 @@ def run(args, steps):
         rig.wait_healthy()
         workload.start()
         rng, backups = random.Random(f"faults {seed}"), Backups(rig, workload)
+        if args.racks:
+            rig.kill_for_good([rig.seats("node", rack)[-1] for rack in rng.sample(MACHINES, 2)])
+            rig.wait_healthy()
         if args.restore:
             backups.start()
         with users_post(rig.switch("users"), recorder):
@@ -165,6 +169,8 @@ def run(args, steps):
                 backups.stop()
             for seat in rig.seats():
                 rig.switch(seat.name).write_text(FLUSH)
+        if rig.dead:  # purges wait for them
+            rig.run("nodes", "remove", *rig.dead)
         workload.finish()
         if not args.quick and not (args.restore and seed % 2):  # else the last purges are left unfinished
             workload.eraser.search([seat.disk for seat in rig.seats()])
@@ -183,6 +189,7 @@ def main():
     parser.add_argument("--kinds", default=",".join(FAULTS), help="default: %(default)s")
     parser.add_argument("--overlap", action="store_true", help="strike several machines at once")
     parser.add_argument("--restore", action="store_true", help="take backups, and end by restoring one")
+    parser.add_argument("--racks", action="store_true", help="strike racks, with two machines dead for good")
     parser.add_argument("--wide", action="store_true", help="drive jobs as in a large cluster")
     parser.add_argument("--shrunk", action="store_true", help="--wide, and plan jobs as on large data")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
@@ -195,7 +202,9 @@ def main():
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     kinds = args.kinds.split(",")
-    if NEED_ISOLATION.intersection(kinds) and not args.inside:
+    if args.racks and (args.restore or {"replace_node", *RENAMINGS}.intersection(kinds)):
+        parser.error("--racks goes with no restore, and with no --kinds that replace or rename nodes")
+    if (args.racks or NEED_ISOLATION.intersection(kinds)) and not args.inside:
         if not network.can_isolate():
             parser.error("cuts and full disks need root, namespaces, ip and nft; choose other --kinds")
         os.execvp(
