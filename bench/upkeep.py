@@ -61,7 +61,9 @@ def run_machines(numbers: range, nodes: int) -> None:
 
     async def run_machine(label: str) -> None:
         folder = home.folder / "many" / label
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(nodes)]
+        listeners = [socket.socket() for _ in range(nodes)]
+        for listener in listeners:
+            listener.bind(("127.0.0.1", 0))
         configs = [
             NodeConfig(
                 name=f"{label}-{number}",

@@ -10,7 +10,8 @@ def cluster_of(machines, monkeypatch):
     monkeypatch.setattr(crews, "ALGORITHM_VERSION", 1)
     state = SimpleNamespace(down=set(), silent=set(), now=0)
     monkeypatch.setattr(crews, "time", SimpleNamespace(monotonic=lambda: state.now))
-    members = SimpleNamespace(nodes=make_nodes(machines, 1), is_up=lambda name: name not in state.down)
+    nodes = make_nodes(machines, 1)
+    members = SimpleNamespace(nodes=nodes, down=lambda: [nodes[name] for name in state.down])
     made = crews.Crews(SimpleNamespace(members=members, peers=state, config=SimpleNamespace(url="")))
     made.fleet()
     return made, state

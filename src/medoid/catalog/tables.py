@@ -85,10 +85,10 @@ class Table(Generic[T]):
     def read(self, key: str) -> Op:
         return etcd.read(self.prefix + key)
 
-    def read_if_newer(self, known: Stored[T]) -> Op:
-        """For a large record that is polled, and never deleted."""
-        (span,) = self.read(known.key).values()
-        return {"request_range": {**span, "min_mod_revision": known.revision + 1}}
+    def read_newer(self, revision: int, limit: int = 0) -> Op:
+        """The records that have been written since. It does not tell of deleted ones."""
+        (span,) = self.read_under("", limit).values()
+        return {"request_range": {**span, "min_mod_revision": revision + 1}}
 
     def read_under(self, under: str, limit: int = 0) -> Op:
         return etcd.read(self.prefix + under, prefix=True, limit=limit)

@@ -38,7 +38,8 @@ RECORDS = "nodes"
 REFUSED = Table("refused-nodes/", str, InBackup.DROPPED)  # why, for as long as the process goes on asking
 _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
-_JOINS_AT_ONCE = 32  # or thousands would crowd out the lease and the requests
+_MOST_NEWS = 500  # records in one read
+_JOINS_AT_ONCE = 128  # or thousands would crowd out the lease and the requests
 _ASK_AGAIN = 10.0  # seconds
 
 
@@ -55,6 +56,7 @@ class Members:
         self._etcd = store
         self._peers = peers
         self._revision = 0
+        self._by_url: dict[str, list[NodeInfo]] = {}
         self._kept_warm: list[str] = []
         self._joins = asyncio.Semaphore(_JOINS_AT_ONCE)
         self._warmed: dict[str, float] = {}
@@ -70,9 +72,14 @@ class Members:
         node = self.nodes.get(name)
         return bool(node and node.url and self._peers.is_up(node.url))
 
+    def down(self) -> list[NodeInfo]:
+        return [
+            node for url in dict.fromkeys(["", *self._peers.down()]) for node in self._by_url.get(url, ())
+        ]
+
     async def refresh(self) -> None:
         reads = [etcd.read(CHANGED), LEAST_RELEASE.read("")]
-        reads += [TRIPLES.read_if_newer(self.triples), ABSENCES.read_if_newer(self.absences)]
+        reads += [TRIPLES.read_newer(self.triples.revision), ABSENCES.read_newer(self.absences.revision)]
         changed, least, triples, absences = (await self._etcd.txn((), reads)).reads
         self.least_release = max([self.least_release, *(LEAST_RELEASE.decode(each).record for each in least)])
         if changed and changed[0].revision > self._revision:
@@ -83,11 +90,20 @@ class Members:
         self.absences = _latest(self.absences, *map(ABSENCES.decode, absences))
 
     async def _read_nodes(self) -> None:
-        ((changed,),) = (await self._etcd.txn((), [etcd.read(CHANGED)])).reads
-        self._stored, self._revision = await NODES.scan(self._etcd), changed.revision
+        news = NODES.read_newer(self._revision, _MOST_NEWS)
+        (changed,), removed, new = (
+            await self._etcd.txn((), [etcd.read(CHANGED), etcd.read(_REMOVED), news])
+        ).reads
+        if len(new) == _MOST_NEWS or any(each.revision > self._revision for each in removed):
+            self._stored = await NODES.scan(self._etcd)
+        else:
+            by_name = {each.key: each for each in (*self._stored, *map(NODES.decode, new))}
+            self._stored = [by_name[name] for name in sorted(by_name)]
+        self._revision = changed.revision
         self.nodes = {each.key: self._as_used(each.record) for each in self._stored}
-        crews = defaultdict[int, list[str]](list)
+        crews, self._by_url = defaultdict[int, list[str]](list), {}
         for node in self.nodes.values():
+            self._by_url.setdefault(node.url, []).append(node)
             crews[node.crew].append(node.url)
         self._peers.kin = {node.url: crews[node.crew] for node in self.nodes.values()}
         self._kept_warm = [*(map(min, crews.values()) if len(self.nodes) > MANY_NODES else self._peers.kin)]

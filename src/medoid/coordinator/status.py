@@ -1,7 +1,6 @@
 """Find out what is up and what is wrong."""
 
 import asyncio
-import itertools
 import statistics
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
@@ -17,10 +16,11 @@ from medoid.coordinator.context import Context
 from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.addresses import Address
-from medoid.net.loops import SingleFlight
+from medoid.net.loops import SingleFlight, all_of
 from medoid.protocol.coordinators import is_running
 from medoid.protocol.copies import COPIES
-from medoid.protocol.crews import known_up
+from medoid.protocol.crews import roll_call
+from medoid.protocol.nodes import NodeInfo
 
 Check = Callable[[], Awaitable[Health]]
 
@@ -88,42 +88,26 @@ class Prober:
                 self._coordinators = await coordinators.list_all(context.etcd)
         except (Error, TimeoutError):
             health.problems.append("the catalog does not answer: at least two etcd members must be up")
-        processes = [
-            Process(name=known.name, role="coordinator", machine=known.machine, url=known.url, up=False)
-            for known in self._coordinators
-        ] + [
+        nodes, peers = list(context.members.nodes.values()), context.peers
+        coordinating, heard = await asyncio.gather(
+            all_of(map(self._coordinator, self._coordinators)), self._heard(nodes, ask_nodes)
+        )
+        processes = coordinating + [
             Process(
                 name=node.name,
                 role="node",
                 machine=node.machine,
                 url=node.origin,
-                up=False,
+                up=node.url in heard,
                 draining=node.draining,
             )
-            for node in context.members.nodes.values()
-        ]
-        nodes = list(context.members.nodes.values())
-        urls = [each.url for each in self._coordinators] + [node.url for node in nodes]
-        if ask_nodes:
-            known = dict.fromkeys(await known_up(context.peers, nodes), True)
-        else:
-            away = context.members.absences.record.since
-            known = {node.url: bool(node.url) and node.name not in away for node in nodes}
-        asked = [(process, url) for process, url in zip(processes, urls, strict=True) if url not in known]
-        for process, url in zip(processes, urls, strict=True):
-            process.up = known.get(url, False)
-        delays = await asyncio.gather(*itertools.starmap(self._probe, asked))
-        usual = statistics.median(delays or [0])
-        ailing = {
-            node.name
             for node in nodes
-            if context.members.is_up(node.name) and context.peers.is_ailing(node.url)
-        }
-        slow = [
-            f"{process.name} ({delay:.1f} s)"
-            for delay, (process, _) in sorted(zip(delays, asked, strict=True), key=lambda pair: -pair[0])
-            if process.up and delay > usual + _SLOW and process.name not in ailing
-        ] + sorted(ailing)
+        ]
+        delays = {node.name: delay for node in nodes if (delay := heard.get(node.url))}
+        limit = statistics.median(delays.values() or [0]) + _SLOW
+        late = sorted((name for name in delays if delays[name] > limit), key=lambda name: -delays[name])
+        slow = [f"{name} ({delays[name]:.1f} s)" for name in late]
+        slow += [n.name for n in nodes if n.url in heard and peers.is_ailing(n.url) and n.name not in late]
         other = [node.name for node in context.members.nodes.values() if node.algorithm != ALGORITHM_VERSION]
         if other and len(other) == len(context.members.nodes):
             health.problems.append(
@@ -141,12 +125,15 @@ class Prober:
         health.gauges.append(Gauge("slow_processes", len(slow)))
         return processes, health
 
-    async def _probe(self, process: Process, url: str) -> float:
-        began = time.monotonic()
-        peers = self._context.peers
-        is_node = process.role == "node"
-        process.up = await (peers.probe(url) if is_node else is_running(peers, process.name, url))
-        return time.monotonic() - began
+    async def _coordinator(self, known: coordinators.CoordinatorInfo) -> Process:
+        up = await is_running(self._context.peers, known.name, known.url)
+        return Process(name=known.name, role="coordinator", machine=known.machine, url=known.url, up=up)
+
+    async def _heard(self, nodes: list[NodeInfo], ask: bool) -> dict[str, float | None]:
+        if ask:
+            return await roll_call(self._context.peers, nodes)
+        away = self._context.members.absences.record.since
+        return {node.url: None for node in nodes if node.url and node.name not in away}
 
     async def _etcd(self) -> tuple[list[Process], Health]:
         store, members, health = self._context.etcd, [], Health()

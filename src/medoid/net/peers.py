@@ -37,7 +37,8 @@ _MOST_PATIENCE = 6.0
 _SILENT_AFTER = 0.25  # of the patience
 _MARGIN = 3  # times the slowest recent answer to a ping
 _TICK = 0.1
-_PINGS_TO_THE_DEAD, _LONGEST_DOUBT = 20, 5.0  # a second, in all; but each gets one in so many seconds
+_RETRIES = 50  # pings a second to all the peers that are down, while none comes back
+_LONGEST_REST = 5.0  # seconds between those to one
 _MOST_IDLE = 8192  # connections in a pool
 _NARROW = 128 << 10
 """A receive buffer, which the kernel doubles. Left to itself it grows to megabytes, and a few dozen answers
@@ -50,7 +51,6 @@ class Unreachable(Unavailable):
 
 @dataclass
 class _Peer:
-    up: bool = True
     quiet_since: float = 0.0
     answers: int = 0
     calls: dict[asyncio.Timeout, float] = field(default_factory=dict)
@@ -116,6 +116,7 @@ class Peers:
         self._wake = asyncio.Event()
         self._slow_answer = 0.0, 0.0
         self._overdue: set[str] = set()
+        self._next_retry = 0.0
         self._down: set[str] = set()
         self._ailing = Ailing(self._time_ping, lambda url: self.kin.get(url, ()))
         self.silent: set[str] = set()
@@ -176,9 +177,9 @@ class Peers:
                 finally:
                     self.stop_expecting(url, deadline)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError, Unauthorized) as error:
-            if self._peers[url].up:
+            if url not in self._down:
                 self._probe_kin(url)
-            self._peers[url].up = False
+            self._down.add(url)
             raise Unreachable(f"{url} did not answer ({str(error) or 'timed out'})") from None
 
     def expect(self, url: str, deadline: asyncio.Timeout, ping_after: float = PING_AFTER) -> None:
@@ -195,20 +196,26 @@ class Peers:
 
     def heard(self, url: str) -> None:
         peer = self._peers[url]
-        peer.up, peer.quiet_since, peer.answers = True, time.monotonic(), peer.answers + 1
+        peer.quiet_since, peer.answers = time.monotonic(), peer.answers + 1
         self.silent.discard(url)
         self._down.discard(url)
 
     def is_up(self, url: str) -> bool:
         """False if the last attempt to reach the peer failed; it is then tried again in the background."""
-        peer = self._peers[url]
-        if not peer.up:
-            self._down.add(url)
-            if time.monotonic() - peer.quiet_since > min(
-                len(self._down) / _PINGS_TO_THE_DEAD, _LONGEST_DOUBT
-            ):
-                self.doubt(url)
-        return peer.up
+        if url not in self._down:
+            return True
+        now = time.monotonic()
+        if self._next_retry < now and not self._is_probed(url):
+            rest = min(max(PING_AFTER, 2 * len(self._down) / _RETRIES), _LONGEST_REST)
+            if now - self._peers[url].quiet_since > rest:
+                self._next_retry = max(self._next_retry, now - 1) + 1 / _RETRIES
+                self._start_probe(url)
+        return False
+
+    def down(self) -> list[str]:
+        """All that are not up. Those that have waited longest are tried again first."""
+        urls = sorted(self._down, key=lambda url: self._peers[url].quiet_since)
+        return [url for url in urls if not self.is_up(url)]
 
     def is_ailing(self, url: str) -> bool:
         """It loses packets or is slow, so any other that can do the work is a better choice."""
@@ -292,7 +299,7 @@ class Peers:
                     await self._exchange(url, PING, Body(None, ()))
         except (aiohttp.ClientError, OSError, Error, msgspec.DecodeError):
             return math.inf
-        return time.monotonic() - began if self._peers[url].up else math.inf
+        return math.inf if url in self._down else time.monotonic() - began
 
     async def _watch(self) -> None:
         while True:
@@ -313,6 +320,9 @@ class Peers:
             peer.probe = asyncio.create_task(self._probe(url, peer))
         return peer.probe
 
+    def _is_probed(self, url: str) -> bool:
+        return bool((probe := self._peers[url].probe) and not probe.done())
+
     def _probe_kin(self, url: str) -> None:
         """Not while pings to others are overdue too: that looks like load, to which pings would add."""
         kin = self.kin.get(url, ())
@@ -328,29 +338,40 @@ class Peers:
         )
 
     async def _probe(self, url: str, peer: _Peer) -> bool:
-        answers = peer.answers
+        answers, was_down = peer.answers, url in self._down
         ping = asyncio.create_task(self._exchange(url, PING, Body(None, ())))
         ping.add_done_callback(lambda task: task.cancelled() or task.exception())
         # Count ticks, not seconds: time in which this process was paused is not the peer's silence.
         waited = 0.0
         while waited < self._patience() and not (await asyncio.wait([ping], timeout=_TICK))[0]:
             waited += _TICK
-            if peer.up and peer.answers == answers:
+            if url not in self._down and peer.answers == answers:
                 if waited == _TICK:
                     self._overdue.add(url)
                     self._ailing.suspect(url)
                     self._probe_kin(url)
                 if waited >= _SILENT_AFTER * self._patience():
                     self.silent.add(url)
-        if ping.done() and peer.answers > answers and peer.up and waited * _MARGIN >= self._patience():
+        if (
+            ping.done()
+            and peer.answers > answers
+            and url not in self._down
+            and waited * _MARGIN >= self._patience()
+        ):
             self._slow_answer = waited, time.monotonic()
         ping.cancel()
         peer.quiet_since = time.monotonic()
-        peer.up = peer.answers > answers
         self.silent.discard(url)
         self._overdue.discard(url)
-        if not peer.up:
-            for deadline in peer.calls:
-                if not deadline.expired():
-                    deadline.reschedule(0)
-        return peer.up
+        if peer.answers > answers:
+            self._down.discard(url)
+            if was_down:  # so others may be back too
+                self._next_retry = 0.0
+                for other in self._down.intersection(self.kin.get(url, ())):
+                    self._start_probe(other)
+            return True
+        self._down.add(url)
+        for deadline in peer.calls:
+            if not deadline.expired():
+                deadline.reschedule(0)
+        return False

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
@@ -20,7 +21,7 @@ Answers = dict[str, Inventory | None]
 ASK_CREW = Rpc("ask-crew", Questions, Answers)
 MANY_NODES = 1024
 """Up to so many, a coordinator keeps connections to each."""
-_AT_ONCE = 64
+_AT_ONCE, _PINGS_AT_ONCE = 64, 256
 
 
 async def ask_crews(
@@ -42,6 +43,19 @@ async def ask_crews(
     return answers
 
 
-async def known_up(peers: Peers, nodes: Sequence[NodeInfo]) -> set[str]:
-    """The URLs of nodes that need no ping of their own, as they have just answered a neighbour's."""
-    return set(await ask_crews(peers, nodes, lambda _: None)) if len(nodes) > MANY_NODES else set()
+async def roll_call(peers: Peers, nodes: Sequence[NodeInfo]) -> dict[str, float | None]:
+    """The URLs of the nodes that answer, with the seconds that a ping took unless it was a neighbour's."""
+    urls, turns = [node.url for node in nodes], asyncio.Semaphore(_PINGS_AT_ONCE)
+    heard: dict[str, float | None] = {}
+    if len(nodes) > MANY_NODES:
+        heard = dict.fromkeys(await ask_crews(peers, nodes, lambda _: None))
+        urls = [url for url in urls if url not in heard and peers.is_up(url)]
+
+    async def ping(url: str) -> None:
+        async with turns:
+            began = time.monotonic()
+            if await peers.probe(url):
+                heard[url] = time.monotonic() - began
+
+    await asyncio.gather(*map(ping, urls))
+    return heard

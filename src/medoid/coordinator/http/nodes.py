@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from functools import partial
-from itertools import compress
 
 from medoid.api.operations import NodeNames, NodeState
 from medoid.catalog import coordinators
@@ -13,7 +12,7 @@ from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.status import Check
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.protocol.coordinators import is_running
-from medoid.protocol.crews import known_up
+from medoid.protocol.crews import roll_call
 from medoid.protocol.nodes import NodeInfo
 
 _LOOK_FOR = 8.0  # seconds; otherwise the steward's next round finds it
@@ -45,9 +44,7 @@ class NodeRoutes:
         """List the nodes, and how much each draining one has yet to hand over."""
         await self._members.refresh()
         nodes = list(self._members.nodes.values())
-        heard = await known_up(self._context.peers, nodes)
-        asked = [node.url for node in nodes if node.url not in heard]
-        heard.update(compress(asked, await asyncio.gather(*map(self._context.peers.probe, asked))))
+        heard = await roll_call(self._context.peers, nodes)
         gauges = (await self._data_health()).gauges if any(node.draining for node in nodes) else []
         left = {
             gauge.labels["node"]: gauge.value for gauge in gauges if gauge.name == "copies_on_draining_node"

@@ -65,7 +65,7 @@ class Crews:
 
     def machines_down(self) -> set[str]:
         members, now = self._members, time.monotonic()
-        down = {node.machine for node in members.nodes.values() if not members.is_up(node.name)}
+        down = {node.machine for node in members.down()}
         self._down_since = {machine: self._down_since.get(machine, now) for machine in down}
         return down
 
