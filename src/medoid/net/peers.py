@@ -32,6 +32,7 @@ from medoid.net.wire import SLICE, Body, Bulk, M, R, Rpc, read_body
 
 CALLER = "Medoid-Caller"
 PING_AFTER = 0.4
+_PING_RARE_AFTER = 5.0  # the pings of thousands of joining nodes would leave no time for their joins
 PATIENCE = 1.5
 _MOST_PATIENCE = 6.0
 _SILENT_AFTER = 0.25  # of the patience
@@ -147,9 +148,10 @@ class Peers:
     ) -> tuple[R, memoryview]:
         """The reply and its bulk bytes. Raises Unreachable, or the error that the handler raised."""
         began = time.monotonic()
-        async with self.watching(url, timeout):
+        async with self.watching(url, timeout, _PING_RARE_AFTER if rpc.is_rare else PING_AFTER):
             reply = await self._exchange(url, rpc, Body(message, bulk))
-        self._ailing.note(url, rpc.name, time.monotonic() - began)
+        if not rpc.is_rare:
+            self._ailing.note(url, rpc.name, time.monotonic() - began)
         return reply
 
     async def open_line(self, url: str, path: str) -> aiohttp.ClientWebSocketResponse:
@@ -167,11 +169,13 @@ class Peers:
         return line
 
     @contextlib.asynccontextmanager
-    async def watching(self, url: str, timeout: float | None) -> AsyncIterator[asyncio.Timeout]:
+    async def watching(
+        self, url: str, timeout: float | None, ping_after: float = PING_AFTER
+    ) -> AsyncIterator[asyncio.Timeout]:
         """Ends the block with Unreachable if the peer fails, stays silent, or has other credentials."""
         try:
             async with asyncio.timeout(timeout) as deadline:
-                self.expect(url, deadline)
+                self.expect(url, deadline, ping_after)
                 try:
                     yield deadline
                 finally:
