@@ -3,12 +3,13 @@
 python -m bench.upkeep [--machines 800] [--nodes 8] [--partitions 10000] [--tls]
 
 etcd and the coordinators are real. The nodes join, store and answer with the real code, but hundreds share
-a process, and they run no task. A fiftieth of the machines are killed before the idle minute.
+a process, and they run no task. A fiftieth of the machines are killed before the second idle spell.
 """
 
 import argparse
 import asyncio
 import multiprocessing
+import re
 import socket
 import time
 
@@ -33,7 +34,22 @@ from medoid.node.crew import Crew
 from medoid.node.files import Files
 from medoid.node.generations import Fence
 from medoid.protocol.crews import ASK_CREW
+from medoid.protocol.files import Inventory
 from medoid.protocol.tasks import LINE
+
+
+class QuickInventory:
+    """Looks at the disk only after a change, since one box cannot do that for thousands of nodes."""
+
+    def __init__(self, files: Files) -> None:
+        self._files, self._last = files, ("-", {})
+
+    async def take(self, since: str) -> Inventory:
+        if self._last == (since, sizes := self._files.shelf.disk.sizes()):
+            return Inventory(version=since, whole=False, added=[], removed=[], damaged=[], full=False)
+        inventory = await self._files.inventory(since)
+        self._last = inventory.version, sizes
+        return inventory
 
 
 async def listen(line: web.WebSocketResponse) -> None:
@@ -47,7 +63,7 @@ async def run_store(config: NodeConfig, listener: socket.socket, board: Board) -
         app, files = make_app(config.security, config.name), Files(config, peers, board)
         Fence(config.name, config.data_dir, config.security, config.coordinators).guard(app)
         files.add_routes(app)
-        serve(app, ASK_CREW, (crew := Crew(config.url, peers, files.inventory)).answer)
+        serve(app, ASK_CREW, (crew := Crew(config.url, peers, QuickInventory(files).take)).answer)
         serve_line(app, LINE, listen)
         await (runner := web.AppRunner(app, access_log=None)).setup()
         await web.SockSite(runner, listener, ssl_context=config.security.server_tls).start()
@@ -113,20 +129,28 @@ class Meter:
 
 def measure(args: argparse.Namespace, hosts: list[multiprocessing.Process]) -> None:
     meter, client, http = Meter(), medoid.Client(), connect()
-    client.status(wait=True, nodes=3 + args.machines * args.nodes)
-    meter.lap("joined and healthy")
+
+    def nodes_up() -> int:
+        return int(re.search(rb'processes_up{role="node"} (\d+)', http.request("GET", "/metrics").data)[1])
+
+    while (up := nodes_up()) < 3 + args.machines * args.nodes:
+        meter.lap(f"{up} nodes have joined and answered a survey")
+        time.sleep(15)
+    client.status(wait=True)
+    meter.lap("healthy")
     if rows := 20 * args.partitions:
         points = client.create_collection("many", dim=64, partitions=args.partitions)
         points.insert(np.arange(rows), np.random.default_rng(0).normal(size=(rows, 64)).astype("f4"))
         points.snapshot("v1")
         meter.lap("loaded")
+    time.sleep(20)
+    meter.lap("idle")
     hosts[0].kill()
-    time.sleep(100)
+    time.sleep(85)
     meter.lap("killed and repaired")
-    for _ in range(2):
-        time.sleep(30)
-        meter.lap("idle")
-    http.request("GET", "/metrics")
+    time.sleep(30)
+    meter.lap("idle")
+    nodes_up()
     meter.lap("metrics")
     found = client.status()
     files = [each.value for each in found.gauges if each.name == "files"]

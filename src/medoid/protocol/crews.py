@@ -21,7 +21,7 @@ Answers = dict[str, Inventory | None]
 ASK_CREW = Rpc("ask-crew", Questions, Answers)
 MANY_NODES = 1024
 """Up to so many, a coordinator keeps connections to each."""
-_AT_ONCE, _PINGS_AT_ONCE = 64, 256
+_AT_ONCE, _PINGS_AT_ONCE = 64, MANY_NODES
 
 
 async def ask_crews(

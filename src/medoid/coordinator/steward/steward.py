@@ -33,7 +33,8 @@ from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
 from medoid.coordinator.steward.unseen_disks import keep_unseen
 from medoid.errors import Unavailable
-from medoid.net.loops import every
+from medoid.net.loops import Lingering, every
+from medoid.protocol.crews import MANY_NODES
 
 STEWARD = Table("chosen-steward", str, InBackup.REBUILT)
 _LONGEST_TICK = 3.0  # a pause of the steward is not time in which the cluster ran
@@ -54,6 +55,7 @@ class Steward:
         self._held = held = HeldFiles(context.etcd, replicas)
         self._survey = Survey(context, clock, layouts, blobs, held)
         self._health_survey = Survey(context, clock, layouts, blobs, held)
+        self._first_survey = Lingering[Health](0)
         self._health_lock = Turns()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
         self._garbage = Garbage(context, clock, held, self._survey)
@@ -86,6 +88,12 @@ class Steward:
         ]
 
     async def health(self) -> Health:
+        if len(self._context.members.nodes) > len(self._health_survey.nodes) + MANY_NODES:
+            # So many whole inventories may outlast the caller, and the next one would start again.
+            await asyncio.shield(self._first_survey.start(None, self._health))
+        return await self._health()
+
+    async def _health(self) -> Health:
         async with self._health_lock:
             now = await self._clock.now()
             health = await check_health(
