@@ -5,10 +5,14 @@ PYTHONS ?= 3.11 3.12 3.13 3.14
 WORKERS ?= $(shell echo $$(( (3 * $$(nproc) + 3) / 4 )))
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: setup demo test lint pytest durations lock wheels release-checks sanitize oldest-etcd
+.PHONY: setup s3-server demo test lint pytest durations lock wheels release-checks sanitize oldest-etcd
 
 setup: .venv/installed-$(EXTRAS)
 	@command -v etcd >/dev/null || sh scripts/fetch-etcd.sh .tools/bin
+
+# Without it, the tests against S3 are skipped.
+s3-server:
+	@command -v weed >/dev/null || sh scripts/fetch-seaweedfs.sh .tools/bin || true
 
 .venv/bin/uv:
 	$(PYTHON) -m venv .venv
@@ -43,7 +47,7 @@ lint: setup
 	.venv/bin/lint-imports
 
 # The tests start thousands of Pythons, which may have been told not to keep what they compile.
-pytest: setup
+pytest: setup s3-server
 	.venv/bin/python -m compileall -q src bench tests
 	.venv/bin/pytest -q -n $(WORKERS) --durations 20 $(PYTEST_FLAGS)
 

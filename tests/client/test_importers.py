@@ -16,6 +16,7 @@ from msgspec.structs import replace
 import medoid
 from medoid.client import importer
 from medoid.readers import source
+from medoid.readers.recipe import name_of_rows
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows, infer_schema
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
@@ -175,10 +176,10 @@ def test_a_parts_name_follows_its_values_and_not_their_layout():
     columns = {"text": ["a", None, "", "bc"], "n": [1, None, 0, 2], "day": [date(2024, 1, 1), None] * 2}
     batch = from_arrays(list("abcd"), FIRST[:4], columns | {"flag": [True, None, False, True]})
     rows = check_rows(batch, infer_schema(batch))
-    name = importer._name_of(rows)
-    assert importer._name_of(pa.concat_tables([rows[:1], rows[:0], rows.take([0, 1, 2, 3])[1:]])) == name
+    name = name_of_rows(rows)
+    assert name_of_rows(pa.concat_tables([rows[:1], rows[:0], rows.take([0, 1, 2, 3])[1:]])) == name
     for place, column in enumerate(rows.columns):
-        assert importer._name_of(rows.set_column(place, rows.field(place), column.take([1, 0, 2, 3]))) != name
+        assert name_of_rows(rows.set_column(place, rows.field(place), column.take([1, 0, 2, 3]))) != name
 
 
 @pytest.mark.parametrize("differs", ["machine", "container"])
@@ -244,13 +245,28 @@ def test_an_importer_that_is_refused_leaves_the_import_that_it_shares(client, na
         info = begin(collection, *request)
         monkeypatch.setattr(medoid.Collection, "begin_import", begin)
         all_but_finish(client, name, "share.npz")
-        monkeypatch.setattr(source.Source, "_check", refuse)
+        monkeypatch.setattr(source.Recipe, "_check", refuse)
         return info
 
     monkeypatch.setattr(medoid.Collection, "begin_import", overtaken)
     with pytest.raises(medoid.BadRequest, match="is unfinished"):
         client.import_files(name, share(FIRST))
     assert [each.rows for each in client.collection(name).imports()] == [1000]
+
+
+def test_an_importer_ends_well_if_another_has_finished_the_import_that_they_share(client, name, monkeypatch):
+    begin = medoid.Collection.begin_import
+
+    def overtaken(collection, *request):
+        info = begin(collection, *request)
+        monkeypatch.setattr(medoid.Collection, "begin_import", begin)
+        client.import_files(name, "share.npz")
+        collection.delete([0])
+        return info
+
+    monkeypatch.setattr(medoid.Collection, "begin_import", overtaken)
+    done = client.import_files(name, share(FIRST))
+    assert (done.rows, done.replaced, client.collection(name).snapshot().rows) == (1000, 0, 999)
 
 
 def test_an_earlier_run_is_closed_with_a_note_though_its_date_is_later(client, name, monkeypatch, caplog):

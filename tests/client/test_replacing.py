@@ -11,10 +11,11 @@ import pytest
 
 import medoid
 from medoid.api.collections import BeginImport, MadeIds
-from medoid.client.client import _describe_input
+from medoid.api.importing import describe_input
 from medoid.client.importer import Import
 from medoid.errors import Conflict, NotFound
 from medoid.readers import source
+from medoid.readers.files import shown
 from tests.data.helpers import coordinator
 
 X = np.random.default_rng(0).normal(size=(2000, 8)).astype("f4")
@@ -118,7 +119,7 @@ def test_a_url_that_differs_only_in_what_is_hidden_is_no_mended_file(client, nam
 
     def begin(content):
         made = MadeIds(prefix="p", files={"a": content}, rows={"a": 9})
-        described = _describe_input([url.format(content)], {})
+        described = describe_input([shown(url.format(content))], {})
         collection.begin_import(BeginImport(fingerprint=content, source=described, made_ids=made))
 
     begin("cats")
@@ -131,7 +132,7 @@ def test_an_import_from_a_url_that_differs_only_in_what_is_hidden_is_not_closed(
     collection = client.create_collection(name, 8)
 
     def begin(word):
-        request = BeginImport(fingerprint=word, source=_describe_input([url.format(word)], {}))
+        request = BeginImport(fingerprint=word, source=describe_input([shown(url.format(word))], {}))
         return Import(client._transport, collection, request, [])
 
     begin("cats")

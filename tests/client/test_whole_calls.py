@@ -96,7 +96,7 @@ def test_an_export_that_was_split_by_a_column_keeps_it(client, name, caplog):
 
 
 def test_an_export_has_its_digest_file_by_file(client, name, monkeypatch):
-    monkeypatch.setattr("medoid.client.client.SPLIT_AT", 100)
+    monkeypatch.setattr("medoid.api.importing.SPLIT_AT", 100)
     filled(client, name)
     exported = client.export(name, "out")
     for file in sorted(os.listdir("out")):

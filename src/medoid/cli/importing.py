@@ -9,13 +9,17 @@ from typing import Any
 import click
 from tqdm import tqdm
 
+from medoid.api.transfers import TransferInfo
 from medoid.cli import options
 from medoid.cli.display import clock, counted, list_skipped, note, print_json, print_table
 from medoid.client.client import Client
 from medoid.client.exporter import Exported
 from medoid.client.importer import Imported
+from medoid.client.transfer import Transfer
 
 _LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a terminal
+_WORKERS = click.Choice(["nodes", "client"])
+_DETACH = click.option("--detach", is_flag=True, help="Leave it to the nodes, and print the transfer's ID.")
 
 
 @click.command("import")
@@ -24,14 +28,20 @@ _LOG_EVERY = 5.0  # seconds between progress lines, where stderr is not a termin
 @click.option("--annotates", metavar="COLLECTION", help="The files have IDs and columns for its rows.")
 @options.reading
 @click.option("--replace", is_flag=True, help="With --id-from-path: replace earlier files of the same names.")
+@click.option("--skip-known", is_flag=True, help="Pass over unchanged files that were imported before.")
+@click.option("--read-by", type=_WORKERS, help="By default the nodes, if all files lie in allowed locations.")
+@_DETACH
 @options.placing
 @options.as_json
-def import_(collection: str, paths: tuple[str, ...], as_json: bool, **values: Any) -> None:
+def import_(collection: str, paths: tuple[str, ...], as_json: bool, detach: bool, **values: Any) -> None:
     """Load files or folders of embeddings into a collection, which is created if need be.
 
     Reads Parquet, Arrow, .npy and .npz shards with metadata, JSONL, CSV, fvecs and fbin. Other scalar
     columns become attributes. Writing an ID again replaces its point. Run a stopped import again to resume.
     """
+    if detach:
+        _refuse_client(values.pop("read_by"))
+        return _print_detached(Client().submit_import(collection, paths, **options.chosen(values)), as_json)
     began = time.monotonic()
     with row_progress() as progress:
         done = Client().import_files(collection, paths, progress=progress, **options.chosen(values))
@@ -41,12 +51,24 @@ def import_(collection: str, paths: tuple[str, ...], as_json: bool, **values: An
     if as_json:
         return print_json(vars(done) | {"skipped": [bad._asdict() for bad in done.skipped]})
     facts = [f"replaced {done.replaced:,}"]
-    facts += [f"skipped {len(done.skipped):,}"] if done.skipped else []
+    facts += [f"skipped {done.expected_rows - done.rows:,}"] if done.skipped else []
+    facts += [f"passed over {counted(done.known_files, 'known file')}"] if done.known_files else []
     facts += [f"{done.resumed:,} were written by an earlier run"] if done.resumed else []
+    facts += ["read by the nodes"] if done.transfer and done.rows else []
     seconds = time.monotonic() - began
     click.echo(
         f"imported {counted(done.rows, 'row')} into {collection} in {seconds:.1f} s; {', '.join(facts)}"
     )
+
+
+def _refuse_client(by: str | None) -> None:
+    if by == "client":
+        raise click.UsageError("--detach leaves the work to the nodes, so the client cannot do it")
+
+
+def _print_detached(transfer: Transfer, as_json: bool) -> None:
+    print_json(transfer.info) if as_json else click.echo(transfer.id)
+    note(f"To follow it: medoid transfers wait {transfer.id}")
 
 
 @click.group()
@@ -103,13 +125,13 @@ def export(target: str, folder: str, partial: bool, as_json: bool) -> None:
 
 
 @contextlib.contextmanager
-def row_progress() -> Iterator[Callable[[Imported | Exported], None]]:
+def row_progress() -> Iterator[Callable[[Imported | Exported | TransferInfo], None]]:
     pause = 0.2 if sys.stderr.isatty() else _LOG_EVERY
     with tqdm(unit=" rows", unit_scale=True, mininterval=pause, delay=pause, leave=False) as bar:
 
-        def show(state: Imported | Exported) -> None:
+        def show(state: Imported | Exported | TransferInfo) -> None:
             bar.total = max(state.expected_rows, state.rows)
-            if isinstance(state, Imported):
+            if isinstance(state, Imported) and not state.transfer:
                 bar.set_postfix_str(f"{state.bytes_sent / 1e6:,.0f} MB sent", refresh=False)
             bar.update(state.rows - bar.n)
 

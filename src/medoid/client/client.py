@@ -1,17 +1,21 @@
 """The client of a cluster."""
 
-import hashlib
+import logging
 import os
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
-from typing import Any, Self, Unpack
+from typing import Any, Literal, Self, Unpack
 
 import pyarrow as pa
 
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection, Original
+from medoid.api.export import Stamp
+from medoid.api.importing import check_placing, describe_input, new_placing
 from medoid.api.jobs import JobInfo
+from medoid.api.locations import Allow, LocationInfo, Revoke, is_inside
 from medoid.api.operations import Status, some_of
+from medoid.api.transfers import TransferInfo
 from medoid.api.usage import DAYS, TeamUsage
 from medoid.client.annotating import import_entries
 from medoid.client.collection import Collection, checked_name, new_id
@@ -19,15 +23,18 @@ from medoid.client.discovery import connect
 from medoid.client.exporter import Export, Exported
 from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
-from medoid.client.options import FileOptions, Paths, open_files, path_list, plain
-from medoid.client.outdated import outdated_ids
+from medoid.client.options import FileOptions, Paths, file_options, path_list, plain
 from medoid.client.status import WAIT, ask, until_healthy
 from medoid.client.streams import in_even_pieces
+from medoid.client.transfer import Transfer, for_nodes
 from medoid.client.transport import PATIENCE, path_of
-from medoid.errors import HIDDEN, BadRequest, Conflict, NotFound, Unavailable
+from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from medoid.readers.files import PathLike, shown
-from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, SPLIT_AT, default_partitions
+from medoid.readers.source import AllKnown, open_source, read_options
+from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
+
+_log = logging.getLogger(__name__)
 
 
 class Client:
@@ -135,51 +142,106 @@ class Client:
         *,
         replace: bool = False,
         annotates: str | None = None,
+        skip_known: bool = False,
+        read_by: Literal["nodes", "client"] | None = None,
         progress: Progress | None = None,
         **options: Unpack[FileOptions],
     ) -> Imported:
         """Load files or folders into a collection, which is created if need be. Run it again to resume.
 
+        The nodes read the files if all lie in the team's locations, unless `read_by` says who must.
+        `skip_known` passes over those that a finished import has brought, unless they have changed.
         With `id_from_path`, a file may take the IDs of another of its name only if `replace` is true.
         None of the other file's rows then stay. With `annotates`, the files have only IDs and columns, and
         go into an annotation of that collection.
         """
         paths, collection = path_list(paths), self._find(name)
         if parent := annotates or (collection and collection.info.annotates):
-            given = {**options, "replace": replace or None}
+            given: dict[str, Any] = {
+                **options,
+                "replace": replace or None,
+                "skip_known": skip_known or None,
+                "read_by": read_by,
+            }
             return import_entries(
                 self._transport, name, collection, self.collection(parent), paths, given, progress
             )
-        source = open_files(paths, options, collection.schema if collection else None)
-        placing = {key: options.get(key) for key in ("partitions", "placement_key")}
-        expected = options.get("expected_rows")
-        if expected and collection:
-            info, wanted = collection.info, default_partitions(expected)
-            placing["partitions"] = max(wanted, info.partitions) if info.split_at else wanted
-        if collection is None and source.stamp:
-            exported = source.placing
-            if placing["placement_key"] is None:
-                placing["placement_key"] = exported["placement_key"]
-            if placing["partitions"] is None and not expected:  # the export's digest now, and splits later
-                most = max(
-                    SPLIT_AT, -(-max(source.expected_rows, source.stamp.rows) // exported["partitions"])
+        reading = read_options(given := file_options(options))
+        if self._is_for_nodes([*paths, *given.get("metadata", ())], read_by):
+            transfer = None
+            try:
+                transfer = self.submit_import(name, paths, replace=replace, skip_known=skip_known, **options)
+                done = Imported.by_nodes(
+                    transfer.attend(lambda info: progress and progress(Imported.by_nodes(info)))
                 )
-                placing |= {"partitions": exported["partitions"], "split_at": most}
-        collection = self._target(name, collection, source.schema, expected or source.expected_rows, placing)
-
+                done.others_unfinished = [each.import_id for each in self.collection(name).imports()]
+                return done
+            except Forbidden as refusal:
+                if read_by or (transfer and transfer.info.rows):
+                    raise
+                _log.warning(f"this client reads the files itself: {str(refusal).splitlines()[0]}")
+        known = collection.known_files() if collection and skip_known else {}
+        try:
+            source = open_source(paths, reading, collection.schema if collection else None, known)
+        except AllKnown as every:
+            return Imported(name, 0, known_files=every.files)
+        collection = self._target(name, collection, source.schema, given, source.expected_rows, source.stamp)
+        described = describe_input(
+            [shown(path) if "://" in path else os.path.abspath(path) for path in paths], given
+        )
         begin = BeginImport(
-            fingerprint=source.fingerprint,
-            source=_describe_input(paths, options),
-            made_ids=source.made_ids(replace),
+            fingerprint=source.fingerprint, source=described, made_ids=source.made_ids(replace)
         )
         feeds = [partial(source.batches, index) for index in range(len(source.files))]
-        # An export does not say from which column its IDs first came.
-        is_export = any(shard.vectors.stamp for shard in source.files)
-        id_columns = None if is_export else [] if source.id_column is None else [source.id_column]
-        running = Import(self._transport, collection, begin, id_columns, source.files[0].vectors.file)
-        done = running.run(feeds, source.expected_rows, progress, partial(outdated_ids, source, collection))
-        done.ignored_columns = source.ignored_columns
+        running = Import(self._transport, collection, begin, source.id_columns, source.files[0].vectors.file)
+        done = running.run(feeds, source.expected_rows, progress, source)
+        done.ignored_columns, done.known_files = source.ignored_columns, source.known_files
         return done
+
+    def submit_import(
+        self,
+        name: str,
+        paths: Paths,
+        *,
+        replace: bool = False,
+        skip_known: bool = False,
+        **options: Unpack[FileOptions],
+    ) -> Transfer:
+        """Start `import_files` on the nodes, and return at once."""
+        asked: dict[str, Any] = file_options(options) | {
+            "paths": path_list(paths),
+            "replace": replace,
+            "skip_known": skip_known,
+        }
+        asked |= {key: list(map(for_nodes, asked[key])) for key in ("paths", "metadata") if key in asked}
+        if any(shown(path) != path for path in [*asked["paths"], *asked.get("metadata", ())]):
+            raise Forbidden(
+                "a URL with a user or a query is for this client alone: nodes use their own credentials"
+            )
+        path = path_of("collections", checked_name(name), "transfers", "import")
+        return Transfer(self._transport, self._transport.call("POST", path, TransferInfo, asked))
+
+    def transfer(self, transfer_id: str) -> Transfer:
+        return Transfer(
+            self._transport, self._transport.call("GET", path_of("transfers", transfer_id), TransferInfo)
+        )
+
+    def transfers(self) -> list[TransferInfo]:
+        """The team's imports and exports by the nodes that run, or have ended in the last day."""
+        return self._transport.call("GET", "/v1/transfers", list[TransferInfo])
+
+    def locations(self) -> list[LocationInfo]:
+        """Where the nodes may read or write for this team. An admin gets every team's."""
+        return self._transport.call("GET", "/v1/locations", list[LocationInfo])
+
+    def allow_location(self, *urls: str, team: str, write: bool = False) -> list[LocationInfo]:
+        """Let the nodes read, or also write, all that is under these URLs for a team. For admins."""
+        asked = Allow(urls=path_list(urls), team=team, write=write)
+        return self._transport.call("POST", "/v1/locations", list[LocationInfo], asked)
+
+    def revoke_location(self, *urls: str, team: str) -> list[LocationInfo]:
+        asked = Revoke(urls=path_list(urls), team=team)
+        return self._transport.call("POST", "/v1/locations/revoke", list[LocationInfo], asked)
 
     def export(
         self,
@@ -230,7 +292,7 @@ class Client:
         if target and begin.fingerprint not in (each.fingerprint for each in unfinished):
             raise exists
         placing = {"partitions": partitions, "placement_key": original.info.placement_key}
-        target = self._target(to, target, info.schema, info.rows, placing, may_share=False)
+        target = self._target(to, target, info.schema, placing, info.rows, may_share=False)
 
         def feed(partition: int) -> Iterator[Part]:
             patience = self._transport.patience * PATIENCE_FACTOR
@@ -252,12 +314,12 @@ class Client:
         name: str,
         found: Collection | None,
         schema: Schema,
+        options: Mapping[str, Any],
         rows: int,
-        placing: Mapping[str, Any],
+        stamp: Stamp | None = None,
         may_share: bool = True,
     ) -> Collection:
-        """The collection to import into. One that exists must be placed as was asked."""
-        asked = {key: value for key, value in placing.items() if value is not None}
+        """The collection to import into."""
         if found is None:
             try:
                 return self.create_collection(
@@ -266,34 +328,25 @@ class Client:
                     id_type=schema.id_type,
                     vector_type=schema.vector_type,
                     attributes=schema.attributes,
-                    expected_rows=rows,
-                    **asked,
+                    **new_placing(options, rows, stamp),
                 )
             except Conflict:  # another import has just created it
                 if not may_share:
                     raise
                 found = self.collection(name)
-        for key, value in asked.items():
-            if (actual := getattr(found.info, key)) != value:
-                raise Conflict(
-                    f"collection {name!r} has {key} = {actual}, not {value}, and that cannot change; "
-                    "leave the option out, or copy the collection"
-                )
+        check_placing(
+            name, options, found.info.partitions, bool(found.info.split_at), found.info.placement_key
+        )
         return found
 
-
-def _describe_input(paths: Sequence[str], options: FileOptions) -> str:
-    """For people, and to recognise the same input after its files were mended."""
-    words = [shown(path) if "://" in path else os.path.abspath(path) for path in paths]
-    words += [
-        f"{key}={options.get(key)}"
-        for key in ("id_column", "id_from_path", "vector_column")
-        if options.get(key)
-    ]
-    text = " ".join(words).encode(errors="replace")
-    if len(text) <= 300:
-        return text.decode()
-    start = text[:280].decode(errors="ignore")
-    if HIDDEN in text.decode() and HIDDEN not in start:  # which says that it may stand for several inputs
-        start += f" ?{HIDDEN}"
-    return f"{start}... {hashlib.sha256(text).hexdigest()[:16]}"
+    def _is_for_nodes(self, paths: Sequence[str], by: str | None, write: bool = False) -> bool:
+        if by not in (None, "nodes", "client"):
+            raise BadRequest(f"the work is done by 'nodes' or by 'client', not by {by!r}")
+        if by or not paths or any(shown(path) != path for path in paths):
+            return by == "nodes"
+        try:
+            own = self._transport.call("GET", "/v1/locations", list[LocationInfo], query={"own": True})
+        except NotFound:  # an earlier release
+            return False
+        allowed = {each.url for each in own if each.write >= write}
+        return all(is_inside(for_nodes(path), allowed) for path in paths)

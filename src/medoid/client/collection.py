@@ -34,6 +34,7 @@ from medoid.api.headers import COLLECTION, ID_COLUMNS, MAX_ID_COLUMNS
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
+from medoid.api.transfers import KnownFiles
 from medoid.api.verdicts import SubmitDedup, SubmitMatch, SubmitVerdicts
 from medoid.client.job import Job
 from medoid.client.options import (
@@ -338,6 +339,13 @@ class Collection:
         """One delete, which is refused once that import has ended or another has taken its IDs."""
         message = Delete(ids, find_snapshots=False, during=import_id)
         self._call("POST", "deletes", reply=Deleted, message=message, query=self._once(), patience=patience)
+
+    def known_files(self) -> dict[str, str]:
+        """The marks of the files that finished imports have brought."""
+        return self._call("GET", "known-files", reply=KnownFiles).marks
+
+    def note_files(self, import_id: str, marks: dict[str, str]) -> None:
+        self._call("POST", "imports", import_id, "files", message=KnownFiles(marks))
 
     def finish_import(self, import_id: str) -> ImportInfo:
         return self._call("POST", "imports", import_id, "finish", reply=ImportInfo)

@@ -10,31 +10,42 @@ import socket
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import chain, islice
 from pathlib import Path
+from typing import Self
 
 import msgspec
-import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import xxhash
 
-from medoid.api.collections import BeginImport, ImportInfo
+from medoid.api.collections import BeginImport
+from medoid.api.importing import (
+    NOTHING_WRITTEN,
+    PARTS_A_FEED,
+    closed_note,
+    other_files,
+    supersedes,
+    unfinished_note,
+)
+from medoid.api.transfers import MAX_FILES, TransferInfo
 from medoid.client.collection import Collection
 from medoid.client.transport import Transport
 from medoid.client.window import Window
-from medoid.errors import HIDDEN, BadRequest, Conflict, Error, Unavailable
+from medoid.errors import BadRequest, Error, NotFound, Unavailable
 from medoid.pool import Pool
 from medoid.readers.files import File
+from medoid.readers.outdated import Outdated
+from medoid.readers.recipe import name_of_rows
+from medoid.readers.source import Source
 from medoid.rows.checks import BadRow
+from medoid.rows.schema import ID
 
 Part = tuple[pa.Table, Sequence[BadRow]]
 Feed = Callable[[], Iterable[Part]]
 """One file's checked rows and skipped rows, cut the same way every time."""
-Outdated = Callable[[Mapping[str, int | None], Sequence[BadRow]], Iterable[pa.Array]]
-"""The IDs to delete, given `ImportInfo.outdated` and the skipped rows."""
 
 _log = logging.getLogger(__name__)
 
@@ -43,7 +54,6 @@ _READERS = 6
 _IN_FLIGHT = 4  # the most parts for each coordinator
 _MOST_IN_FLIGHT = 48
 _DELETED_AT_ONCE = 2_000  # so that a request stays small even if the IDs are long
-_PARTS_PER_FEED = 1 << 20
 _LEAP = 10**7  # seconds by which only a restore puts the cluster's clock forward
 PATIENCE_FACTOR = 10  # an import outlasts much more push-back than a call that someone waits for
 
@@ -65,6 +75,16 @@ class Imported:
     skipped: list[BadRow] = field(default_factory=list)
     others_unfinished: list[str] = field(default_factory=list)
     """The imports that still hold off the collection's snapshots."""
+    known_files: int = 0
+    """Those that `skip_known` has passed over."""
+    transfer: str | None = None
+    """If the nodes read the files."""
+
+    @classmethod
+    def by_nodes(cls, info: TransferInfo) -> Self:
+        same = "collection", "expected_rows", "rows", "resumed", "replaced", "ignored_columns", "known_files"
+        skipped = [BadRow(*msgspec.structs.astuple(row)) for row in info.skipped]
+        return cls(**{name: getattr(info, name) for name in same}, skipped=skipped, transfer=info.transfer)
 
 
 Progress = Callable[[Imported], None]
@@ -90,6 +110,7 @@ class Import:
         self._lock = threading.Lock()
         self._failures: list[BaseException] = []
         self._wrote = bool(self._landed)
+        self._is_finished = False
         self._deleting_since: int | None = None
 
     def run(
@@ -97,15 +118,20 @@ class Import:
         feeds: Sequence[Feed],
         expected_rows: int,
         progress: Progress | None,
-        outdated: Outdated | None = None,
+        source: Source | None = None,
     ) -> Imported:
+        """`source` is where the feeds are from, if that is files."""
         self._state = Imported(self._collection.name, expected_rows)
         self._progress = progress or (lambda state: None)
+        marks = source.marks if source and len(source.files) <= MAX_FILES else {}
         self._send_all(feeds)
         if not self._failures and (read := self._state.rows + len(self._state.skipped)) != expected_rows:
             self._failures.append(Error(f"only {read:,} of the {expected_rows:,} rows were read"))
-        if outdated and self._info.outdated and not self._failures:
-            self._delete(outdated(self._info.outdated, self._state.skipped))
+        if source and self._info.outdated and not self._failures:
+            self._delete(self._outdated_ids(source))
+        if marks and not self._failures:
+            with suppress(NotFound):  # it has ended, or the cluster runs an earlier release
+                self._collection.note_files(self._info.import_id, marks)
         if self._failures:
             raise self._explained(self._failures[0])
         done = self._collection.finish_import(self._info.import_id)
@@ -118,24 +144,45 @@ class Import:
         self._state.replaced = done.replaced or 0
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
         for other in self._collection.imports():
-            if self._supersedes(other):
+            if supersedes(done, other):
                 self._collection.abandon_import(other.import_id)
                 if other.rows:
-                    _log.warning(
-                        f"import {other.import_id}, an earlier run on these paths, is closed. Any of its "
-                        f"{other.rows:,} rows that are no longer in the files stay in the collection"
-                    )
+                    _log.warning(closed_note(other))
             else:
                 self._state.others_unfinished.append(other.import_id)
         return self._state
+
+    def _outdated_ids(self, source: Source) -> Iterator[pa.Array]:
+        outdated = Outdated(
+            source.options.id_from_path or "", source.stems, self._info.outdated, _log.warning
+        )
+        yield from outdated.counted(self._state.skipped)
+        if outdated.needs_search:
+            snapshot = self._collection.snapshot(partial=True)
+            for partition in range(snapshot.partitions):
+                tables = self._collection.read_rows(snapshot.name, partition)
+                yield from [outdated.among(table[ID]) for table in tables]
+            outdated.end_search()
+
+    @contextmanager
+    def _unless_finished(self) -> Iterator[None]:
+        """Another importer of the same input may have got to the end first."""
+        try:
+            yield
+        except NotFound:
+            if self._info.import_id in (each.import_id for each in self._collection.imports()):
+                raise
+            self._collection.finish_import(self._info.import_id)  # which refuses, if it was abandoned
+            self._is_finished = True
 
     def _delete(self, outdated: Iterable[pa.Array]) -> None:
         ids, self._wrote = chain.from_iterable(each.to_pylist() for each in outdated), True
         patience = self._transport.patience * PATIENCE_FACTOR
         try:
             self._deleting_since = self._collection.refresh().ticket
-            while some := list(islice(ids, _DELETED_AT_ONCE)):
-                self._collection.delete_during(self._info.import_id, some, patience)
+            with self._unless_finished():
+                while some := list(islice(ids, _DELETED_AT_ONCE)):
+                    self._collection.delete_during(self._info.import_id, some, patience)
             self._check_deletes_stand()
         except (Error, KeyboardInterrupt) as error:
             self._failures.append(error)
@@ -149,21 +196,11 @@ class Import:
                 "import again with --replace"
             )
 
-    def _supersedes(self, other: ImportInfo) -> bool:
-        """Whether `other` is a run on the same input before that was mended, and its rows are rewritten.
-
-        If a bad file was removed instead, part of it is still there, and the user must decide.
-        """
-        same = self._info.source  # of which release 0.2.0 left out the last word
-        earlier = other.source in (same, same.rpartition(" ")[0]) and _number(other) < _number(self._info)
-        # URLs that differ only in their hidden users or queries may be different inputs.
-        return earlier and HIDDEN not in other.source and other.rows <= self._state.replaced
-
     def _send_all(self, feeds: Sequence[Feed]) -> None:
         readers, senders = Pool(_READERS), Pool(self._senders)
         try:
             for index, feed in enumerate(feeds):
-                readers.submit(self._read, feed, index * _PARTS_PER_FEED, senders)
+                readers.submit(self._read, feed, index * PARTS_A_FEED, senders)
             readers.shutdown()
             senders.shutdown()
         except KeyboardInterrupt as interrupt:
@@ -174,13 +211,9 @@ class Import:
             for part, (rows, skipped) in enumerate(() if self._failures else feed(), first_part):
                 with self._lock:
                     self._state.skipped += skipped
-                if (landed := self._info.request_ids.get(part)) and landed != _name_of(rows):
-                    raise Conflict(
-                        "an unfinished import has written other rows from files of the same names, sizes and "
-                        "times. If it is another machine's, `touch` these files; if they have changed, "
-                        "abandon it"
-                    )
-                if part in self._landed or not len(rows):
+                if (landed := self._info.request_ids.get(part)) and landed != name_of_rows(rows):
+                    raise other_files()
+                if part in self._landed or not len(rows) or self._is_finished:
                     self._count(len(rows), resumed=len(rows))
                     continue
                 self._window.enter()
@@ -193,9 +226,10 @@ class Import:
 
     def _send(self, part: int, rows: pa.Table) -> None:
         try:
-            query = {"import_id": self._info.import_id, "part": part, "request_id": _name_of(rows)}
+            query = {"import_id": self._info.import_id, "part": part, "request_id": name_of_rows(rows)}
             began = time.monotonic()
-            self._collection.send_rows(rows, query, self._transport.patience * PATIENCE_FACTOR)
+            with self._unless_finished():
+                self._collection.send_rows(rows, query, self._transport.patience * PATIENCE_FACTOR)
             self._window.answered(rows.nbytes, time.monotonic() - began)
             self._count(len(rows), sent=rows.nbytes)
         except BaseException as error:
@@ -222,17 +256,10 @@ class Import:
     def _explained(self, failure: BaseException) -> BaseException:
         if isinstance(failure, BadRequest) and not self._wrote and not self._is_shared():
             self._collection.abandon_import(self._info.import_id)
-            failure.add_note("nothing was written")
+            failure.add_note(NOTHING_WRITTEN)
         else:
-            failure.add_note(
-                f"import {self._info.import_id} is unfinished: run it again to complete it, or abandon it"
-            )
+            failure.add_note(unfinished_note(self._info.import_id))
         return failure
-
-
-def _number(info: ImportInfo) -> int:
-    """Imports are numbered as they begin. Their times are by the clocks of different coordinators."""
-    return int(info.import_id.rpartition("-")[2])
 
 
 def _place_of(file: File | None) -> str:
@@ -245,19 +272,3 @@ def _place_of(file: File | None) -> str:
     elif file and file.on_disk:  # an archive, whose URL may have a relative path
         place = os.path.abspath(file.on_disk)
     return xxhash.xxh32_hexdigest(repr((boot, place)).encode())
-
-
-def _name_of(rows: pa.Table) -> str:
-    """Unlike the bytes that are sent, it does not depend on how a library has laid the rows out."""
-    digest = xxhash.xxh3_64()
-    for column in rows.columns:
-        is_text = column.type == pa.large_string()
-        digest.update((pc.binary_length(column).fill_null(-1) if is_text else column.is_valid()).to_numpy())
-        for chunk in filter(len, column.drop_null().chunks):
-            if is_text:
-                offsets = np.frombuffer(chunk.buffers()[1], np.int64)[chunk.offset :]
-                digest.update(chunk.buffers()[2][offsets[0] : offsets[len(chunk)]])
-            else:
-                values = chunk.flatten() if pa.types.is_nested(chunk.type) else chunk
-                digest.update(values.to_numpy(zero_copy_only=False).view(np.uint8))
-    return digest.hexdigest()

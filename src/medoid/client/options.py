@@ -13,8 +13,9 @@ from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
 from medoid.jobs.request import ID_LISTS, ObjectiveName, Request, Routing
-from medoid.readers import ReadOptions, Source, open_source
+from medoid.readers import Source, open_source
 from medoid.readers.files import shown
+from medoid.readers.source import read_options
 from medoid.rows.filters import all_of
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import are_padded, cast_ids
@@ -101,24 +102,18 @@ class FileOptions(TypedDict, total=False):
 def open_files(
     paths: Paths, options: FileOptions, into: Schema | None = None, row_numbers: bool = False
 ) -> Source:
+    return open_source(path_list(paths), read_options(file_options(options), row_numbers), into)
+
+
+def file_options(options: FileOptions) -> dict[str, Any]:
+    """As plain values."""
     check_names(options, FileOptions.__annotations__)
-    if (on_bad_row := options.get("on_bad_row", "refuse")) not in ("refuse", "skip"):
-        raise BadRequest(f"on_bad_row is 'refuse' or 'skip', not {on_bad_row!r}")
-    if options.get("partitions") is not None and options.get("expected_rows") is not None:
-        raise BadRequest("--expected-rows only sets the number of partitions: give it or --partitions")
-    metadata, attributes = options.get("metadata"), options.get("attributes")
-    reading = ReadOptions(
-        id_column=options.get("id_column"),
-        vector_column=options.get("vector_column"),
-        metadata=None if metadata is None else path_list(metadata),
-        attributes=[attributes] if isinstance(attributes, str) else attributes,
-        id_from_path=options.get("id_from_path"),
-        row_numbers=row_numbers,
-        skip_bad_rows=on_bad_row == "skip",
-        as_given=options.get("as_given", False),
-        is_share=options.get("expected_rows") is not None,
-    )
-    return open_source(path_list(paths), reading, into)
+    given = {name: plain(value) for name, value in options.items() if value is not None}
+    if "metadata" in given:
+        given["metadata"] = path_list(given["metadata"])
+    if isinstance(given.get("attributes"), str):
+        given["attributes"] = [given["attributes"]]
+    return given
 
 
 def path_list(paths: Paths) -> list[str]:

@@ -13,11 +13,13 @@ from medoid.coordinator.http.collections import collection_routes
 from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.http.standing import Standing
+from medoid.coordinator.http.transfers import TransferRoutes
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import collect_seldom, keep_freed_pages
 from medoid.coordinator.steward.steward import Steward
+from medoid.coordinator.transfers.service import Transfers
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled, serve
@@ -42,6 +44,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         steward = Steward(data)
         executor = Executor(context, data)
         jobs = Jobs(context, data, executor)
+        transfers = Transfers(data)
         recovery, automatic = RecoveryWatch(context, data.clock), AutomaticBackups(data)
 
         standing = Standing(context, data.clock)
@@ -57,6 +60,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         routes = [
             *collection_routes(data, executor.frame, steward.purger.dry_run, steward.acceptor.accept),
             *JobRoutes(data, executor, jobs).routes(),
+            *TransferRoutes(data, transfers).routes(),
         ]
         checks = [data.health, jobs.health, recovery.health, automatic.health]
         api = PublicApi(
@@ -80,6 +84,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
                 collect_seldom(),
                 data.background(),
                 steward.run(),
+                transfers.run(),
                 api.run(),
             ):
                 await standing.until_replaced()

@@ -18,6 +18,7 @@ from medoid.node.naming import naming
 from medoid.node.storing import save, store
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
+from medoid.node.transfers.routes import add_transfer_routes
 from medoid.protocol.annotations import NAMING
 from medoid.protocol.crews import ASK_CREW
 from medoid.protocol.dispatch import Dispatcher
@@ -56,6 +57,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         serve(app, STORE, partial(store, files.shelf, runner.outputs))
         serve(app, SAVE, partial(save, files.shelf, runner.outputs))
         serve(app, NAMING, partial(naming, files.shelf))
+        add_transfer_routes(app, config, files.shelf, board)
         neighbours = Dispatcher(peers)
         serve_line(app, LINE, lambda line: Desk(config.url, runner, neighbours).serve(line))
         work = board.run(), files.background(), runner.background(), neighbours.run()

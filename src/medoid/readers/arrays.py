@@ -65,6 +65,8 @@ class _Tensor(msgspec.Struct):
 class ArrayReader(Reader):
     """The one 2-D array is the vectors. Any 1-D arrays of the same length are columns."""
 
+    is_array = True
+
     def __init__(self, file: File, vector_column: str | None) -> None:
         super().__init__(file)
         with file.open() as source:

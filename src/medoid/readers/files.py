@@ -3,6 +3,7 @@
 import csv
 import errno
 import io
+import math
 import os
 import posixpath
 import re
@@ -11,7 +12,7 @@ import threading
 import weakref
 import zipfile
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
@@ -22,10 +23,11 @@ from urllib.parse import unquote
 import pyarrow as pa
 import xxhash
 
-from medoid.errors import HIDDEN, BadRequest, NotFound, Unavailable, without_credentials
+from medoid.errors import HIDDEN, BadRequest, Forbidden, NotFound, Unavailable, without_credentials
 from medoid.readers import listing, tar_files
 
 PathLike = str | os.PathLike[str]
+UrlToFs = Callable[[str], tuple[Any, str]]
 
 # Other protocols, such as tar and ftp, may read all their files through one position or connection.
 _CONCURRENT = {"local", "http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
@@ -128,7 +130,16 @@ class File:
     def sample(self) -> str:
         """Tells most other files of this name apart. A URL does that by itself, unless a part is hidden."""
         is_named = not (self.is_local or HIDDEN in self.name)
-        return self.name if is_named else xxhash.xxh3_64_hexdigest(self.first(1 << 16))
+        return self.name if is_named else self.start
+
+    @cached_property
+    def start(self) -> str:
+        return xxhash.xxh3_64_hexdigest(self.first(1 << 16))
+
+    @property
+    def has_version(self) -> bool:
+        """A server may give neither a time nor a tag."""
+        return self.changed != str([None] * len(_VERSION_KEYS))
 
     def first(self, size: int) -> bytes:
         with reading(self.name), self.open() as source:
@@ -136,7 +147,7 @@ class File:
 
     def open(self) -> Any:
         """The bytes as stored, seekable. Arrow reads a local file without the GIL."""
-        if self.is_local:
+        if self.is_local and not hasattr(self.filesystem, "check"):  # a confined one opens it itself
             return pa.OSFile(self.path)
         return pa.PythonFile(_InTurn(self.filesystem, self.path), "r")
 
@@ -189,6 +200,13 @@ class _InTurn:
         self._turn = _turn_at(filesystem)
         with self._turn:
             self._file = filesystem.open(path, "rb")
+        self._most_read = getattr(filesystem, "most_read", math.inf)
+
+    def read(self, size: int = -1) -> bytes:
+        if size > self._most_read:
+            raise Forbidden(f"it has a block of {size:,} bytes, which is too large for a node's memory")
+        with self._turn:
+            return self._file.read(size)
 
     def __getattr__(self, name: str) -> Any:
         member = getattr(self._file, name)
@@ -247,7 +265,7 @@ def is_pipe(path: PathLike) -> bool:
         return False
 
 
-def find_files(path: PathLike) -> list[Found]:
+def find_files(path: PathLike, confinement: UrlToFs | None = None) -> list[Found]:
     """A file or a folder, or each that a pattern matches."""
     from medoid.readers.web_files import url_to_fs  # slow to import, and most commands read no file
 
@@ -258,7 +276,7 @@ def find_files(path: PathLike) -> list[Found]:
         raise BadRequest(f"{name} is a pipe, and rows are read more than once; save them in a file first")
     with reading(name):
         try:
-            filesystem, root = url_to_fs(given)
+            filesystem, root = (confinement or url_to_fs)(given)
         except ImportError as error:
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age

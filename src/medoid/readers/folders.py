@@ -11,16 +11,18 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
-from functools import cache, partial
+from functools import cache
 from itertools import product
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
 
-from medoid.errors import BadRequest
+from medoid.errors import BadRequest, Forbidden
 from medoid.readers import listing
 from medoid.readers.files import File, Found, reading
 from medoid.readers.formats import FORMATS, format_of
+from medoid.readers.known import digest
+from medoid.readers.questions import Question
 from medoid.readers.reader import Reader, in_batches
 from medoid.readers.shard import Shard
 from medoid.rows.columns import ID_NAMES, listed
@@ -124,8 +126,8 @@ def check_shards(readers: Sequence[Reader], pool: Executor) -> None:
     """Refuse shards that were saved twice."""
     copies, counted = defaultdict[object, list[str]](list), defaultdict(list)
     bare = [each for each in readers if each.rows > 1 and not ID_NAMES & set(map(str.lower, each.names))]
-    for reader, first_rows in zip(bare, pool.map(_first_rows, bare), strict=True):
-        copies[first_rows].append(reader.file.name)  # a copy, a link, or the shards joined in one file
+    for reader, first_rows in zip(bare, pool.map(FirstRows(), bare), strict=True):
+        copies[first_rows or reader].append(reader.file.name)  # a copy, a link, or the shards joined
     for file in (reader.file for reader in readers):
         copies[f"{file.folder}/{file.stem}"].append(file.name)
         if match := _COUNTED.fullmatch(file.place):
@@ -168,8 +170,8 @@ def check_versions(shards: Sequence[Shard], id_column: str | None, pool: Executo
     A name with more words than another's is a version of it, unless their points differ. So is any other
     series that begins with the same points, or has as many rows and nothing to tell its points by.
     """
-    by_words, points = {_words(each.vectors.file): each for each in shards}, partial(_points, id_column)
-    series, many = defaultdict[str, list[Shard]](list), cache(partial(points, rows=_MANY))
+    by_words, points = {_words(each.vectors.file): each for each in shards}, Points(id_column)
+    series, many = defaultdict[str, list[Shard]](list), cache(Points(id_column, _MANY))
     for words, shard in by_words.items():
         if shard.rows > 1:
             file = shard.vectors.file  # `model_b` and `vit_b32` end like shard codes, and are none
@@ -192,7 +194,7 @@ def check_versions(shards: Sequence[Shard], id_column: str | None, pool: Executo
 def _refuse_shared_texts(shards: Sequence[Shard], pool: Executor) -> None:
     """Whatever the files' names and lengths. A text that repeats within a file is a label, and no sign."""
     owners = dict[object, Shard]()
-    for shard, texts in zip(shards, pool.map(partial(_points, None, rows=_TEXTS), shards), strict=True):
+    for shard, texts in zip(shards, pool.map(Points(None, _TEXTS), shards), strict=True):
         if len(texts) >= max(min(shard.rows, _TEXTS), _TELLING):
             partition = str(shard.vectors.file.partition)
             shared = Counter(owners.setdefault(hash((partition, text)), shard) for text in texts)
@@ -205,13 +207,23 @@ def _words(file: File) -> tuple[str, ...]:
     return tuple(re.findall(r"[^/]*=[^/]*|[^\W_]+", f"{file.folder}/{file.stem}"))
 
 
-def _points(id_column: str | None, shard: Shard, rows: int = _TELLING) -> frozenset[str]:
-    """What tells its first points apart: their IDs, or else their most varied text."""
-    kinds = {name: reader.kinds[name] for name, reader in shard.columns.items() if name in reader.kinds}
-    telling = {name: kind for name, kind in kinds.items() if name.lower() in ID_NAMES or name == id_column}
-    telling = telling or {name: kind for name, kind in kinds.items() if kind == "string"}
-    columns = next(shard.tables(telling, rows, None)).select(list(telling)).columns if telling else []
-    return max((frozenset(map(str, each.drop_null())) for each in columns), key=len, default=frozenset())
+class Points(Question, frozen=True):
+    """What tells a shard's first points apart: their IDs, or else their most varied text."""
+
+    id_column: str | None
+    rows: int = _TELLING
+
+    def __call__(self, shard: Shard) -> frozenset[str]:
+        kinds = {name: reader.kinds[name] for name, reader in shard.columns.items() if name in reader.kinds}
+        ids = {
+            name: kind for name, kind in kinds.items() if name.lower() in ID_NAMES or name == self.id_column
+        }
+        telling = ids or {name: kind for name, kind in kinds.items() if kind == "string"}
+        columns = (
+            next(shard.tables(telling, self.rows, None)).select(list(telling)).columns if telling else []
+        )
+        values = (frozenset(digest(str(value)) for value in each.drop_null()) for each in columns)
+        return max(values, key=len, default=frozenset())
 
 
 def _versions(one: Shard, other: Shard) -> BadRequest:
@@ -231,8 +243,11 @@ def refuse_logged_table(files: Sequence[File], advice: str, named: Container[Fil
                 break  # a site's front page lists no folder above
     for folder, inside in under.items():
         with reading(inside[0].name):
-            kind = _table_kind(inside[0].filesystem, folder)
-            current = _current_files(folder) if kind == "Delta" and inside[0] in named else ()
+            try:
+                kind = _table_kind(filesystem := inside[0].filesystem, folder)
+            except Forbidden:  # a node does not look above the locations that it may read
+                continue
+            current = _current_files(filesystem, folder) if kind == "Delta" and inside[0] in named else ()
         for file in (each for each in inside if kind and not (each in named and each.path in current)):
             raise BadRequest(
                 f"{file.name} is in a table of {kind}, whose files include deleted and outdated rows; "
@@ -241,30 +256,36 @@ def refuse_logged_table(files: Sequence[File], advice: str, named: Container[Fil
 
 
 def _table_kind(filesystem: Any, folder: str) -> str | None:
+    for log in listing.held(filesystem, folder, list(_TABLE_LOGS)):
+        return _TABLE_LOGS[log]
     parent, name = posixpath.split(folder)
     has_notes = name == "data" and listing.held(filesystem, parent, ["metadata"])
     if has_notes and listing.matches(filesystem, f"{glob.escape(parent)}/metadata/*.metadata.json"):
         return "Iceberg"
-    return next(map(_TABLE_LOGS.get, listing.held(filesystem, folder, list(_TABLE_LOGS))), None)
+    return None
 
 
-def _current_files(table: str) -> set[str]:
+def _current_files(filesystem: Any, table: str) -> set[str]:
     """Those that a commit added, and that have lost no row since. Old commits are cleaned up first."""
     is_current = {}
     for commit in sorted(Path(table, "_delta_log").glob("[0-9]" * 20 + ".json")):
-        for line in map(json.loads, filter(str.strip, commit.read_text("utf-8").split("\n"))):
+        with filesystem.open(str(commit), "rb") as file:
+            lines = file.read().decode().split("\n")
+        for line in map(json.loads, filter(str.strip, lines)):
             if action := line.get("add") or line.get("remove"):
                 is_whole = "add" in line and not action.get("deletionVector")
                 is_current[f"{table}/{unquote(action['path'])}"] = is_whole
     return set(filter(is_current.get, is_current))
 
 
-def _first_rows(reader: Reader) -> object:
-    """The same for files that begin with the same vectors, unless those repeat, as blanks do."""
-    with reading(reader.file.name):
-        first = next(in_batches(reader.tables({}, _TELLING), _TELLING), None)
-    rows = [str(row.values[:16].to_pylist()) for row in first[VECTOR] if row.is_valid] if first else []
-    return hash((reader.vector, *rows)) if len(set(rows)) == _TELLING else reader
+class FirstRows(Question, frozen=True):
+    """The same for files that begin with the same vectors. None if those repeat, as blanks do."""
+
+    def __call__(self, reader: Reader) -> str | None:
+        with reading(reader.file.name):
+            first = next(in_batches(reader.tables({}, _TELLING), _TELLING), None)
+        rows = [str(row.values[:16].to_pylist()) for row in first[VECTOR] if row.is_valid] if first else []
+        return digest([reader.vector, *rows]) if len(set(rows)) == _TELLING else None
 
 
 def _variants(path: str) -> list[str]:

@@ -3,13 +3,14 @@
 import re
 from collections.abc import Callable
 
-from medoid.errors import BadRequest
+from medoid.errors import BadRequest, Forbidden
 from medoid.readers import arrays
 from medoid.readers.csv_rows import CsvReader
 from medoid.readers.files import File, reading
 from medoid.readers.json_rows import JsonReader
 from medoid.readers.json_shapes import BARE
 from medoid.readers.lists import ListReader, read_list
+from medoid.readers.questions import Question
 from medoid.readers.reader import Reader
 from medoid.readers.typed_tables import ArrowReader, ParquetReader
 from medoid.rows.attributes import is_text
@@ -72,6 +73,8 @@ def open_reader(file: File, vector_column: str | None = None, has_vectors: bool 
             if reader.names == [BARE]:
                 return ListReader(file, reader.texts(BARE), reader.kinds.get(BARE) == "string")
             return reader
+    except Forbidden:
+        raise
     except BadRequest:
         if kind and not file.head:
             raise BadRequest(f"{file.name} is empty, as a writer that was stopped leaves it") from None
@@ -82,6 +85,21 @@ def open_reader(file: File, vector_column: str | None = None, has_vectors: bool 
         if (actual := _match(_SIGNATURES, file)) not in (None, kind):
             raise BadRequest(f"{file.name} holds {actual}, which its name's ending does not say") from None
         raise
+
+
+class Open(Question, frozen=True):
+    """A file's reader, or why it has none."""
+
+    vector_column: str | None = None
+    has_vectors: bool = True
+
+    def __call__(self, file: File) -> Reader | BadRequest:
+        try:
+            return open_reader(file, self.vector_column, self.has_vectors)
+        except Forbidden:  # which says nothing about the file
+            raise
+        except BadRequest as error:
+            return error
 
 
 def _match(signatures: dict[bytes, str], file: File) -> str | None:

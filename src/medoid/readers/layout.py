@@ -6,16 +6,17 @@ import re
 from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Executor
-from functools import cache, partial
-from typing import TYPE_CHECKING
+from functools import partial
+from itertools import compress
+from typing import TYPE_CHECKING, Any
 
 from medoid.errors import BadRequest
 from medoid.readers import folders, listing
-from medoid.readers.arrays import ArrayReader
 from medoid.readers.files import (
     File,
     Found,
     PathLike,
+    UrlToFs,
     find_files,
     find_matches,
     found_at,
@@ -23,8 +24,8 @@ from medoid.readers.files import (
     reading,
     shown,
 )
-from medoid.readers.formats import FORMATS, format_of, open_reader
-from medoid.readers.lists import ListReader
+from medoid.readers.formats import FORMATS, Open, format_of
+from medoid.readers.known import Known, is_known
 from medoid.readers.reader import Reader
 from medoid.readers.shard import Shard
 from medoid.rows.columns import ID_NAMES, listed
@@ -42,13 +43,24 @@ Paths = Sequence[PathLike]
 class Layout:
     """`shards` are in the order of `paths`. Whatever was named must be read; a folder may hold more."""
 
-    def __init__(self, paths: Paths, metadata: Paths, options: "ReadOptions", pool: Executor) -> None:
+    def __init__(
+        self,
+        paths: Paths,
+        metadata: Paths,
+        options: "ReadOptions",
+        pool: Executor,
+        known: Known,
+        confinement: UrlToFs | None,
+    ) -> None:
         self.notes: list[str] = []
         self._pool, self._named = pool, options.vector_column
-        self._as_metadata = cache(partial(open_reader, has_vectors=False))
+        self._attempt, self._confinement = Open(self._named), confinement
+        self._tables: dict[File, Reader | BadRequest] = {}
         self._one_by_one, self._doubted = set[File](), list[File]()
-        by_path = list(map(self._find, paths))
-        given = [each for path in metadata for each in self._find(path)]
+        # fsspec gives each thread a filesystem of its own, on which the same file would be another.
+        each_of: Any = pool.map if confinement else map
+        by_path: list[list[Found]] = list(each_of(self._find, paths))
+        given: list[Found] = [each for own in each_of(self._find, metadata) for each in own]
         self.paths = [[file for each in own for file in each.files] for own in by_path]
         found, doubted = [each for own in by_path for each in own], [] if options.as_given else self._doubted
         folders.refuse_logged_table(doubted, _GO_ON, self._one_by_one)
@@ -57,13 +69,17 @@ class Layout:
         tables = [file for each in given for file in _metadata_in(each)]
         files = _without([file for each in found for file in each.files], tables)
         readable = [file for file in files if file in self._by_name or folders.has_format(file)]
+        passed = (
+            self._known_tables(readable, partial(is_known, options=options, known=known)) if known else []
+        )
+        files, readable = _without(files, passed), _without(readable, passed)
         self._opened = dict(zip(readable, pool.map(self._attempt, readable), strict=True))
         holders = self._holders()
-        readers = self._one_set([each for each in holders if isinstance(each, ArrayReader)] or holders)
+        readers = self._one_set([each for each in holders if each.is_array] or holders)
         taken = [each.file for each in readers]
-        if readers and isinstance(readers[0], ArrayReader) and not tables:
+        if readers and readers[0].is_array and not tables:
             tables = self._tables_for(readers, holders, files) or _siblings(taken)
-        used = {*taken, *tables} if taken else set()
+        used = {*taken, *tables, *passed} if taken else set()
         for each in found:
             if used.isdisjoint(each.files) and (each.is_folder or not taken):
                 raise self._why_not(each.files, f"{each.name} {_NO_FILE}")
@@ -71,32 +87,42 @@ class Layout:
         spare_allowed = not self._folders and any(file not in self._by_name for file in tables)
         spare_allowed &= not given or any(each.is_folder for each in given)
         paired = _pair(taken, tables, spare_allowed) if tables else []
-        partners = pool.map(self._as_metadata, paired) if paired else [None] * len(readers)
+        partners = map(_sound, self._as_metadata(paired)) if paired else [None] * len(readers)
         self.shards = list(map(Shard, readers, partners))
         for inside in (set(folder.files) for folder in self._folders):
             own = [shard for shard in self.shards if shard.rows and shard.vectors.file in inside]
             folders.check_versions(own, options.id_column, pool)
         for each in found:
-            folders.refuse_set_apart(each, partial(self._holds_rows, {*taken, *tables}, readers))
+            folders.refuse_set_apart(each, partial(self._holds_rows, used, readers))
         if not options.is_share and not (len(taken) == 1 and taken[0] in self._one_by_one):
             folders.refuse_missing_shards(list({*taken} & {*doubted}), _GO_ON)
-        self.notes += filter(None, [folders.shortfall(file.place for file in taken)])
+        self.notes += filter(None, [folders.shortfall(file.place for file in taken + passed)])
         hidden = [name for each in found + given for name in each.hidden]
         self._leave_out(_without(files, taken + paired), readers, hidden)
+        if known:
+            are_known = list(pool.map(lambda shard: is_known(shard.files, options, known), self.shards))
+            self.shards = [shard for shard, is_so in zip(self.shards, are_known, strict=True) if not is_so]
+        self.known_files = len(passed) + len(taken) - len(self.shards)
+
+    def _known_tables(self, files: list[File], is_known: Callable[[list[File]], bool]) -> list[File]:
+        """Those that need not even be opened. Each path's largest is, to tell rows from other files by."""
+        tables = [[file] for file in files if format_of(file) != "arrays"]
+        known = {file for (file,) in compress(tables, self._pool.map(is_known, tables))}
+        by_path = filter(None, ([file for file in own if file in known] for own in self.paths))
+        return list(known - {max(own, key=lambda file: file.size) for own in by_path})
+
+    def _as_metadata(self, files: list[File]) -> list[Reader | BadRequest]:
+        new = [file for file in files if file not in self._tables]
+        self._tables.update(zip(new, self._pool.map(Open(has_vectors=False), new), strict=True))
+        return [self._tables[file] for file in files]
 
     def _find(self, path: PathLike) -> list[Found]:
         """A shell may have named files on this machine, but a URL that is named is meant."""
-        found = find_files(path)
+        found = find_files(path, self._confinement)
         is_named = found[0].name == shown(path) and not found[0].is_folder
         self._one_by_one.update(found[0].files if is_named else ())
         self._doubted += [file for each in found for file in each.files if file.is_local or not is_named]
         return found
-
-    def _attempt(self, file: File) -> Reader | BadRequest:
-        try:
-            return open_reader(file, self._named)
-        except BadRequest as error:
-            return error
 
     def _holds_rows(self, used: set[File], read: list[Reader], file: File) -> bool:
         """Whether a file that is not used has rows like those that are read, or may have."""
@@ -134,7 +160,7 @@ class Layout:
             return reader.dim > min(FEW, dim - 1) or reader.vector in columns
 
         holders = list(filter(belongs, readers))
-        has_arrays = any(isinstance(each, ArrayReader) for each in holders)
+        has_arrays = any(each.is_array for each in holders)
         for file, error in self._opened.items():
             if isinstance(error, BadRequest) and not (has_arrays and format_of(file) != "arrays"):
                 # Notes and logs need not be sound tables. Any that look like rows are refused later.
@@ -155,7 +181,7 @@ class Layout:
     def _tables_for(self, arrays: list[Reader], holders: list[Reader], files: list[File]) -> list[File]:
         """The tables that may be metadata; else the lists of IDs."""
         stems, counts = {each.file.stem for each in arrays}, {each.rows for each in arrays if each.rows}
-        for table in (each for each in holders if not isinstance(each, ArrayReader)):
+        for table in (each for each in holders if not each.is_array):
             is_alike = table.dim == arrays[0].dim or VECTOR_WORD.search(table.vector or "")
             if table.rows and is_alike and table.file.stem not in stems:
                 raise BadRequest(
@@ -163,20 +189,20 @@ class Layout:
                     f"or the metadata of {arrays[0].file.name}; choose with --vector-column or --metadata"
                 )
 
+        def is_meant(file: File) -> bool:
+            return file in self._by_name or (file.stem in stems and file.suffix != ".json")
+
         def may_match(file: File) -> bool:
             """One with a row too few must be refused, but a few lines of statistics are no metadata."""
-            if file in self._by_name or (file.stem in stems and file.suffix != ".json"):
-                return True
-            try:
-                table = self._as_metadata(file)
-            except BadRequest:
+            if isinstance(table := self._tables[file], BadRequest):
                 return file.suffix != ".json"
             if file.suffix == ".json":
-                return table.rows in counts - {1} and not isinstance(table, ListReader)
+                return table.rows in counts - {1} and not table.is_list
             return 2 * table.rows >= min(counts, default=0)
 
         tables = [file for file in self._opened if format_of(file) != "arrays"]
-        tables = [file for file, may in zip(tables, self._pool.map(may_match, tables), strict=True) if may]
+        self._as_metadata([file for file in tables if not is_meant(file)])
+        tables = [file for file in tables if is_meant(file) or may_match(file)]
         lists = [file for file in files if file.unnumbered.lower() in ID_NAMES and format_of(file)]
         return [file for file in tables if file.suffix != ".json"] or lists or tables
 
@@ -193,6 +219,12 @@ class Layout:
         names = [file.name for file in files]
         if names := names + list(dict.fromkeys(hidden)):
             self.notes.append(f"left out: {listed(names)}")
+
+
+def _sound(opened: Reader | BadRequest) -> Reader:
+    if isinstance(opened, BadRequest):
+        raise opened
+    return opened
 
 
 def _without(files: list[File], others: list[File]) -> list[File]:

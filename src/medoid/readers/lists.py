@@ -23,7 +23,7 @@ _NULL_FOLDER = "__HIVE_DEFAULT_PARTITION__"
 class ListReader(Reader):
     """Metadata that is one line or array entry for each row. Distinct integers or texts are IDs."""
 
-    is_text = True
+    is_text = is_list = True
 
     def __init__(self, file: File, values: pa.Array, are_texts: bool = False) -> None:
         """If the format says that they `are_texts`, a code such as 1.10 is no float."""

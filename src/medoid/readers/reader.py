@@ -16,10 +16,15 @@ Columns = Mapping[str, AttributeType]
 
 
 class Reader(ABC):
-    """One file. Making a reader infers its schema; it holds nothing open."""
+    """One file. Making a reader infers its schema; it holds nothing open.
+
+    `headers.py` sends every attribute that is declared here to other machines.
+    """
 
     # Text has no types of its own, so any column can be read as a string.
     is_text = False
+    is_array = False
+    is_list = False  # of one value for each row
     is_one_vector = False  # a 1-D array or a lone JSON object: a point, or else a model's settings
     is_one_object = False  # JSON with an ID of its own, which may be a row's or a document's
     has_gaps = False  # rows of empty cells lie before or among the others
@@ -45,6 +50,8 @@ class Reader(ABC):
 
     def id_type(self, name: str) -> IdType:
         """The type that holds every value of this column as an ID."""
+        if self.unusable.get(name, "").startswith(("binary", "large_binary", "fixed_size_binary")):
+            return "string"
         if name in self.unusable:
             raise BadRequest(f"column {name!r} cannot be the ID: it holds {self.unusable[name]}")
         if name in self.not_ids:

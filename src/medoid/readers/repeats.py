@@ -7,6 +7,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -14,6 +15,8 @@ import xxhash
 
 from medoid.errors import BadRequest
 from medoid.readers.files import File
+from medoid.readers.questions import Question
+from medoid.readers.recipe import Recipe
 from medoid.readers.shard import Shard
 from medoid.rows.placement import hash_ids
 from medoid.rows.schema import ID, VECTOR, to_matrix
@@ -24,7 +27,7 @@ _SHARD = re.compile(r"(?i)(part|shard|chunk|batch|rank)[-_.]?[0-9]|[0-9]-of-[0-9
 _NUMBER = re.compile("=[^/]*|[0-9a-f-]{8,}|[0-9]")
 _FIRST = re.compile(r"(?i)((?<![0-9])(0|0+[01])|(?<![a-z0-9])1)(?![0-9])")
 _DATE_OR_VERSION = re.compile(r"(?i)(?<!\d)(19|20)\d\d([-_./]\d\d?)+|(?<![a-z])v\d+(\.\d+)*")
-Tables = Callable[[Shard], Iterable[pa.Table]]
+_LEAST_SAMPLE = 1 << 10  # of one path among very many
 
 
 def by_path(shards: Sequence[Shard], paths: Sequence[Sequence[File]]) -> Iterator[tuple[list[Shard], bool]]:
@@ -50,14 +53,43 @@ def _are_counted(files: Sequence[File]) -> bool:
     return len({tuple(_FIRST.findall(name)) for name in names}) > 1
 
 
-def refuse_repeats(shards: Sequence[Shard], is_sure: bool, ids: Tables, rows: Tables, pool: Executor) -> None:
+class Sample(Question, frozen=True):
+    recipe: Recipe
+    step: int
+    with_vectors: bool
+
+    def __call__(self, shard: Shard) -> bytes:
+        rows = (batch.rows for batch in self.recipe.batches(shard))
+        return _sample(rows if self.with_vectors else self.recipe.ids_of(shard), self.step).tobytes()
+
+
+def refuse_repeats(paths: Sequence[tuple[list[Shard], bool]], recipe: Recipe, pool: Executor) -> None:
+    """The paths share the sample's size, and are read together, since each may be one file of thousands."""
+    rows = [sum(shard.rows for shard in shards) for shards, _ in paths]
+    most, steps, by_step = -(-recipe.rows // _SAMPLE), [], defaultdict[int, dict[Shard, None]](dict)
+    for (shards, _), count in zip(paths, rows, strict=True):
+        steps.append(min(most, 1 << (count // _LEAST_SAMPLE // 2).bit_length()))
+        by_step[steps[-1]] |= dict.fromkeys(shards)
+    ids = {
+        step: dict(zip(shards, pool.map(Sample(recipe, step, False), shards), strict=True))
+        for step, shards in by_step.items()
+    }
+    for (shards, is_sure), step in zip(paths, steps, strict=True):
+        with_vectors = partial(pool.map, Sample(recipe, step, True), shards)
+        _refuse(shards, is_sure, step, [ids[step][shard] for shard in shards], with_vectors)
+
+
+def _refuse(
+    shards: Sequence[Shard], is_sure: bool, step: int, ids: list[bytes], rows: Callable[[], Iterable[bytes]]
+) -> None:
     """A row is lost if a later one has its ID and another vector. Most inputs are cleared by `ids` alone."""
-    step = -(-sum(shard.rows for shard in shards) // _SAMPLE)
-    for tables in ids, rows:
-        samples = list(pool.map(_sample, map(tables, shards), [step] * len(shards)))
+    for with_vectors in False, True:
+        samples = [
+            np.frombuffer(each, np.uint64).reshape(2, -1) for each in (rows() if with_vectors else ids)
+        ]
         sizes, (hashes, vectors) = np.array([each.shape[1] for each in samples]), np.hstack(samples)
         _, last, places = np.unique(hashes[::-1], return_index=True, return_inverse=True)
-        marks = vectors if tables is rows else np.arange(len(hashes))
+        marks = vectors if with_vectors else np.arange(len(hashes))
         is_lost = marks != marks[::-1][last[places]][::-1]
         lost = np.bincount(np.repeat(np.arange(len(shards)), sizes)[is_lost], minlength=len(shards))
         # A short last shard takes only the start of the others.

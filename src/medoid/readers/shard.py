@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping
 import pyarrow as pa
 
 from medoid.errors import BadRequest
-from medoid.readers.files import reading
+from medoid.readers.files import File, reading
 from medoid.readers.lists import PartitionReader
 from medoid.readers.reader import Reader, in_batches
 from medoid.rows.columns import is_result, listed
@@ -33,6 +33,10 @@ class Shard:
     @property
     def rows(self) -> int:
         return self.vectors.rows
+
+    @property
+    def files(self) -> list[File]:
+        return [reader.file for reader in (self.vectors, self.metadata) if reader]
 
     def number_rows(self, on_into_the_next: bool) -> None:
         """The rows' places become their IDs, so an empty one is a bad row, unless metadata has none."""

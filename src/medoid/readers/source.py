@@ -2,32 +2,32 @@
 
 import os
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import Executor
 from functools import cached_property
 from itertools import accumulate
-from typing import NamedTuple
+from typing import Any
 
 import msgspec
-import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import xxhash
 
 from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, MadeIds
 from medoid.errors import BadRequest
 from medoid.pool import Pool
 from medoid.readers import account, common_schema, repeats
-from medoid.readers.files import File, PathLike, reading, shown
+from medoid.readers.files import File, PathLike, UrlToFs, shown
+from medoid.readers.known import Known, digest, mark_of
 from medoid.readers.layout import Layout
 from medoid.readers.notes import log
+from medoid.readers.outdated import Stems
+from medoid.readers.questions import Question
+from medoid.readers.recipe import Batch, Recipe
 from medoid.readers.shard import Shard
-from medoid.rows.checks import BadRow, check_schema, refusal, split_rows, with_attributes
+from medoid.rows.checks import BadRow, check_schema
 from medoid.rows.columns import is_frame_index, listed
-from medoid.rows.ids import usable_ids
-from medoid.rows.origins import joined, labelled
-from medoid.rows.schema import ID, VECTOR, AttributeType, IdType, Schema, to_matrix
-from medoid.rows.vector_columns import FAULT
-from medoid.rows.vector_shapes import doubts
+from medoid.rows.origins import joined
+from medoid.rows.schema import IdType, Schema
 
 BATCH_BYTES = 1 << 24
 
@@ -47,33 +47,76 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
     is_share: bool = False  # other importers bring the other shards
 
 
-class Batch(NamedTuple):
-    rows: pa.Table  # checked, with all the source's attributes; empty if every row was skipped
-    skipped: list[BadRow]
+def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOptions:
+    """From the options of an import, by the names that users know."""
+    if (on_bad_row := given.get("on_bad_row", "refuse")) not in ("refuse", "skip"):
+        raise BadRequest(f"on_bad_row is 'refuse' or 'skip', not {on_bad_row!r}")
+    if given.get("partitions") is not None and given.get("expected_rows") is not None:
+        raise BadRequest("--expected-rows only sets the number of partitions: give it or --partitions")
+    same = "id_column", "vector_column", "metadata", "attributes", "id_from_path"
+    return ReadOptions(
+        **{name: given.get(name) for name in same},
+        row_numbers=row_numbers,
+        skip_bad_rows=on_bad_row == "skip",
+        as_given=given.get("as_given", False),
+        is_share=given.get("expected_rows") is not None,
+    )
 
 
 def open_source(
-    paths: PathLike | Sequence[PathLike], options: ReadOptions | None = None, into: Schema | None = None
+    paths: PathLike | Sequence[PathLike],
+    options: ReadOptions | None = None,
+    into: Schema | None = None,
+    known: Known | None = None,
 ) -> "Source":
-    """Open files, folders or patterns. `into` is the schema of a collection that the rows must fit."""
-    options = options or ReadOptions()
+    """Open files, folders or patterns. `into` is the schema of a collection that the rows must fit.
+
+    The `known` files are passed over. If that leaves no rows, it raises `AllKnown`.
+    """
     with Pool(_THREADS) as pool:
-        layout = Layout(_many(paths), _many(options.metadata or []), options, pool)
-        source = Source(layout.shards, options, into)
-        if source.id_column is not None and not options.as_given:
-            for shards, is_sure in repeats.by_path(layout.shards, layout.paths):
-                repeats.refuse_repeats(shards, is_sure, source.ids_of, source.rows_of, pool)
-    log.info(account.summary(source.files, source.schema, source.id_column, options.id_from_path))
-    for note in layout.notes + source.notes:
+        source = examine(_many(paths), options or ReadOptions(), into, known or {}, pool)
+    log.info(source.summary)
+    for note in source.notes:
         log.warning(note)
     return source
+
+
+def examine(
+    paths: Sequence[PathLike],
+    options: ReadOptions,
+    into: Schema | None,
+    known: Known,
+    pool: Executor,
+    confinement: UrlToFs | None = None,
+) -> "Source":
+    """Every rule about the input as a whole. The `pool` does whatever takes more than a glance at a file."""
+    layout = Layout(paths, _many(options.metadata or []), options, pool, known, confinement)
+    if layout.known_files and not any(shard.rows for shard in layout.shards):
+        raise AllKnown(layout.known_files)
+    source = Source(layout.shards, options, into, pool)
+    source.known_files, source.notes = layout.known_files, layout.notes + source.notes
+    if source.id_column is not None and not options.as_given:
+        repeats.refuse_repeats(list(repeats.by_path(layout.shards, layout.paths)), source.recipe, pool)
+    return source
+
+
+class AllKnown(Exception):
+    def __init__(self, files: int) -> None:
+        self.files = files
+
+
+class Content(Question, frozen=True):
+    def __call__(self, file: File) -> str:
+        return file.content
 
 
 class Source:
     """The same files and options always give the same batches, so an import can resume."""
 
-    def __init__(self, files: list[Shard], options: ReadOptions, into: Schema | None) -> None:
+    def __init__(self, files: list[Shard], options: ReadOptions, into: Schema | None, pool: Executor) -> None:
         self.files = files
+        self.known_files = 0
+        self._pool = pool
         self.options = options
         shards = [shard for shard in files if shard.rows or shard.vectors.stamp]
         if not shards:
@@ -115,6 +158,31 @@ class Source:
             )
         )
 
+        self.recipe = Recipe(
+            schema=self.schema,
+            id_column=self.id_column,
+            id_from_path=options.id_from_path,
+            skip_bad_rows=options.skip_bad_rows,
+            names_vectors=bool(options.vector_column or files[0].vectors.vector),
+            rows=self.expected_rows,
+            batch_bytes=BATCH_BYTES,
+        )
+
+    @property
+    def summary(self) -> str:
+        return account.summary(self.files, self.schema, self.id_column, self.options.id_from_path)
+
+    @property
+    def id_columns(self) -> list[str] | None:
+        """As in CollectionInfo. An export does not say from which column its IDs first came."""
+        is_export = any(shard.vectors.stamp for shard in self.files)
+        return None if is_export else [] if self.id_column is None else [self.id_column]
+
+    @property
+    def marks(self) -> dict[str, str]:
+        """By which a later import knows these files."""
+        return dict(self._pool.map(lambda shard: mark_of(shard.files, self.options), self.files))
+
     @property
     def placing(self) -> dict[str, int]:
         """How to place the rows unless the user says otherwise: for an export, as they were."""
@@ -130,10 +198,9 @@ class Source:
     def fingerprint(self) -> str:
         """Changes when the files, the options or the batches do."""
         files = self.files_read
-        with Pool(_THREADS) as pool:
-            facts = list(
-                pool.map(lambda file: (shown(file.path), file.size, file.changed, file.sample), files)
-            )
+        facts = list(
+            self._pool.map(lambda file: (shown(file.path), file.size, file.changed, file.sample), files)
+        )
         # As release 0.4.0 spelled them, or its unfinished imports would not resume.
         options = ascii(msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False))
         options = options.rpartition(", as_given=")[0] + ")"
@@ -144,16 +211,19 @@ class Source:
         """What the IDs are made from, so that the cluster can refuse to make the same from other files."""
         if self.options.id_from_path is None:
             return None
-        prefix, files, rows = self.options.id_from_path, self._contents, self.rows_by_stem
+        prefix, files = self.options.id_from_path, self._contents
+        rows = {stem: count for stem, (_, count) in self.stems.items()}
         if replace:  # an empty file makes no IDs, but replaces one that did
             files = dict.fromkeys(rows, "empty") | files
         if len(files) > MAX_CLAIMS:
-            return MadeIds(prefix=prefix, files={EVERY_FILE: _digest(self._contents)}, replace=replace)
+            return MadeIds(prefix=prefix, files={EVERY_FILE: digest(self._contents)}, replace=replace)
         return MadeIds(prefix=prefix, files=files, rows={name: rows[name] for name in files}, replace=replace)
 
     @cached_property
-    def rows_by_stem(self) -> dict[str, int]:
-        return {each.vectors.file.stem: each.rows for each in sorted(self.files, key=lambda each: each.rows)}
+    def stems(self) -> Stems:
+        """An empty file may have another's name."""
+        shards = [*self.files, *(each for each in self.files if each.rows)]
+        return {each.vectors.file.stem: (each.name, each.rows) for each in shards}
 
     @cached_property
     def _contents(self) -> dict[str, str]:
@@ -161,39 +231,14 @@ class Source:
         readers = [each.vectors for each in self.files if each.rows and self.options.id_from_path is not None]
         if (size := sum(each.file.size for each in readers)) > 1 << 30:
             log.info(f"first reading all {size / 1e9:,.1f} GB once, to know which files make these IDs")
-        with Pool(_THREADS) as pool:
-            return dict(
-                pool.map(lambda each: (each.file.stem, _digest([each.file.content, each.vector])), readers)
-            )
+        contents = zip(readers, self._pool.map(Content(), [each.file for each in readers]), strict=True)
+        return {each.file.stem: digest([content, each.vector]) for each, content in contents}
 
     def batches(self, file_index: int) -> Iterator[Batch]:
         """One file's rows in order. Several files may be read at once, from different threads."""
-        shard = self.files[file_index]
-        if not shard.rows:
-            return
-        columns: dict[str, AttributeType] = {
-            name: kind
-            for name, kind in self.schema.attributes.items()
-            if (reader := shard.columns.get(name)) and (name in reader.kinds or name in reader.untyped)
-        }
-        if self.id_column is not None:
-            columns[self.id_column] = "string"
-        row_bytes = self.schema.dim * np.dtype(self.schema.vector_type).itemsize + 64
-        start = 0
-        for table in shard.tables(columns, BATCH_BYTES // row_bytes, self.id_column):
-            for piece in _within_size(table):
-                yield self._check(file_index, start, piece)
-                start += piece.num_rows
-
-    def rows_of(self, shard: Shard) -> Iterator[pa.Table]:
-        return (batch.rows for batch in self.batches(self.files.index(shard)))
-
-    def ids_of(self, shard: Shard) -> Iterator[pa.Table]:
-        """Those that are sound, read without the vectors."""
-        reader = shard.columns[name := self.id_column or ID]
-        with reading(reader.file.name):
-            for table in reader.tables({name: "string"}, 1 << 18, alone=True):
-                yield pa.table({ID: usable_ids(table[name], self.schema.id_type).drop_null()})
+        if (shard := self.files[file_index]).rows:
+            doubt = None if file_index else log.warning
+            yield from self.recipe.batches(shard, self._first_rows[file_index], doubt)
 
     def read_all(self) -> tuple[pa.Table, list[BadRow]]:
         """Every sound row, in order, and the rows skipped."""
@@ -202,36 +247,6 @@ class Source:
             batches = [batch for batches in by_file for batch in batches]
         rows = joined(batch.rows for batch in batches) if batches else pa.table({})
         return rows, [row for b in batches for row in b.skipped]
-
-    def _check(self, file_index: int, start: int, table: pa.Table) -> Batch:
-        name = self.files[file_index].name
-        faults = table[FAULT] if FAULT in table.column_names else pa.nulls(table.num_rows)
-        columns = {column: table[column] for column in table.column_names if column in self.schema.attributes}
-        ids = (
-            self._made_ids(file_index, start, len(table)) if self.id_column is None else table[self.id_column]
-        )
-        batch = pa.table({ID: ids, VECTOR: table[VECTOR], **columns})
-        with reading(name):
-            rows, bad = split_rows(labelled(batch, self.files[file_index].vectors.origins), self.schema)
-        skipped = (
-            BadRow(start + row.row, row.id, faults[row.row].as_py() or row.reason, name) for row in bad
-        )
-        if len(rows) < len(table) and not self.options.skip_bad_rows:
-            advice = ". To leave such rows out, use --on-bad-row skip" if rows or len(table) < 10 else ""
-            raise BadRequest(f"{refusal(next(skipped), len(table) - len(rows))}{advice}")
-        if not (file_index or start):
-            with reading(name):
-                bare_rows = self.expected_rows if self.id_column is None and not columns else None
-                is_named = self.options.vector_column or self.files[0].vectors.vector
-                for doubt in doubts(to_matrix(rows[VECTOR]), bare_rows, bool(is_named)):
-                    log.warning(f"{name}: {doubt}")
-        return Batch(with_attributes(rows, self.schema), list(skipped))
-
-    def _made_ids(self, file_index: int, start: int, count: int) -> pa.Array:
-        rows = np.arange(start, start + count)
-        if self.options.id_from_path is None:
-            return pa.array(rows + self._first_rows[file_index])
-        return ids_from_path(self.options.id_from_path, self.files[file_index].vectors.file.stem, rows)
 
     def _ids(self, shards: list[Shard]) -> tuple[str | None, IdType]:
         if self.options.id_from_path is not None:
@@ -272,22 +287,5 @@ class Source:
         return list(self.options.attributes)
 
 
-def ids_from_path(prefix: str, stem: str, rows: np.ndarray) -> pa.Array:
-    return pc.binary_join_element_wise(prefix, stem, pa.array(rows).cast("string"), "/")
-
-
-def _within_size(table: pa.Table) -> Iterator[pa.Table]:
-    """Batches are sized by their vectors, so long text can make one too large."""
-    if table.num_rows == 1 or table.drop_columns([VECTOR]).nbytes <= BATCH_BYTES:
-        yield table
-    else:
-        yield from _within_size(table.slice(0, table.num_rows // 2))
-        yield from _within_size(table.slice(table.num_rows // 2))
-
-
 def _many(paths: PathLike | Sequence[PathLike]) -> Sequence[PathLike]:
     return [paths] if isinstance(paths, str | os.PathLike) else paths
-
-
-def _digest(facts: object) -> str:
-    return xxhash.xxh3_64_hexdigest(ascii(facts).encode())

@@ -17,7 +17,7 @@ from medoid.rows.attributes import attribute_type
 from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, named_ranges
 from medoid.rows.ids import as_id_column
 from medoid.rows.origins import origins_in
-from medoid.rows.schema import AttributeType, IdType
+from medoid.rows.schema import AttributeType
 from medoid.rows.vector_columns import SAMPLE_ROWS, VectorColumns
 from medoid.rows.vectors import usual_length, vector_type_of
 
@@ -58,10 +58,6 @@ class _TypedReader(Reader):
     @abstractmethod
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
         """At least these columns, of which "a.b" may be a field of the struct "a"."""
-
-    def id_type(self, name: str) -> IdType:
-        is_bytes = self.unusable.get(name, "").startswith(("binary", "large_binary", "fixed_size_binary"))
-        return "string" if is_bytes else super().id_type(name)
 
     def is_empty(self, name: str) -> bool:
         # Parquet's statistics would tell, but Arrow ends the process on a footer that is damaged there.

@@ -9,6 +9,7 @@ import threading
 import weakref
 from collections.abc import Callable
 from contextlib import suppress
+from contextvars import ContextVar
 from functools import cache, partial
 from typing import Any, TypeVar
 from urllib.parse import unquote
@@ -31,17 +32,34 @@ _SMALL = 1 << 22  # bytes that may be fetched again and again from a server with
 _COMPRESSED = re.compile(r"(?i)[^?]*\.(t?gz|bz2|zstd?|lz4)($|\?)")
 
 
+Check = Callable[[str], None]
+"""Refuses a URL that must not be asked for."""
+
+
+class _Connections(urllib3.PoolManager):
+    check = ContextVar[Check | None]("check", default=None)
+
+    def urlopen(self, method: str, url: str, redirect: bool = True, **named: Any) -> Reply:  # type: ignore[override]
+        """It is called again for each redirect."""
+        if check := self.check.get():
+            check(url)
+        return super().urlopen(method, url, redirect, **named)
+
+
 @cache
 def _connections(process: int) -> urllib3.PoolManager:
     """They only follow redirects. They would not retry a body that is cut, and would log a URL's query."""
     once = urllib3.Retry(
         None, connect=False, read=False, other=0, redirect=10, respect_retry_after_header=False
     )
-    return urllib3.PoolManager(maxsize=16, retries=once, timeout=60)
+    return _Connections(maxsize=16, retries=once, timeout=60)
 
 
-def fetch(url: str, take: Callable[[Reply], T], method: str = "GET", **headers: str) -> T:
+def fetch(
+    url: str, take: Callable[[Reply], T], method: str = "GET", check: Check | None = None, **headers: str
+) -> T:
     """What `take` makes of a good reply. A failure that may pass is retried, also one within the body."""
+    _Connections.check.set(check)
     headers |= fsspec.config.conf.get("http", {}).get("headers", {})  # such as a token, from FSSPEC_HTTP
     if user := urllib3.util.parse_url(url).auth:
         headers |= urllib3.make_headers(basic_auth=unquote(user if ":" in user else f"{user}:"))
@@ -73,8 +91,9 @@ class _Remote:
     Then it is downloaded whole. Mirrors differ in their ETags and times, so only the bytes show a change.
     """
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, check: Check | None) -> None:
         self._url, self._lock = url, threading.Lock()
+        self._fetch: Callable[..., Any] = partial(fetch, url, check=check)
         self._copy = 0  # the descriptor of a file that has no name, so that it ends with the process
         self._digests: dict[tuple[int, int], bytes] = {}  # of the parts that have been read
         self.info = self._ask()
@@ -85,7 +104,7 @@ class _Remote:
 
     def read(self, start: int, end: int) -> bytes:
         take, wanted = partial(self._part, start, end), f"bytes={start}-{end - 1}"
-        data = None if self._copy else fetch(self._url, take, Range=wanted)
+        data = None if self._copy else self._fetch(take, Range=wanted)
         if data and len(data) == end - start:
             with self._lock:
                 if not self._copy and self._digests.setdefault((start, end), digest(data)) == digest(data):
@@ -96,14 +115,14 @@ class _Remote:
     def download(self) -> int:
         """Its size."""
         with self._lock:
-            self._copy = self._copy or fetch(self._url, self._save)
+            self._copy = self._copy or self._fetch(self._save)
         return os.fstat(self._copy).st_size
 
     def _ask(self) -> dict[str, Any]:
         with suppress(OSError, Unavailable):  # a signed URL is good for GET alone
-            if (info := fetch(self._url, self._described, "HEAD"))["size"]:
+            if (info := self._fetch(self._described, "HEAD"))["size"]:
                 return info
-        return fetch(self._url, self._described)
+        return self._fetch(self._described)
 
     def _described(self, reply: Reply) -> dict[str, Any]:
         size = 0 if self._is_encoded(reply) else int(reply.headers.get("Content-Length", 0))
@@ -146,9 +165,10 @@ class WebFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     protocol = ("http", "https")
     cachable = False  # it knows each file as it first found it
 
-    def __init__(self, **options: Any) -> None:
+    def __init__(self, check: Check | None = None, **options: Any) -> None:
         super().__init__(**options)
-        self._remote = cache(_Remote)
+        self.check = check
+        self._remote = cache(partial(_Remote, check=check))
 
     @classmethod
     def _strip_protocol(cls, path: str) -> str:
@@ -162,7 +182,7 @@ class WebFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             self._remote(path).check()
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[dict[str, Any]]:
-        return web_pages.entries_at(path, partial(fetch, take=web_pages.Page))
+        return web_pages.entries_at(path, partial(fetch, take=web_pages.Page, check=self.check))
 
     def cat_file(self, path: str, start: int, end: int, **_: Any) -> bytes:
         return self._remote(path).read(start, min(end, self.size(path) or end))

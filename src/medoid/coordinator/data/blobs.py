@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import AsyncIterator, Mapping
+from functools import partial
 
 from medoid.catalog.clock import Clock, floor_allows
 from medoid.catalog.data import BLOBS, File
@@ -35,12 +36,15 @@ class Blobs:
 
     @contextlib.asynccontextmanager
     async def staged(
-        self, blobs: Mapping[str, Bytes], kind: str = "blob"
+        self, blobs: Mapping[str, Bytes], kind: str = "blob", lease: int = 0
     ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
         """Write the bytes, and give what a transaction needs to name them. Otherwise they are garbage."""
         async with self._clock.stamp() as stamp:
             files = await all_of(self._replicas.write(kind, data, stamp) for data in blobs.values())
-            yield [floor_allows(stamp)] if blobs else [], list(map(BLOBS.put, blobs, files))
+            yield (
+                [floor_allows(stamp)] if blobs else [],
+                list(map(partial(BLOBS.put, lease=lease), blobs, files)),
+            )
 
     async def find(self, name: str) -> FileRef | None:
         stored = await BLOBS.get(self._etcd, name)

@@ -26,6 +26,7 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Etcd, Op, only_if
 from medoid.catalog.tables import Stored
+from medoid.catalog.transfers import KNOWN_FILES
 from medoid.coordinator.context import Context
 from medoid.coordinator.data import claims
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
@@ -248,13 +249,13 @@ class Imports:
             last = max((part.revision for part in parts), default=0)
             await self._etcd.txn(
                 [IMPORTS.unchanged(stored), PARTS.none_under(key + "/", written_after=last)],
-                [*_ending(collection, key), FINISHED_IMPORTS.put(key, done, lease)],
+                [*_ending(collection, key, is_finished=True), FINISHED_IMPORTS.put(key, done, lease)],
             )
         if finished := await FINISHED_IMPORTS.get(self._etcd, key):
             return _info(collection, finished.record)
         raise no_such_import(collection, import_id)
 
-    async def abandon(self, collection: Collection, import_id: str) -> None:
+    async def abandon(self, collection: Collection, import_id: str, only_if_empty: bool = False) -> None:
         """Accept no more parts. Those that are committed stay."""
         number = import_number(collection, import_id)
         if not 0 < number <= collection.imports:
@@ -267,7 +268,8 @@ class Imports:
         if (stored := await IMPORTS.get(self._etcd, key)) and (claim := stored.record.claim):
             unwritten = [IMPORTS.exists(key), PARTS.none_under(key + "/")]
             await self._etcd.txn(unwritten, [*_ending(collection, key), ID_CLAIMS.delete(claim)])
-        await self._etcd.txn([IMPORTS.exists(key)], _ending(collection, key))
+        is_empty = [PARTS.none_under(key + "/")] if only_if_empty else []
+        await self._etcd.txn([IMPORTS.exists(key), *is_empty], _ending(collection, key))
 
 
 def _with_import(collection: Collection, id_columns: list[str] | None) -> Collection:
@@ -295,8 +297,9 @@ def _key(collection: Collection, import_id: str) -> str:
     return f"{collection.uid}/{import_id}"
 
 
-def _ending(collection: Collection, key: str) -> list[Op]:
+def _ending(collection: Collection, key: str, is_finished: bool = False) -> list[Op]:
     under = [table.delete_under(key + "/") for table in (PARTS, ID_CLAIMS)]
+    under += [] if is_finished else [KNOWN_FILES.delete_under(key + "/")]
     return [IMPORTS.delete(key), *under, IMPORT_ENDS.put(collection.uid + "/", key)]
 
 

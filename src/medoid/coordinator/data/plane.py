@@ -12,6 +12,7 @@ from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.import_order import ImportOrder
 from medoid.coordinator.data.imports import Imports
 from medoid.coordinator.data.intake import Intake
+from medoid.coordinator.data.known_files import KnownFiles
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.purges import Purges
 from medoid.coordinator.data.quota import Quota
@@ -38,6 +39,7 @@ class Data:
         self.intake = Intake(context, clock, replicas, backlog, self.collections, quota)
         self.search = Search(context.peers, replicas, self.layouts)
         self.imports = Imports(context, self.sealer, quota, self.search)
+        self.known_files = KnownFiles(context.etcd, quota)
         self.blobs = Blobs(context.etcd, clock, replicas)
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota

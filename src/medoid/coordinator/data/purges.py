@@ -29,6 +29,7 @@ from medoid.catalog.purges import (
 )
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import InBackup, Stored, Table
+from medoid.catalog.transfers import report_blob
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
@@ -151,7 +152,7 @@ class Purges:
             no_later_part = PARTS.none_under(collection.uid + "/", written_after=self._etcd.revision)
             await self._order.check_purge(collection, wanted)
             record, formers = await self.widened(record)
-            files, ops = {}, [MISSED.delete(collection.uid)]
+            files, ops = {}, [MISSED.delete(collection.uid), BLOBS.delete_under(report_blob(collection.name))]
             for each, its_ids in (record, wanted), *await former_purges(record, wanted, formers):
                 files[ids_name(each.key)] = encode_list(each, its_ids)
                 ops += [PURGES.put(each.key, each), ASK_AGAIN.delete(each.uid)]

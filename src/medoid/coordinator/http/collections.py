@@ -141,7 +141,7 @@ class _Handlers:
             if uid is None:
                 raise
             return
-        await self._data.collections.drop(_owned(stored, call).record)
+        await self._data.collections.drop(owned(stored, call).record)
 
     async def accept_loss(self, call: Call) -> AcceptedLoss:
         """Give up the collection's files with no copy on any node that is not removed, and say what went."""
@@ -171,7 +171,7 @@ class _Handlers:
         check: Check = ArrowRows(body, write.id_column, write.vector_column) if is_arrow else check_json
 
         async def insert(stored: Stored[Collection]) -> api.Written:
-            stored, measure = _owned(stored, call), unfolded_size if is_arrow else _unfolded_json
+            stored, measure = owned(stored, call), unfolded_size if is_arrow else _unfolded_json
             is_small = len(body) <= _MEASURED_INLINE
             unfolded = measure(body) if is_small else await asyncio.to_thread(measure, body)
             memory = 0 if is_handed_over(check, unfolded) else _COPIES * unfolded
@@ -330,7 +330,7 @@ class _Handlers:
         return (await self._stored(call)).record
 
     async def _find_own(self, call: Call) -> Stored[Collection]:
-        return _owned(await self._stored(call), call)
+        return owned(await self._stored(call), call)
 
     async def _info(self, collection: Collection, head: Head | None = None) -> api.CollectionInfo:
         head = head or (await self._data.layouts.head(collection)).record
@@ -407,7 +407,7 @@ def _named(call: Call) -> Any:
     return msgspec.structs.replace(call.body, request_id=call.body.request_id or call.request_id)
 
 
-def _owned(stored: Stored[Collection], call: Call) -> Stored[Collection]:
+def owned(stored: Stored[Collection], call: Call) -> Stored[Collection]:
     collection = stored.record
     if call.caller.role != "admin" and call.caller.team != collection.owner:
         raise Forbidden(f"only team {collection.owner!r} or an admin may change {collection.name!r}")

@@ -22,6 +22,7 @@ from medoid.catalog.jobs import job_of_blob
 from medoid.catalog.layout import Segment, frame_name, mean_width
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
+from medoid.catalog.transfers import KNOWN_FILES
 from medoid.catalog.usage import LAST_ADMITTED, LEDGER, TALLIES, Kind, Ledger
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import collection_bytes
@@ -33,7 +34,7 @@ from medoid.storage.segment import least_bytes
 
 _KEY_BYTES = 64  # that etcd spends on a record beside its key and value
 _JOB_INDEX_BYTES = 4 * 140  # the small records that lead to a job
-_OF_OWNER: tuple[Table, ...] = (SCHEMAS, RETIRED, IMPORTS, PARTS, ID_CLAIMS, PURGES)
+_OF_OWNER: tuple[Table, ...] = (SCHEMAS, RETIRED, IMPORTS, PARTS, ID_CLAIMS, KNOWN_FILES, PURGES)
 
 _Amounts = tuple[int, int | None]
 """What is live, and what has ever died if that is known."""

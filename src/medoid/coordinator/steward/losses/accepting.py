@@ -38,6 +38,7 @@ from medoid.catalog.layout import Layout
 from medoid.catalog.losses import ACCEPTED, CONTENTS, ROWS_GONE, Accepted, RowsGone
 from medoid.catalog.purges import PURGES, ids_name
 from medoid.catalog.tables import Stored
+from medoid.catalog.transfers import KNOWN_FILES
 from medoid.catalog.turns import Turns
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter
@@ -191,7 +192,7 @@ class _Steps:
                     stopped = IMPORTS.put(each.key, replace(each.record, lost_rows=True, overtaken=True))
                     await self._commit([same, IMPORTS.unchanged(each)], [stopped], imports=[_name(each)])
             when.append(PURGES.none_under(self._under, self._etcd.revision))
-            ops.append(ROWS_GONE.put(self._under, RowsGone()))
+            ops += [ROWS_GONE.put(self._under, RowsGone()), KNOWN_FILES.delete_under(self._under)]
             for purge in await PURGES.scan(self._etcd, self._under):
                 if purge.record.bounded and not purge.record.is_sealed_by(old.record.epoch):
                     # Its delete was to start the next epoch, and now starts the one after.

@@ -1,0 +1,92 @@
+"""Transfers: imports and exports that the nodes carry out. C stands for /v1/collections/{collection}.
+
+POST   C/transfers/import          ImportFiles -> TransferInfo
+GET    /v1/transfers               -> list[TransferInfo], without their notes and bad rows
+GET    /v1/transfers/{transfer}    ?Watch -> TransferInfo
+DELETE /v1/transfers/{transfer}    -> TransferInfo; it is cancelled, and what it has written stays
+GET    C/known-files               -> KnownFiles
+POST   C/imports/{import_id}/files KnownFiles -> null; they are known once that import is finished
+"""
+
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from medoid.api.jobs import Failure
+
+MAX_FILES = 100_000
+MAX_LISTED = 100_000
+"""Of the bad rows that a transfer has skipped."""
+
+_Text = Annotated[str, msgspec.Meta(max_length=4096)]
+_Count = Annotated[int, msgspec.Meta(ge=0)]
+_Mark = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}\Z")]
+
+
+class ImportFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The options are those of `medoid import`. The collection is created if need be."""
+
+    paths: Annotated[list[_Text], msgspec.Meta(min_length=1, max_length=MAX_FILES)]
+    """URLs or absolute paths of files, folders or patterns, all in the team's locations."""
+    metadata: Annotated[list[_Text], msgspec.Meta(max_length=MAX_FILES)] | None = None
+    id_column: _Text | None = None
+    vector_column: _Text | None = None
+    attributes: list[_Text] | None = None
+    id_from_path: _Text | None = None
+    on_bad_row: Literal["refuse", "skip"] = "refuse"
+    as_given: bool = False
+    replace: bool = False
+    skip_known: bool = False
+    partitions: int | None = None
+    expected_rows: _Count | None = None
+    placement_key: _Count | None = None
+
+    @property
+    def places(self) -> list[str]:
+        return [*self.paths, *(self.metadata or ())]
+
+
+class Watch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    wait: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0
+    """Seconds for which to wait for its end."""
+
+
+class SkippedRow(msgspec.Struct, frozen=True):
+    row: int
+    id: Any
+    reason: str
+    file: str | None
+
+
+class TransferInfo(msgspec.Struct, kw_only=True):
+    transfer: str
+    kind: Literal["import", "export"]
+    collection: str
+    team: str
+    started: float
+    """Unix time."""
+    state: Literal["running", "done", "failed", "cancelled"] = "running"
+    import_id: str | None = None
+    """Once the import has begun. If the transfer fails after that, the same request resumes it."""
+    files: int = 0
+    known_files: int = 0
+    """Those that were passed over."""
+    expected_rows: int = 0
+    rows: int = 0
+    """Those that are durable."""
+    resumed: int = 0
+    """Those of them that an earlier transfer had written."""
+    replaced: int = 0
+    bytes_written: int = 0
+    skipped_rows: int = 0
+    skipped: list[SkippedRow] = []
+    """The first 100,000, once it has ended."""
+    ignored_columns: list[str] = []
+    notes: list[str] = []
+    """What it reads, and then anything that it leaves out or doubts."""
+    failure: Failure | None = None
+
+
+class KnownFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    marks: dict[_Mark, _Mark]
+    """For a digest of each file's place, one of its version."""

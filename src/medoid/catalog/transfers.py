@@ -1,0 +1,46 @@
+"""The records of locations, of transfers, and of the files that imports have brought."""
+
+from typing import ClassVar
+
+import msgspec
+
+from medoid.api.locations import LocationInfo
+from medoid.api.transfers import TransferInfo
+from medoid.catalog.tables import InBackup, Table
+
+
+class Location(LocationInfo, frozen=True, kw_only=True):
+    least_format: ClassVar[int] = 5
+
+
+class Transfer(TransferInfo, kw_only=True):
+    """Whatever may be long, or may name a row, is in its report instead."""
+
+    least_format: ClassVar[int] = 5
+
+
+class Marks(msgspec.Struct, frozen=True):
+    least_format: ClassVar[int] = 5
+
+    packed: bytes
+    """For each file, 8 bytes that stand for its place and 8 for its version."""
+
+
+LOCATIONS = Table("locations/", Location, InBackup.SAVED)  # team/digest of the URL
+# team/; its revision stops a late "allow"
+REVOCATIONS = Table("revoked-locations/", bool, InBackup.DROPPED)
+TRANSFERS = Table("transfers/", Transfer, InBackup.DROPPED)  # transfer; leased once it has ended
+# transfer; its team. Each write of its driver requires this record.
+RUNNING = Table("running-transfers/", str, InBackup.DROPPED)
+DRIVERS = Table("transfer-drivers/", str, InBackup.DROPPED)  # transfer; leased to a coordinator
+# uid/import/number. They count once that import has ended, and go if it is abandoned.
+KNOWN_FILES = Table("known-files/", Marks, InBackup.SAVED, by_uid=True)
+
+
+def transfer_blob(transfer: str, what: str = "") -> str:
+    return f"transfers/{transfer}/{what}"
+
+
+def report_blob(collection: str, transfer: str = "") -> str:
+    """Bad rows and errors name IDs, so a purge deletes those of its collection."""
+    return f"transfer-reports/{collection}/{transfer}"

@@ -1,0 +1,110 @@
+"""The routes about locations, transfers and known files."""
+
+import re
+import secrets
+
+from msgspec.structs import asdict
+
+from medoid.api import transfers as api
+from medoid.api.collections import NAME_PATTERN
+from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
+from medoid.catalog.data import DROPPED
+from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, Transfer
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.http.collections import owned
+from medoid.coordinator.http.meaning import collection_to_change
+from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.transfers.importing import ImportRequest
+from medoid.coordinator.transfers.service import Request, Transfers
+from medoid.coordinator.upgrade import is_finished
+from medoid.errors import BadRequest, Forbidden, NotFound
+from medoid.readers.source import read_options
+
+
+class TransferRoutes:
+    def __init__(self, data: Data, transfers: Transfers) -> None:
+        self._data = data
+        self._transfers = transfers
+        self._locations = transfers.locations
+
+    def routes(self) -> list[Route]:
+        of, one = "/v1/collections/{collection}", "/v1/transfers/{transfer}"
+        places, info = list[LocationInfo], api.TransferInfo
+        return [
+            Route("POST", "/v1/locations", self.allow_locations, "admin", body=Allow, reply=places),
+            Route("GET", "/v1/locations", self.list_locations, "read", query=Whose, reply=places),
+            Route("POST", "/v1/locations/revoke", self.revoke_locations, "admin", body=Revoke, reply=places),
+            Route("POST", of + "/transfers/import", self.import_files, "write", info, body=api.ImportFiles),
+            Route("GET", "/v1/transfers", self.list_transfers, "read", reply=list[api.TransferInfo]),
+            Route("GET", one, self.get_transfer, "read", query=api.Watch, reply=info),
+            Route("DELETE", one, self.cancel_transfer, "read", reply=info),
+            Route("GET", of + "/known-files", self.list_known_files, "write", reply=api.KnownFiles),
+            Route("POST", of + "/imports/{import_id}/files", self.note_files, "write", body=api.KnownFiles),
+        ]
+
+    async def allow_locations(self, call: Call) -> list[LocationInfo]:
+        """Let the nodes read, or also write, under these URLs for a team."""
+        call.means(f"{REVOCATIONS.prefix}{call.body.team}/")
+        return await self._locations.allow(call.body)
+
+    async def list_locations(self, call: Call) -> list[LocationInfo]:
+        """List the team's locations, or for an admin every team's."""
+        sees_all = call.caller.role == "admin" and not call.query.own
+        return await self._locations.of(None if sees_all else call.caller.team)
+
+    async def revoke_locations(self, call: Call) -> list[LocationInfo]:
+        """Take locations from a team. Its transfers that need them fail."""
+        call.means(f"{LOCATIONS.prefix}{call.body.team}/")
+        return await self._locations.revoke(call.body)
+
+    async def import_files(self, call: Call) -> api.TransferInfo:
+        """Have the nodes import files from the team's locations. The reply comes at once."""
+        if not re.match(NAME_PATTERN, name := call.path["collection"]):
+            raise BadRequest(f"{name[:200]!r} cannot name a collection")
+        read_options(asdict(call.body))
+        try:
+            uid = owned(await collection_to_change(self._data, call, name, call.uid), call).record.uid
+        except NotFound:
+            if call.uid:
+                raise
+            uid = None
+            call.means(f"{DROPPED.prefix}{name}/")
+        return await self._submit(call, ImportRequest(call.body, uid, call.caller.role == "admin"))
+
+    async def list_transfers(self, call: Call) -> list[Transfer]:
+        """List the team's transfers that run, or have ended in the last day; for an admin, every team's."""
+        return [each for each in await self._transfers.all() if _may_see(call, each)]
+
+    async def get_transfer(self, call: Call) -> api.TransferInfo:
+        """Show how far a transfer is."""
+        info = await self._own(call)
+        return await self._transfers.with_report(await self._transfers.get(info.transfer, call.query.wait))
+
+    async def cancel_transfer(self, call: Call) -> api.TransferInfo:
+        """Stop a transfer. What it has written stays, and the same request resumes it."""
+        await self._transfers.cancel(await self._own(call))
+        return await self._own(call)
+
+    async def list_known_files(self, call: Call) -> api.KnownFiles:
+        """Give the marks of the files that finished imports have brought."""
+        stored = owned(await self._data.collections.get(call.path["collection"], call.uid), call)
+        return api.KnownFiles(await self._data.known_files.of(stored.record))
+
+    async def note_files(self, call: Call) -> None:
+        """Record the marks of an unfinished import's files. They are known once it is finished."""
+        stored = owned(await collection_to_change(self._data, call, call.path["collection"], call.uid), call)
+        if await is_finished(self._data.context):
+            await self._data.known_files.note(stored.record, call.path["import_id"], call.body.marks)
+
+    async def _submit(self, call: Call, request: Request) -> api.TransferInfo:
+        name = (call.request_id or secrets.token_hex())[:16]
+        return await self._transfers.submit(name, call.caller.team, call.path["collection"], request)
+
+    async def _own(self, call: Call) -> Transfer:
+        if not _may_see(call, info := await self._transfers.get(call.path["transfer"])):
+            raise Forbidden(f"only team {info.team!r} or an admin may see or cancel this transfer")
+        return info
+
+
+def _may_see(call: Call, info: Transfer) -> bool:
+    return call.caller.role == "admin" or call.caller.team == info.team

@@ -1,0 +1,115 @@
+"""One transfer, in the hands of the coordinator that drives it."""
+
+import asyncio
+import contextlib
+import math
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from medoid.api.jobs import Failure
+from medoid.api.transfers import SkippedRow
+from medoid.catalog import records
+from medoid.catalog.data import BLOBS
+from medoid.catalog.etcd import Entry, Op, permitted_by
+from medoid.catalog.transfers import DRIVERS, RUNNING, TRANSFERS, Transfer, report_blob, transfer_blob
+from medoid.coordinator.data.plane import Data
+from medoid.errors import Unavailable
+from medoid.net.dealing import Dealer
+from medoid.protocol.nodes import NodeInfo
+
+T = TypeVar("T")
+
+_KEPT = 86_400  # seconds for which an ended transfer is known, at most
+_A_CORE = 2  # pieces at once, since each also waits for the network and the disks
+_A_NODE = 4
+_LOST = "its cause is no longer known, as after a purge: run it again"
+
+
+class Report(msgspec.Struct):
+    """What is left out of a transfer's record."""
+
+    skipped: list[SkippedRow] = []
+    ignored_columns: list[str] = []
+    notes: list[str] = []
+    failure: Failure | None = None
+
+
+def without_report(info: Transfer) -> Transfer:
+    failure = info.failure and replace(info.failure, error=f"the {info.kind} has failed, and {_LOST}")
+    return replace(info, **msgspec.structs.asdict(Report(failure=failure)))
+
+
+class Run:
+    def __init__(self, data: Data, info: Transfer) -> None:
+        self.data = data
+        self.info = info
+        self._etcd = data.context.etcd
+        self._recorded = without_report(info)
+        self.dealer = Dealer(data.context.peers, self.places)
+
+    @contextlib.contextmanager
+    def fenced(self) -> Iterator[None]:
+        """This task writes nothing once the transfer has ended, however long its coordinator was paused."""
+        with permitted_by(
+            Entry(RUNNING.prefix + self.info.transfer, records.encode(self.info.team), 0, 0, 0)
+        ):
+            yield
+
+    def places(self) -> dict[str, int]:
+        """How many pieces of work each node takes at once."""
+        boxes, places = defaultdict[str, list[NodeInfo]](list), {}
+        for node in self.data.context.members.nodes.values():
+            if node.url and not node.draining and self.data.context.peers.is_up(node.url):
+                boxes[node.box].append(node)
+        for nodes in boxes.values():
+            total = _A_CORE * nodes[0].cores
+            places.update({node.url: min(math.ceil(total / len(nodes)), _A_NODE) for node in nodes[:total]})
+        return places
+
+    async def decided(self, what: str, kind: type[T], decide: Callable[[], Awaitable[T]]) -> T:
+        """What the first driver to get here has decided."""
+        name, blobs = transfer_blob(self.info.transfer, what), self.data.blobs
+        if not await blobs.find(name):
+            await blobs.put(name, msgspec.msgpack.encode(await decide()))
+        return msgspec.msgpack.decode(await blobs.read(name), type=kind)
+
+    async def record(self) -> None:
+        if (now := without_report(self.info)) != self._recorded:
+            await self._etcd.txn([RUNNING.exists(now.transfer)], [TRANSFERS.put(now.transfer, now)])
+            self._recorded = now
+
+    async def report(self) -> None:
+        await self._with_report(self.info, [TRANSFERS.put(self.info.transfer, without_report(self.info))])
+
+    async def end(self, info: Transfer) -> None:
+        """Unless it has ended already."""
+        kept = math.ceil(min(self.data.context.config.job_ttl, _KEPT))
+        lease, name = int((await self._etcd.call("lease/grant", {"TTL": max(kept, 60)}))["ID"]), info.transfer
+        ops = [TRANSFERS.put(name, without_report(info), lease), RUNNING.delete(name), DRIVERS.delete(name)]
+        ops.append(BLOBS.delete_under(transfer_blob(name)))
+        unreported = BLOBS.delete(report_blob(info.collection, name))
+        # Such a cause names no row, and may be that no file can be written.
+        if info.state == "cancelled" or (info.failure and info.failure.status == Unavailable.status):
+            ops[0] = TRANSFERS.put(name, replace(without_report(info), failure=info.failure), lease)
+            await self._etcd.txn([RUNNING.exists(name)], [*ops, unreported])
+        else:
+            await self._with_report(info, ops, lease)
+
+    async def _with_report(self, info: Transfer, ops: list[Op], lease: int = 0) -> None:
+        report = msgspec.msgpack.encode(Report(*(getattr(info, name) for name in Report.__struct_fields__)))
+        blobs, is_running = (
+            {report_blob(info.collection, info.transfer): report},
+            RUNNING.exists(info.transfer),
+        )
+        while True:
+            async with self.data.blobs.staged(blobs, lease=lease) as (in_time, named):
+                outcome = await self._etcd.txn(
+                    [is_running, *in_time], ops + named, [RUNNING.read(info.transfer)]
+                )
+            if outcome.succeeded or not outcome.reads[0]:
+                return
+            await asyncio.sleep(0.1)

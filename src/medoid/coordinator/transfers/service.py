@@ -1,0 +1,182 @@
+"""Taking transfers, and seeing that each has a coordinator which drives it."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import Any, Literal
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from medoid.api.jobs import Failure
+from medoid.api.transfers import ImportFiles, TransferInfo
+from medoid.catalog.backups import no_restore
+from medoid.catalog.transfers import (
+    DRIVERS,
+    REVOCATIONS,
+    RUNNING,
+    TRANSFERS,
+    Transfer,
+    report_blob,
+    transfer_blob,
+)
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.quota import RECORD_BYTES
+from medoid.coordinator.transfers.importing import ImportRequest, run_import
+from medoid.coordinator.transfers.locations import Locations
+from medoid.coordinator.transfers.run import Report, Run
+from medoid.errors import Error, NotFound, TooLarge, Unavailable
+from medoid.net.dealing import GivenUp
+from medoid.net.loops import every, first_of
+from medoid.protocol.transfers import Reach
+
+log = logging.getLogger(__name__)
+
+_MOST_RUNNING = 100  # of one team
+_RECORD_EVERY = 0.5
+_PATIENCE = 600.0  # seconds for which the cluster may be unable to go on
+
+Request = ImportRequest
+_RUNS: dict[str, Callable[[Run, Any, Reach], Awaitable[None]]] = {"import": run_import}
+
+
+class Transfers:
+    def __init__(self, data: Data) -> None:
+        self._data = data
+        self._etcd = data.context.etcd
+        self.locations = Locations(data.context)
+        self._driven: dict[str, asyncio.Task[None]] = {}
+        self._wanted = asyncio.Event()
+
+    async def submit(self, name: str, team: str, collection: str, request: Request) -> TransferInfo:
+        await self._reach(team, request)
+        if sum(each.record == team for each in await RUNNING.scan(self._etcd)) >= _MOST_RUNNING:
+            raise TooLarge(
+                f"team {team!r} has {_MOST_RUNNING} running transfers: wait for some, or cancel them"
+            )
+        kind: Literal["import", "export"] = "import" if isinstance(request.asked, ImportFiles) else "export"
+        info = Transfer(transfer=name, kind=kind, collection=collection, team=team, started=time.time())
+        content = msgspec.json.encode(request)
+        await self._data.quota.reserve(team, catalog=RECORD_BYTES, jobs=len(content))
+        self._data.quota.tally(team, RECORD_BYTES)
+        while not (stored := await TRANSFERS.get(self._etcd, name)):
+            async with self._data.blobs.staged({transfer_blob(name, "request"): content}) as (in_time, named):
+                when = [TRANSFERS.absent(name), await no_restore(self._etcd), *in_time]
+                await self._etcd.txn(when, [TRANSFERS.put(name, info), RUNNING.put(name, team), *named])
+        self._wanted.set()
+        return stored.record
+
+    async def get(self, name: str, wait: float = 0) -> Transfer:
+        """Without its report."""
+        until, poll = time.monotonic() + wait, 0.01
+        while stored := await TRANSFERS.get(self._etcd, name):
+            if stored.record.state != "running" or time.monotonic() >= until:
+                return stored.record
+            await asyncio.sleep(poll := min(1.3 * poll, 0.2))
+        raise NotFound(f"there is no transfer {name[:64]!r}")
+
+    async def with_report(self, info: Transfer) -> TransferInfo:
+        with contextlib.suppress(NotFound, *[Unavailable] * (info.state == "running")):
+            report = await self._data.blobs.read(report_blob(info.collection, info.transfer))
+            fields = asdict(msgspec.msgpack.decode(report, type=Report))
+            return replace(info, **fields | {"failure": info.failure and fields["failure"]})
+        return info
+
+    async def all(self) -> list[Transfer]:
+        return sorted(
+            (each.record for each in await TRANSFERS.scan(self._etcd)), key=lambda each: each.started
+        )
+
+    async def cancel(self, info: Transfer) -> None:
+        await Run(self._data, info).end(replace(info, state="cancelled"))
+
+    async def run(self) -> None:
+        async def oversee() -> None:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._wanted.wait(), _RECORD_EVERY)
+            self._wanted.clear()
+            await self._oversee()
+
+        try:
+            await every(0, oversee)
+        finally:
+            for task in self._driven.values():
+                task.cancel()
+
+    async def _oversee(self) -> None:
+        """The claim only saves work: two drivers would commit each part once between them."""
+        context = self._data.context
+        _, _, (running, drivers) = await self._etcd.txn((), [RUNNING.read_under(""), DRIVERS.read_under("")])
+        leases, own = {DRIVERS.decode(entry).key: entry.lease for entry in drivers}, set()
+        for name in (RUNNING.decode(entry).key for entry in running if context.lease.id):
+            if name not in leases:
+                claim = DRIVERS.put(name, context.config.name, lease := context.lease.id)
+                if (await self._etcd.txn([DRIVERS.absent(name), RUNNING.exists(name)], [claim])).succeeded:
+                    leases[name] = lease
+            if leases.get(name) == context.lease.id:
+                own.add(name)
+        for name in self._driven.keys() - own:
+            self._driven.pop(name).cancel()
+        for name in own:
+            if name not in self._driven or self._driven[name].done():
+                self._driven[name] = asyncio.create_task(self._drive(name))
+
+    async def _drive(self, name: str) -> None:
+        """If it returns before the transfer has ended, it is started again."""
+        with contextlib.suppress(Unavailable, NotFound):
+            run = Run(self._data, await self.get(name))
+            try:
+                await first_of(self._persist(run), every(_RECORD_EVERY, run.record))
+                ended = replace(run.info, state="done")
+            except Exception as error:
+                if not isinstance(error, Error):
+                    log.exception("transfer %s failed", name)
+                cause = error if isinstance(error, Error) else Error(f"internal error: {error!r}")
+                text = "\n".join([str(cause), *getattr(error, "__notes__", ())])
+                ended = replace(run.info, state="failed", failure=Failure(status=cause.status, error=text))
+            while True:
+                with contextlib.suppress(Unavailable):
+                    return await run.end(ended)
+                await asyncio.sleep(1)
+
+    async def _persist(self, run: Run) -> None:
+        """Each attempt goes on from what the catalog has."""
+        rows, give_up = -1, 0.0
+        while True:
+            try:
+                if await self._attempt(run):
+                    return
+            except Unavailable as error:
+                if run.info.rows > rows:
+                    rows, give_up = run.info.rows, time.monotonic() + _PATIENCE
+                if isinstance(error, GivenUp) or time.monotonic() > give_up:
+                    raise
+                log.warning("transfer %s must wait: %s", run.info.transfer, error)
+                await asyncio.sleep(1)
+
+    async def _attempt(self, run: Run) -> bool:
+        """False if the team has lost a location, which the nodes must then forget."""
+        team, blob = run.info.team, transfer_blob(run.info.transfer, "request")
+        request = msgspec.json.decode(await self._data.blobs.read(blob), type=Request)
+        last = await REVOCATIONS.get(self._etcd, team + "/")
+        reach = await self._reach(team, request)
+
+        async def carry_out() -> bool:
+            with run.fenced():
+                await _RUNS[run.info.kind](run, request, reach)
+            return True
+
+        async def until_revoked() -> bool:
+            while True:
+                await asyncio.sleep(_RECORD_EVERY)
+                with contextlib.suppress(Unavailable):
+                    if await REVOCATIONS.get(self._etcd, team + "/") != last:
+                        return False
+
+        return await first_of(carry_out(), until_revoked())
+
+    async def _reach(self, team: str, request: Request) -> Reach:
+        is_import = isinstance(request.asked, ImportFiles)
+        return await self.locations.reach(team, request.asked.places, write=not is_import)

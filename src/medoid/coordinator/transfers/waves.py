@@ -1,0 +1,49 @@
+"""Keeping an import's unsealed batches to a part of its size, since each takes room until it is sealed."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+from medoid.errors import Unavailable
+
+_SHARE = 0.3
+_LEAST = 128 << 20
+_LEAST_PARTS = 4
+_SEALS = 10
+
+
+class Waves:
+    def __init__(self, seal: Callable[[], Awaitable[object]], total_bytes: int, part_bytes: int) -> None:
+        self._seal = seal
+        parts = max(int(max(_SHARE * total_bytes, _LEAST) / part_bytes), _LEAST_PARTS)
+        self._room = asyncio.Semaphore(parts)
+        self._wave = parts // 2  # so that one is read while the last is sealed
+        self._written = 0
+        self._is_due = asyncio.Event()
+
+    @contextlib.asynccontextmanager
+    async def part(self) -> AsyncIterator[None]:
+        await self._room.acquire()
+        try:
+            yield
+        finally:  # one that failed may have been committed too
+            self._written += 1
+            if self._written >= self._wave:
+                self._is_due.set()
+
+    async def run(self) -> None:
+        while await self._is_due.wait():
+            written, self._written = self._written, 0
+            self._is_due.clear()
+            await self._seal_patiently()
+            for _ in range(written):
+                self._room.release()
+
+    async def _seal_patiently(self) -> None:
+        """A failure makes every node start its files again."""
+        for _ in range(_SEALS - 1):
+            with contextlib.suppress(Unavailable):
+                await self._seal()
+                return
+            await asyncio.sleep(1)
+        await self._seal()

@@ -1,0 +1,1 @@
+"""A node's part in the imports and exports that the nodes carry out."""

@@ -1,0 +1,156 @@
+"""Deciding what an import reads. One node runs the client's own code, and all nodes open the files for it."""
+
+import asyncio
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+from typing import Any, get_type_hints
+
+import msgspec
+
+from medoid.api.transfers import MAX_FILES
+from medoid.errors import BadRequest, Cancelled, Conflict, Forbidden, NotFound, TooLarge
+from medoid.net.dealing import Dealer
+from medoid.net.loops import all_of, first_of
+from medoid.net.peers import Peers
+from medoid.node.transfers.worker import Worker, in_background
+from medoid.pool import Pool
+from medoid.readers.confinement import Confinement
+from medoid.readers.formats import Open, format_of
+from medoid.readers.headers import Header, ReaderHeader, ShardHeader, header_of
+from medoid.readers.orders import ASK, Answer, Ask, Examine, Examined, Input
+from medoid.readers.questions import Question
+from medoid.readers.reader import Reader
+from medoid.readers.source import AllKnown, examine
+from medoid.rows.vector_columns import NoVectors
+
+_THREADS = 16
+_MOST_A_CALL = 32
+_CALLS_A_PLACE = 2
+_MEMORY = 64 << 20
+_TEXT_GROWTH = 8  # a JSON file may be decoded whole
+_LONGEST = 3600.0
+_TEXT = "CSV", "JSON", "text"
+_ERRORS = {kind.__name__: kind for kind in (BadRequest, Conflict, Forbidden, NotFound, NoVectors, TooLarge)}
+
+
+class Examiner:
+    def __init__(self, peers: Peers, worker: Worker) -> None:
+        self._peers = peers
+        self._worker = worker
+
+    async def examine(self, order: Examine, _: memoryview) -> Examined:
+        confinement = self._worker.confinement(order.reach)
+        pool = _Helpers(self._peers, order, confinement)
+        try:
+            return await in_background(partial(_examine, order, pool, confinement))
+        finally:
+            pool.stop()
+
+    async def answer(self, asked: Ask, _: memoryview) -> list[Answer]:
+        at = self._worker.confinement(asked.reach).at
+
+        def answer(subject: Header) -> Answer:
+            try:
+                value = question(subject.on(at))
+            except BadRequest as error:
+                value = error
+            if isinstance(value, BadRequest):
+                return Answer(_packed(str(value)), type(value).__name__)
+            return Answer(_packed(ReaderHeader.of(value, question) if isinstance(value, Reader) else value))
+
+        question: Any = asked.question
+        async with self._worker.turn(asked.reach.team, _MEMORY) as run:
+            return await run(lambda: list(map(answer, asked.subjects)))
+
+
+def _examine(order: Examine, pool: Pool, confinement: Confinement) -> Examined:
+    try:
+        source = examine(order.paths, order.options, order.into, order.known, pool, confinement)
+    except AllKnown as known:
+        return Examined(known.files)
+    for shard in (each for each in source.files if each.vectors.is_text):
+        raise _left_to_client(shard.name)
+    new = Input(
+        shards=list(map(ShardHeader.of, source.files)),
+        recipe=source.recipe,
+        fingerprint=source.fingerprint,
+        made_ids=source.made_ids(order.replace),
+        stems=source.stems if order.options.id_from_path is not None else {},
+        id_columns=source.id_columns,
+        stamp=source.stamp,
+        marks=source.marks,
+        ignored_columns=source.ignored_columns,
+        notes=[source.summary, *source.notes],
+    )
+    return Examined(source.known_files, new)
+
+
+class _Helpers(Pool):
+    """A pool that deals questions to the nodes, and runs any other function in its own threads."""
+
+    def __init__(self, peers: Peers, order: Examine, confinement: Confinement) -> None:
+        super().__init__(_THREADS)
+        self._peers, self._order, self._confinement = peers, order, confinement
+        self._dealer = Dealer(peers, lambda: order.helpers)
+        self._loop, self._stopped = asyncio.get_running_loop(), asyncio.Event()
+
+    def stop(self) -> None:
+        self._stopped.set()
+        self.shutdown(wait=False, cancel_futures=True)
+
+    def map(self, fn: Callable[..., Any], *iterables: Iterable[Any], **options: Any) -> Iterator[Any]:
+        if not isinstance(fn, Question):
+            return super().map(fn, *iterables, **options)
+        subjects: list[Any] = list(*iterables)
+        if isinstance(fn, Open):
+            _check_suits_nodes(fn, subjects)
+        work = first_of(self._ask_all(fn, list(map(header_of, subjects))), self._until_stopped())
+        return map(partial(self._unpacked, fn), asyncio.run_coroutine_threadsafe(work, self._loop).result())
+
+    async def _until_stopped(self) -> list[Answer]:
+        await self._stopped.wait()
+        raise Cancelled("nobody waits for this any more")
+
+    async def _ask_all(self, question: Any, subjects: list[Header]) -> list[Answer]:
+        async def ask(some: list[Header]) -> list[Answer]:
+            files = [file for each in some for file in each.files]
+            asked = Ask(self._order.reach.at(file.origin for file in files), question, some)
+            call = partial(self._peers.call, rpc=ASK, message=asked, timeout=_LONGEST)
+            return await self._dealer.run(call, files[0].name, near=files[0].origin)
+
+        size = min(len(subjects) // (_CALLS_A_PLACE * sum(self._order.helpers.values())) + 1, _MOST_A_CALL)
+        parts = await all_of(ask(subjects[start : start + size]) for start in range(0, len(subjects), size))
+        return [answer for part in parts for answer in part]
+
+    def _unpacked(self, question: Question, answer: Answer) -> Any:
+        is_open, decode = isinstance(question, Open), partial(msgspec.msgpack.decode, answer.value)
+        if answer.error:
+            error = _ERRORS.get(answer.error, BadRequest)(decode())
+            if is_open and not isinstance(error, Forbidden):
+                return error
+            raise error
+        if is_open:
+            return decode(type=ReaderHeader).on(self._confinement.at)
+        return decode(type=get_type_hints(question.__call__)["return"])
+
+
+def _check_suits_nodes(how: Open, files: Sequence[Any]) -> None:
+    """Text is parsed whole whenever it is opened, and nodes open a file several times."""
+    if len(files) > MAX_FILES:
+        raise Forbidden(f"the nodes read at most {MAX_FILES:,} files in one import")
+    texts = [file for file in files if format_of(file) in _TEXT]
+    if texts and how.has_vectors and len(texts) == len(files):
+        raise _left_to_client(texts[0].name)
+    for file in texts:
+        if file.suffix == ".json" and (
+            file.compression or _TEXT_GROWTH * file.size > file.filesystem.most_read
+        ):
+            raise _left_to_client(file.name)
+
+
+def _left_to_client(name: str) -> Forbidden:
+    return Forbidden(f"{name} is text, which only a client reads")
+
+
+def _packed(value: object) -> msgspec.Raw:
+    return msgspec.Raw(msgspec.msgpack.encode(value))

@@ -1,0 +1,20 @@
+"""The calls of a transfer that a node answers."""
+
+from aiohttp import web
+
+from medoid.net.server import serve
+from medoid.node.box.board import Board
+from medoid.node.config import NodeConfig
+from medoid.node.shelf import Shelf
+from medoid.node.transfers.examining import Examiner
+from medoid.node.transfers.parts import Parts
+from medoid.node.transfers.worker import Worker
+from medoid.readers import orders
+
+
+def add_transfer_routes(app: web.Application, config: NodeConfig, shelf: Shelf, board: Board) -> None:
+    worker = Worker(config, board)
+    examiner = Examiner(shelf.peers, worker)
+    serve(app, orders.EXAMINE, examiner.examine)
+    serve(app, orders.ASK, examiner.answer)
+    serve(app, orders.READ_PART, Parts(shelf, worker).read)

@@ -1,0 +1,65 @@
+"""Where a transfer's work runs on a node: in the long lane, for its team, and within its locations."""
+
+import asyncio
+import concurrent.futures
+import os
+import threading
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from typing import Any, TypeVar
+
+import msgspec
+
+from medoid.api.locations import LOCAL
+from medoid.node.box.board import Board, Need
+from medoid.node.config import NodeConfig
+from medoid.protocol.transfers import Reach
+from medoid.readers.confinement import Confinement
+
+T = TypeVar("T")
+Run = Callable[[Callable[[], Any]], Awaitable[Any]]
+
+_HOLDS_CORE = 3.0  # seconds. After that it is more likely waiting for a server, and must not hold up jobs
+_DUE = 60.0
+_NICENESS = 19
+
+
+class Worker:
+    def __init__(self, config: NodeConfig, board: Board) -> None:
+        self._own = [f"{LOCAL}{folder.absolute()}/" for folder in (config.data_dir, config.box_dir)]
+        self.most_read = config.memory // 8
+        self._board = board
+
+    def confinement(self, reach: Reach) -> Confinement:
+        return Confinement(msgspec.structs.replace(reach, barred=reach.barred + self._own), self.most_read)
+
+    @asynccontextmanager
+    async def turn(self, team: str, memory: int) -> AsyncIterator[Run]:
+        """The memory is kept for the block, and a core for the one function that it runs."""
+        async with self._board.turn(Need(memory, threads=1, team=team, quick=False, due=_DUE)) as turn:
+
+            async def run(work: Callable[[], T]) -> T:
+                timer = asyncio.get_running_loop().call_later(_HOLDS_CORE, turn.give_up_cores)
+                try:
+                    return await in_background(work)
+                finally:
+                    timer.cancel()
+                    turn.give_up_cores()
+
+            yield run
+
+
+async def in_background(work: Callable[[], T]) -> T:
+    """In a thread of low priority that nothing waits for, since a dead mount may never let it go."""
+    outcome = concurrent.futures.Future[T]()
+
+    def run() -> None:
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), _NICENESS)
+        if outcome.set_running_or_notify_cancel():
+            try:
+                outcome.set_result(work())
+            except BaseException as error:
+                outcome.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return await asyncio.wrap_future(outcome)

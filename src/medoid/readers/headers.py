@@ -1,0 +1,141 @@
+"""Files, readers and shards as messages, so that one machine decides from what others have opened."""
+
+from collections.abc import Callable, Iterator
+from functools import cached_property
+from typing import Any, Self
+
+import msgspec
+import pyarrow as pa
+
+from medoid.api.export import Kinds, Stamp
+from medoid.readers.files import File, reading
+from medoid.readers.formats import Open, open_reader
+from medoid.readers.reader import Columns, Reader
+from medoid.readers.shard import Shard
+from medoid.rows.schema import AttributeType, Origin, VectorType
+
+FilesystemAt = Callable[[str], Any]
+
+
+class FileHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    origin: str
+    path: str
+    name: str
+    size: int
+    changed: str
+    resolved: str
+    etag: str
+
+    @classmethod
+    def of(cls, file: File) -> Self:
+        """Of a file on a confined filesystem."""
+        origin = file.filesystem.origin
+        return cls(origin, file.path, file.name, file.size, file.changed, file.resolved, file.tag)
+
+    @property
+    def files(self) -> list[Self]:
+        return [self]
+
+    def on(self, at: FilesystemAt) -> File:
+        return File(at(self.origin), self.path, self.name, self.size, self.changed, self.resolved, self.etag)
+
+
+class _Facts(msgspec.Struct, array_like=True):
+    """Every attribute of a `Reader` but its file."""
+
+    is_text: bool
+    is_array: bool
+    is_list: bool
+    is_one_vector: bool
+    is_one_object: bool
+    has_gaps: bool
+    stamp: Stamp | None
+    exported: Kinds | None
+    rows: int
+    names: list[str]
+    kinds: dict[str, AttributeType]
+    unusable: dict[str, str]
+    all_null: set[str]
+    untyped: dict[str, AttributeType]
+    long_integers: set[str]
+    not_integers: set[str]
+    not_ids: dict[str, str]
+    vector: str | None
+    origins: dict[str, Origin]
+    dim: int | None
+    vector_type: VectorType
+    notes: dict[str, str]
+
+
+class ReaderHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    file: FileHeader
+    how: Open
+    facts: _Facts
+
+    @classmethod
+    def of(cls, reader: Reader, how: Open | None = None) -> Self:
+        """`how` it was opened is known already if it came from a header."""
+        how = reader.how if isinstance(reader, _Described) else how
+        assert how
+        facts = _Facts(*(getattr(reader, name) for name in _Facts.__struct_fields__))
+        return cls(FileHeader.of(reader.file), how, facts)
+
+    @property
+    def files(self) -> list[FileHeader]:
+        return [self.file]
+
+    def on(self, at: FilesystemAt) -> Reader:
+        return _Described(self.file.on(at), self.how, self.facts)
+
+
+class ShardHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    vectors: ReaderHeader
+    metadata: ReaderHeader | None
+
+    @classmethod
+    def of(cls, shard: Shard) -> Self:
+        return cls(
+            ReaderHeader.of(shard.vectors), ReaderHeader.of(shard.metadata) if shard.metadata else None
+        )
+
+    @property
+    def files(self) -> list[FileHeader]:
+        return [each.file for each in (self.vectors, self.metadata) if each]
+
+    @property
+    def rows(self) -> int:
+        return self.vectors.facts.rows
+
+    def on(self, at: FilesystemAt) -> Shard:
+        return Shard(self.vectors.on(at), self.metadata.on(at) if self.metadata else None)
+
+
+Header = FileHeader | ReaderHeader | ShardHeader
+
+
+def header_of(subject: File | Reader | Shard) -> Header:
+    if isinstance(subject, File):
+        return FileHeader.of(subject)
+    return ShardHeader.of(subject) if isinstance(subject, Shard) else ReaderHeader.of(subject)
+
+
+class _Described(Reader):
+    """It opens its file again only if it is read."""
+
+    def __init__(self, file: File, how: Open, facts: _Facts) -> None:
+        self.file, self.how = file, how
+        vars(self).update(msgspec.structs.asdict(facts))
+
+    @cached_property
+    def _opened(self) -> Reader:
+        try:
+            return open_reader(self.file, self.how.vector_column, self.how.has_vectors)
+        finally:
+            with reading(self.file.name):
+                self.file.check_unchanged()  # or these facts are another file's
+
+    def is_empty(self, name: str) -> bool:
+        return self._opened.is_empty(name)
+
+    def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
+        return self._opened.tables(columns, rows, alone)

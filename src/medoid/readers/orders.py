@@ -1,0 +1,93 @@
+"""What a node is asked to do with the files of an import."""
+
+import msgspec
+
+from medoid.api.collections import MadeIds
+from medoid.api.export import Stamp
+from medoid.api.transfers import SkippedRow
+from medoid.net.wire import Rpc
+from medoid.protocol.files import Taken
+from medoid.protocol.transfers import BatchOrder, Reach
+from medoid.readers.folders import FirstRows, Points
+from medoid.readers.formats import Open
+from medoid.readers.headers import Header, ShardHeader
+from medoid.readers.outdated import Stems
+from medoid.readers.recipe import Recipe
+from medoid.readers.repeats import Sample
+from medoid.readers.source import Content, ReadOptions
+from medoid.rows.schema import Schema
+
+
+class Examine(msgspec.Struct, frozen=True, kw_only=True):
+    """List the paths and apply every rule to them, as a client would."""
+
+    reach: Reach
+    paths: list[str]
+    options: ReadOptions
+    into: Schema | None
+    known: dict[str, str]
+    replace: bool
+    helpers: dict[str, int]
+    """The URLs of the nodes that open the files for it, each with the calls that it takes at once."""
+
+
+class Input(msgspec.Struct, frozen=True, kw_only=True):
+    shards: list[ShardHeader]
+    recipe: Recipe
+    fingerprint: str
+    made_ids: MadeIds | None
+    stems: Stems
+    id_columns: list[str] | None
+    stamp: Stamp | None
+    marks: dict[str, str]
+    ignored_columns: list[str]
+    notes: list[str]
+
+
+class Examined(msgspec.Struct, frozen=True):
+    known_files: int
+    new: Input | None = None
+
+
+class Ask(msgspec.Struct, frozen=True):
+    reach: Reach
+    question: Open | FirstRows | Points | Sample | Content
+    subjects: list[Header]
+
+
+class Answer(msgspec.Struct, frozen=True, array_like=True):
+    value: msgspec.Raw
+    """Or the text of the error."""
+    error: str = ""
+    """The name of its class."""
+
+
+class ReadPart(msgspec.Struct, frozen=True, kw_only=True):
+    """Make a batch of one part of some shards. It is quickest on the node that made the part before."""
+
+    reach: Reach
+    recipe: Recipe
+    shards: list[ShardHeader]
+    starts_input: bool
+    part_bytes: int
+    feed: str
+    """A name for all the above."""
+    number: int = 0
+    batch: BatchOrder | None = None
+    """None if it has been written before."""
+
+
+class Part(msgspec.Struct, frozen=True, kw_only=True):
+    rows: int
+    name: str
+    """A digest of the rows."""
+    skipped_rows: int
+    skipped: list[SkippedRow]
+    doubts: list[str]
+    is_last: bool
+    taken: Taken | None = None
+
+
+EXAMINE = Rpc("examine-files", Examine, Examined)
+ASK = Rpc("ask-about-files", Ask, list[Answer])
+READ_PART = Rpc("import-part", ReadPart, Part)
