@@ -27,7 +27,8 @@ old process then did. So there is one new format, and its rules were fixed befor
 | Five copies of layouts and manifests | yes | only a longer list of holders, which 0.4.0 reads rightly |
 | Tablets, the tail, and digests of pages | yes | [tablets.md](tablets.md), which departs from the plan below |
 | Racks and triples | no | a label in a node's record, and one table of triples that all collections share. A restore deals them anew |
-| Annotations | no | a collection with its parent's uid and placement key and no dimension. Its batches have the kind `rows` |
+| Annotations | yes | a collection with its parent's uid and placement key and no dimension: [annotations.md](annotations.md) |
+| Jobs with verdicts, or that read other snapshots | yes | fields of their records, and files of the job: [dedup.md](dedup.md) |
 | Imports by the nodes | no | a job's record; the allowed locations and the known files, in saved tables; and its waves, as batches |
 
 ## The plan for tablets

@@ -10,7 +10,6 @@ import numpy as np
 import pandas as pd
 import pytest
 
-import medoid
 from bench import check
 from tests.client.helpers import PROGRAM, write_parquet
 from tests.support.cluster import Cluster
@@ -53,9 +52,9 @@ def test_the_tutorial(tmp_path):
     assert both["value"] == value(eligible, picks.id)
     assert result["value"] > other
     assert set(pd.read_parquet(tmp_path / "assignments.parquet").id) == set(then.index)
-    balanced, leaky, aimed, distinct = (
+    balanced, leaky, aimed, clean = (
         pd.read_csv(tmp_path / f"{x}.csv", dtype=str).id
-        for x in ("balanced", "leaky", "like-evaluation", "distinct")
+        for x in ("balanced", "leaky", "like-evaluation", "clean")
     )
     assert rows.label[balanced].value_counts().tolist() == [10] * 10
     assert like == value(evaluation, aimed)
@@ -68,9 +67,11 @@ def test_the_tutorial(tmp_path):
     assert [near(ids, evaluation.index) for ids in (picks.id, balanced, aimed)] == [0, 0, 0]
     assert (leaks := near(leaky, evaluation.index)) and f"{leaks} of the 100 picks are near" in ran.stderr
     training = rows.index[:6000].difference(evaluation.index)
+    verdicts = pd.read_parquet(tmp_path / "copies.parquet")
+    distinct = verdicts.id[verdicts.kept]
     assert near(training, distinct) == len(training) > len(distinct) + 300
-    dropped = pd.read_parquet(tmp_path / "drop.parquet").id
-    assert set(dropped) == set(training) - set(distinct)
+    assert set(verdicts.id[~verdicts.kept]) == set(training) - set(distinct)
+    assert len({*clean} & {*distinct}) == 100 and (units[rows.row[clean]] @ units[6000:].T).max() < 0.98
     handed = np.load(tmp_path / "training.npz")
     assert np.array_equal(handed["x"], vectors[rows.row[picks.id]]) and list(handed["y"]) == list(picks.label)
     page = (tmp_path / "january.html").read_text()
@@ -79,18 +80,18 @@ def test_the_tutorial(tmp_path):
 
 
 @pytest.mark.parametrize("form", ["https://x/w_{},h_9/a.jpg", '="{}"', "0{}"])
-def test_the_recipe_for_near_copies_drops_no_other_row_whatever_k_and_the_ids(tmp_path, form):
+def test_the_recipe_for_near_copies_drops_no_other_row_whatever_the_ids(tmp_path, form):
     distinct = np.random.default_rng(0).standard_normal((40, 64), "f4")
     ids = np.array([(form if row % 3 else "img{}").format(row) for row in range(50)])
     write_parquet(tmp_path / "rows.parquet", np.r_[distinct, distinct[:10]], id=ids)
     (recipe,) = re.findall(
         r"Drop near copies\s+```sh\n(.*?)```", (DOCS / "tutorial.md").read_text(), re.DOTALL
     )
-    recipe = re.sub(r"images@january.*TRAINING\"", "--from rows.parquet -k 20", recipe)
+    recipe = re.sub(r"images@january.*TRAINING\"", "--from rows.parquet", recipe.partition(" --save-as")[0])
     env = os.environ | {"PATH": f"{PROGRAM.parent}{os.pathsep}{os.environ['PATH']}"}
     subprocess.run(["bash", "-euc", recipe], cwd=tmp_path, env=env, check=True)
 
-    left = medoid.Points.read(tmp_path / "rows.parquet").select(50, exclude=tmp_path / "drop.parquet").ids
+    left = pd.read_parquet(tmp_path / "copies.parquet").query("kept").id
     assert sorted(np.flatnonzero(np.isin(ids, left)) % 40) == list(range(40))
 
 

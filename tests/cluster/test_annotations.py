@@ -57,6 +57,7 @@ def test_another_team_imports_columns_and_filters_weights_and_balances_by_them(c
     assert cli_json("describe", name, "--with", "scores")["attributes"]["score"]["nulls"] == COUNT // 5
 
     cli("export", "scores", "exported")
+    assert cli_json("export", "scores", "exported")["resumed"] == len(SCORED) + 1
     cli("import", "again", "exported", "--annotates", name)
     assert client.collection("again").snapshot().digest == found.reads[0].digest
     with pytest.raises(medoid.Forbidden):

@@ -30,9 +30,10 @@ class Stamp(msgspec.Struct, frozen=True, kw_only=True):
     @classmethod
     def of(cls, schema: Schema, digest: str, rows: int, partitions: int, placement_key: int) -> Self:
         taken = {name.lower() for name in schema.attributes}  # SQL engines ignore case
+        ids, vectors = ID if "id" in taken else "id", VECTOR if "vector" in taken else "vector"
         return cls(
-            id_column=ID if "id" in taken else "id",
-            vector_column=VECTOR if "vector" in taken else "vector",
+            id_column=ids,
+            vector_column=vectors if schema.dim else ids,  # a stamp counts only while its columns are there
             digest=digest,
             rows=rows,
             partitions=partitions,

@@ -117,7 +117,9 @@ class Runner:
     def move(self, order: Order, index: int, partition: PartitionRef) -> None:
         key = output_key(order.digest, order.stage, index)
         if old := self._partitions.get(key):
-            self._partitions[key] = msgspec.structs.replace(old, pieces=partition.pieces)
+            self._partitions[key] = msgspec.structs.replace(
+                old, pieces=partition.pieces, joins=partition.joins
+            )
 
     @contextlib.contextmanager
     def _waiting_for(self, key: str) -> Iterator[None]:
