@@ -1,0 +1,86 @@
+# Jobs with a verdict on every row: dedup and match
+
+## The problem
+
+`select` ends in one task and at most 200,000 picks. Dropping near copies keeps most of 2B rows, so neither a task nor a coordinator may see the answer.
+
+## Where the answer lives
+
+| Option | Why, or why not |
+|---|---|
+| A query that streams, as assignments do | A broken download would run a ten-minute shuffle again |
+| An unnamed annotation | Needs a `write` token, and a seal |
+| **Files of the job, which the nodes write** | Chosen. Expiry, quotas, repair and purges already know a job's files. There are at most 2,000 for `dedup` |
+
+The rows to match against are files of the job too. A client sends them in pieces once the job exists, so a `read` token is enough and nothing is left if it dies.
+Another collection is cut into such pieces by a job of its own, so no task reads two snapshots. The price is three copies of up to 8 GiB.
+
+## The method of dedup
+
+Rows go to k-means regions and visit up to three more. Each region runs greedy set cover on its own rows, and offers picks. Each row takes its best offer, and whatever is taken is kept.
+Only that last step, and an exact cosine for each offer, carry the promise. Codes, the map and the piles change only how many rows stay.
+
+- **Regions have at least 4,096 rows,** where √n would be 550 for 300,000. The int8 kernels leave room for that, and there are fewer borders. Other sizes were not measured.
+- **Greedy runs in waves.** A site that beats every rival for each of its points is picked at once, so NumPy is enough.
+- **Memory follows the rows.** If a region has over 32 pairs a row, only its first few candidates are tried, the best half by gain is taken, and the rest go round again.
+- **A host hears of its guest,** since visits are often one way. Its gain alone was not measured.
+- **Rows travel by their number in the snapshot,** so the verdicts do not depend on the partitions.
+
+The first guess was that a pile is worth taking out once it fills two regions. That was wrong: a ball of a region's size lies across many, and each covered its own part.
+Rows kept, by the size from which the sample makes a pile:
+
+| Data, threshold | One region | 2 regions | 1/4 | **1/32 (8 sampled rows)** |
+|---|---|---|---|---|
+| Fashion-MNIST pixels, 70,000, 0.9 | 15,238 | 15,979 | 15,715 | 15,356 |
+| the same, 0.95 | 30,885 | 31,124 | 30,927 | 30,860 |
+| the same, 0.98 | 56,627 | 56,731 | 56,731 | 56,751 |
+| Gaussian, 100,000 x 24, 0.5 | 682 | 1,869 | 1,869 | 949 |
+| the same, 0.65 | 8,911 | 15,819 | 15,819 | 15,819 |
+| the same, 0.75 | 68,384 | 73,735 | 73,735 | 73,735 |
+
+**So 1.2 of greedy on any data is missed,** by 1.78 at worst here. With no clusters, a row's 20 neighbours live in 20 regions, and no region sees the gain of a pick. Counting visitors in the gains is the next thing to try.
+A star whose hub is not in the sample should fail likewise. The test of such a threshold checks the cover and a loose size, and not 1.2.
+
+A chain seemed to miss too, 370 against 267. That yardstick broke ties in the chain's order, which is optimal. With random ties greedy keeps 362.
+
+The estimate of the copies left first took each row's four nearest probes, and said 31 where there were 109. Rows with four now get a second look, at 32.
+
+## Times
+
+docs/dedup.md has the comparison with SemDeDup (√n clusters, 20 steps): a fifth of its CPU time, in three runs each. CPU seconds for a million rows of 64 numbers, one run each:
+
+| Rows | piles | route | probe | cover | choose | all |
+|---|---|---|---|---|---|---|
+| 1M | 1.1 | 1.1 | 1.8 | 7.8 | 0.4 | 12.5 |
+| 4M | 0.7 | 1.4 | 1.4 | 7.5 | 0.5 | 11.7 |
+| 10M | 0.3 | 1.9 | 1.4 | 8.3 | 0.6 | 12.6 |
+
+Seconds on three nodes and three cores that other work shared, over three runs. `match` is against 10,000 rows, and the answer is fetched:
+
+| | in process | Python | command | HTTP |
+|---|---|---|---|---|
+| `dedup`, 10,000 | 0.11 to 0.19 | 0.36 to 0.47 | 0.97 to 1.02 | 0.32 to 0.35 |
+| `dedup`, 500,000 | 6.7 to 8.4 | 7.1 to 8.3 | 8.6 to 11.3 | 10.2 to 14.8 |
+| `match`, 10,000 | 0.04 to 0.06 | 0.32 to 1.2 | 1.9 to 2.2 | 0.55 to 0.67 |
+| `match`, 500,000 | 1.7 to 2.1 | 1.3 to 3.1 | 2.2 to 3.6 | 1.2 to 2.8 |
+
+**A prediction for 2B x 768 on 6,400 cores, which was not run.** A row meets 45,000 centres, up to 180,000 rows and up to 34,000 heads and probes. At the 4.4 ns a pair of `cover` on 500,000 x 768, that is 6 minutes.
+Up to 12 TB travel, and the piles and the map are one task each, of perhaps a minute. `match` against 500,000 rows, scaled from 10,000: 3 minutes with `--above`, and 10 with `--top`.
+
+## A fault
+
+A merge changed how outputs are named in one of two places, and jobs then made their last stage again for ever. An output that is missing four times now counts as a failure, and so has a time limit.
+
+## Downsampling: tried, not built
+
+Greedy ran to the end in each region, on each row's 16 nearest among 1, 1/8, 1/64 and so on of the rows. One threshold on the gains then left k. Gap closed on 150,000 MiniLM rows at 1, 10, 30 and 50%,
+against the same greedy on all rows with 48 nearest, in one run:
+
+| Regions | Rows in greedy | | With swaps, given the neighbours' picks | CPU s |
+|---|---|---|---|---|
+| 128 | own | .77 .74 .67 .74 | .80 .79 .70 .78 | 2 |
+| 128 | own and visitors | .69 .79 .76 .83 | .82 .82 .78 .89 | 20 |
+| 18 | own | .78 .80 .75 .80 | .83 .84 .77 .83 | 6 |
+| 18 | own and visitors | .76 .85 .81 .87 | .86 .86 .86 .90 | 76 |
+
+None reaches 0.9, and regions seven times larger gain only 0.05. The swaps would fit three rounds: route, send the gains to the visited regions, send offers. `jobs/regions/` has the sample, the map and the shuffle.
