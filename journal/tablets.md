@@ -52,3 +52,34 @@ seals may fold those, and compaction leaves them alone. Once the tail is closed,
 
 The tail brought a new way to lose rows. A lost segment casts doubt on all the older rows under it, and the tail lies over the whole collection. So the layout keeps 32 bits of the
 hash of each older row that a tail segment has outdated, as the catalog does for a waiting batch, and only those rows go with it. A purge's delete never goes to the tail.
+
+## The frame
+
+With tablets the snapshot after 20,000 rows still took 16 CPU seconds, and the guess that the seal was to blame was wrong. A named snapshot waits for its frame, whose sample was
+drawn by 655 tasks, twice. The fit itself takes 0.5 s. Those draws are now bundled. The first attempt hung small collections: the draws were a job's last stage, and the outputs
+of a last stage cannot be fetched from a bundle. One more task now follows them. The driver still has that limit.
+
+At 2 billion rows of 64 the fit takes 7.1 CPU seconds, on 524,288 rows. An insert lands among those once in 3,800 rows, so at 2,000 rows a second a frame lasts two seconds.
+No other sample would do better: if it follows from the rows alone, each of its rows changed it when it came. But a leaf with few eligible rows never reads the frame.
+So a filtered job on a snapshot without one first runs without it, and starts again if a task asks for it. A named snapshot and an unfiltered job still wait for the fit.
+
+## Figures
+
+CPU seconds of nodes and coordinators, for a million rows of 64 in 10,000 partitions on 50 nodes, which shared 4 cores of a busy machine. Each line is one run. Other work landed
+between them, so none is the gain of one change by itself, and the first is from another day.
+
+| | Import, with its snapshot | Named snapshot after 20,000 rows |
+|---|---|---|
+| Release 0.4.0 | 293 | 99 |
+| The aim | 33 | 6 |
+| Tablets | 27.0 | 17.7, 16.1 |
+| and bundled draws | 31.2 | 11.9, 10.7 |
+| the same at a load of 165, with the seal timed apart | 47.3 | 9.2, 8.4, of which the seal 5.8, 6.7 |
+
+So the snapshot misses its aim. Its 5.4 MB are too much for the tail of 50 tablets, and a tablet's seal costs about 100 ms where 30 were expected. That has not been profiled.
+
+A seal into the tail of 10,000 partitions, with stand-ins for the nodes, took the coordinator 0.06 CPU seconds at 800 tablets and 0.30 at 10,000, beside one call to each of 794 nodes.
+The layout then has 0.7 or 5.7 MB. Neither the time on real machines nor the disk during an import has been measured. By arithmetic the disk is 1.3 times what an import leaves,
+once that is over 850 MB, since an epoch and a round of merges each take 0.3 of the collection.
+
+The first look-up of older keys made a test of 3 million narrow rows take 91 s and not 21: `np.unique` hashes its input in NumPy 2.4, even if that is sorted.
