@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from medoid.errors import Busy, TooLarge
+from medoid.errors import Busy, Error, TooLarge
 from medoid.jobs.tasks import Pull, Stage, Task
 from medoid.protocol.tasks import Lost
 from tests.support.driving import SCANS, SUM, Job, scans
@@ -112,3 +112,10 @@ def test_a_lossy_node_runs_only_what_no_other_can():
         "n4",
     ]
     assert {each.node.name for each in job.step()} == {"n3", "n4", "n5", "n6", "n7"}
+
+
+def test_a_result_in_a_bundle_is_an_error_and_not_made_again_for_ever():
+    job = Job(replace(SCANS, tasks=(Task(index=0, partition=0, count=2),)))
+    job.end(job.step())
+    with pytest.raises(Error, match="may not join"):
+        job.driver.result(0)

@@ -121,7 +121,8 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     """Why the plan chose these sizes."""
     joins: bool = False
     """Its outputs have the same columns and buckets, and their pullers only put them end to end. So a pull
-    may give fewer tables than it has sources. Slices of a pull `in_pieces` still count sources."""
+    may give fewer tables than it has sources. Slices of a pull `in_pieces` still count sources.
+    A job's last stage may not join."""
     adds: bool = False
     """It is the first of a sweep whose replies add up in any order."""
 

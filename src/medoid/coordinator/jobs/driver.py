@@ -90,6 +90,8 @@ class Driver:
     def result(self, index: int) -> tuple[str, str, bytes]:
         """Of a finished job's last stage: its name, and one task's holder and report."""
         slot = self._current.slot(index)
+        if slot.task.count > 1:
+            raise Error(f"the stage {slot.stage.name!r} is a job's last, so it may not join its outputs")
         return self._current.name, slot.holders[0], slot.report or b""
 
     def hops(self, ended: Stage) -> Hops:
