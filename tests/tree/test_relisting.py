@@ -153,3 +153,14 @@ def test_a_list_of_one_pick_is_not_half_of_the_best_pair(seed):
     best = max(np.exp(-0.5 * np.square(vectors - each).sum(axis=1)).sum() for each in vectors)
     result = medoid.select(vectors, 100, objective="rbf", gamma=0.5, min_gain=0.8 * float(best), threads=2)
     assert result.value >= 0.96 * best
+
+
+@pytest.mark.parametrize(("share", "is_relisted"), [(0.6, False), (0.1, True)])
+def test_a_large_job_picks_anew_only_if_its_weak_picks_matter(monkeypatch, share, is_relisted):
+    monkeypatch.setattr(relisting, "_CHEAP_PAIRS", 0)
+    monkeypatch.setattr(relisting, "_from_pieces", anew := mock.Mock(wraps=relisting._from_pieces))
+    rows = medoid.Points(vectors := VECTORS + np.float32(0.2), partitions=8, threads=2)
+    gains = np.array(rows.score(greedy(vectors, vectors, int(200 * share))).gains)
+    result = rows.select(200, min_gain=gains[-1], merge_capacity=6000)
+    assert anew.called == is_relisted and result.value >= 0.96 * gains.sum()
+    assert len(result.ids) == pytest.approx(len(gains), rel=0.1, abs=2)

@@ -32,6 +32,7 @@ _ROWS_PER_STAY = 200  # they tell a gain within 7%
 _NEARLY_ALL = 0.8  # of k: so long a list is as good as one that was made for its length
 _CHEAP_PAIRS = 1 << 32  # of picks and rows: a second of a core, for each time that they are read
 _ROWS_PER_GUESS = 32  # for each pick. They tell about how many stay
+_MOST_LOST = 0.04  # of the gain, which a list may lack of greedy's
 _MOST_WEAK = 0.7  # of k. With more, the length of what stays can be a tenth off greedy's
 _SAME_VALUE, _SAME_LENGTH = 0.02, 0.05
 _FEW = 8  # picks
@@ -192,9 +193,9 @@ def _length_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int)
         if np.count_nonzero(gains >= problem.least_gain) >= _NEARLY_ALL * len(picks):
             return 0
         if (seen := seen + len(piece)) >= _ROWS_PER_GUESS * len(picks) and is_dear and problem.is_even:
-            # No shorter list is worth more than all the picks, so a new one could not be clearly better.
+            # No shorter list is worth more than all the picks, so a new one could gain little.
             is_weak = gains * (size / seen) < problem.least_gain
-            if is_weak.sum() <= _MOST_WEAK * len(picks) and total(gains[is_weak]) <= _SAME_VALUE * total(
+            if is_weak.sum() <= _MOST_WEAK * len(picks) and total(gains[is_weak]) <= _MOST_LOST * total(
                 gains
             ):
                 return 0

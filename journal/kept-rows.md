@@ -1,0 +1,43 @@
+# The rows that leaves keep for the root
+
+## The problem
+
+Under `coverage` or a least gain every leaf copied all its rows into its output, in case the root needed them: 3 TB at 2B x 768. And a least gain that halved the list took 121 s beside the plain job's 15,
+nearly all of it in picking anew, for 0.1% of the value.
+
+The root reads rows for three things. It looks for uncovered rows, to fill idle places. It picks anew for a short list. With groups or a target it also sums exact gains, as no round is left to score twice.
+
+## The designs
+
+| design | verdict |
+|---|---|
+| Scoring sends back the uncovered rows, and its last task swaps them in | Wrong without a second scoring. A new pick can be nearer to rows of other partitions than their old one, so `represents` would not be exact |
+| Every scoring machine runs the root itself, which frees a round | Three true rounds. But every machine pulls the offers with their edges, and on one box 32 nodes would each pick anew on one core. Not built |
+| Scoring checks the mergers' offers, and the root chooses afterwards | Only a subsequence of what was scored has known gains, so the root could not settle the borders |
+| A draft cover is scored while the mergers run, and the root gathers both | Three rounds, and bounded where k is ample. It needs a stage with two kinds of task. Not built |
+| The root reads partitions from their holders, and leaves keep nothing | No copy on any route, and less code here. It needs a new kind of pull, with a filter. Not built. It is the one that would also serve groups and targets |
+| **Leaves keep a sample, unless k may cover nearly all** | Built |
+
+## The sample
+
+With S rows in the sample and k picks, idle places can stay unfilled only if fewer than k picks cover the whole sample. The rows that are then missed are about k / S of all at most.
+But "an ample k covers every row" is a promise, and no sample keeps it: a lone row looks just like the one row that a leaf holds of a small pile. So each leaf asks whether k piles could explain its share.
+They leave at most k / (e m) of its m rows without a neighbour. If more are alone, it keeps a sample, and otherwise all.
+
+**What this can miss.** Rows that are alone in their share may still be covered by hubs. If an ample k needs both such hubs and lone rows, in a job of more than four samples, a lone row that nobody drew stays uncovered.
+
+For a least gain the sample lacks the few best rows of a much shorter list. Each leaf therefore also picks for k/16, k/256 and so on. A test has ten hubs among 100,000 rows, none of which is among the best 200 picks.
+
+## Not picking anew
+
+A list must have 0.96 of greedy's value. No short list is worth much more than all k picks, so if the weak picks hold under 4% of the gain, only the length is in doubt. Lists that were only thinned had
+1.01 of greedy's length at half of k, and 1.10 at a tenth ([least-gain.md](least-gain.md)). So a large job now reads 32 rows a pick, and keeps its list if at least 0.3 of it seems to stay, with 0.96 of the gain.
+
+On 1.6M x 64 with k = 12,500 and the median gain as the least, the job fell from 108 CPU s to 53, with the same length and value. The plain job takes 38 to 42. Our first bound, of 2%, did not apply there.
+Beside its own picks as given points that job takes 59 s, with 40 groups 25, and under `coverage` at 0.7, where a third of the rows are covered, 93. These are single runs in process. The sample has only been run scaled down, in tests.
+
+## Still open
+
+- Where k may be ample, leaves copy every row and the root may read them all.
+- A least gain still runs all the mergers in its root. That work follows k and not the rows, but it is minutes on two cores at full size.
+- A large group or a target has one root, and no mergers.
