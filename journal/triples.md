@@ -7,7 +7,17 @@ Every job on the collection then stalls. The chance is about the number of tripl
 
 ## How many
 
-`python -m bench.placement --triples F` measures it.
+`python -m bench.placement --triples F`, for 800 machines of 8 nodes and 10,000 partitions. The mean share is 12.5 partitions, and each share below is the worst of 20 outages.
+
+| Triples | 320 | **800** | 2,400 |
+|---|---|---|---|
+| Some file out of reach, with 8 down | 0.019% | 0.050% | 0.15% |
+| with 40 down | 3.7% | 8.9% | 25% |
+| The fullest machine's partitions with 1, 16 and 40 dead, by the next holder | 26, 38, 39 | 22, 27, 37 | 18, 21, 23 |
+| the same, levelled (0.05 s) | 19, 38, 38 | 13, 13, 19 | 13, 13, 14 |
+| Partitions that the busiest machine takes in to repair one | 34 | 13 | 4.6 |
+
+With 800, one machine more or fewer moves 0.99 of its share, 160 fewer 1.18, and 200 more 1.96.
 
 The cost that I expected was a dead machine's work: it has only two other holders for each of its triples. Taking the next holder does double the fullest machine's share.
 But the triples form a graph with short paths, so the two can pass some of their own partitions on. `level` does that with augmenting paths, and is optimal for the fullest machine.
@@ -36,7 +46,7 @@ Repair moves whatever lies on no triple to the nearest one, or spares and old ta
 
 ## What went wrong
 
-- At first a place moved to a lighter machine only if that was no closer by name. Some machines then stayed at two places and others at four, and 40 dead machines gave the fullest 19 partitions.
+- I took the 19 partitions for an effect of uneven places, and let a place move to a lighter machine even if that is closer by name. It stayed at 19, and one machine of 800 still has four places and one has two.
 - With the machines of one rack more than a third of all, the rack rule wins, and copies are uneven. First choices stay even.
 
 ## Repair by risk

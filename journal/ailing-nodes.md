@@ -1,0 +1,26 @@
+# Avoiding a node that is lossy or slow
+
+## The problem
+
+On 0.4.0 a node that lost 30% of its packets made selects take 9 to 14 s in place of 1.6. It answers every ping in the end, so it never counted as down.
+Since a write waits for its third copy, a slow node also slows each write that it is part of.
+
+## Options
+
+| Sign | Verdict |
+|---|---|
+| A moving average of each node's calls | Calls differ by orders of magnitude, and a node that is avoided gets none by which to recover |
+| The kernel's count of retransmissions | It sees only the packets that this side sent, and nothing of a slow process |
+| Pinging all nodes all the time | 6,400 pings for each sample |
+| **An examination on suspicion** | Chosen. It costs nothing while all is well |
+
+A call that takes 0.15 s more than four times the median of its kind starts an examination, and so does a late ping or an overtaken copy. That is up to 20 pings, each beside one to another machine.
+Three late ones make the node ailing. At 30% loss that happens in 96% of examinations (calculated). When the caller or everyone is slow, the other pings are slow too, and nobody is ailing.
+
+Pings cannot see a slow disk. For that, a writer compares the copies of one file, which are the same work at the same time. A node that comes last by 20 ms three times in a row is passed over for 5 s.
+That holds only for files that may go to any triple. Its segments still go to it, or repair would have to bring them. A snapshot thus waits for a slow disk, up to the 0.2 s after which a spare is asked.
+
+## Measured
+
+Not yet. `python -m tests.faults.ailing` ran once, on a box at a load of 135, where a select took 8 s with no fault. With the lossy node, ten inserts took a median 0.16 s against 0.15 s,
+and the one select 15 s and the one snapshot 10 s against 4. That is too few, and too noisy, to show a gain.

@@ -1,0 +1,32 @@
+# Upkeep by machine, and a status for clusters that are never whole
+
+## The problem
+
+At 800 machines of 8 nodes, 0.4.0 would rest 64 s between surveys, and each coordinator would hold 12,800 connections. Each scrape of `/metrics` would ping and inventory 6,400 nodes,
+and the nodes would ask 640 times a second whether they had been displaced. `healthy` would never be true. These figures are from reading the code.
+
+## What was chosen
+
+| Part | Now | Not chosen |
+|---|---|---|
+| Survey | One node of each machine asks its neighbours. Whoever is missing from its answer is asked directly, so a failed relay costs time and no more | Nodes pushing their inventories: garbage collection needs them to be later than its reading of the catalog |
+| Metrics | The steward writes what it found to the catalog, when that changes | A cache in each coordinator, which still asks every node |
+| `status` | Still asks afresh, since a drain depends on it. Above 1,024 nodes its pings go by machine too | |
+| Displacement | A node that surveys reach asks every 5 minutes | |
+| Connections | Above 1,024 nodes only one node of a machine is kept warm. A pool keeps idle connections up to a quarter of the process's descriptors | aiohttp's `limit`, which bounds only those in use |
+
+`healthy` keeps its meaning. `safe` and `needs_person` are new. A problem needs a person unless its check says that it passes, so a new kind of problem is never taken for harmless.
+
+## 800 machines at once
+
+`python -m bench.upkeep` runs real coordinators and etcd, and 6,400 nodes in 13 processes. All of that shared three cores here, which makes every timeout bite. One run each, so the gains cannot be told apart.
+
+| Change | What the profile had shown | Then |
+|---|---|---|
+| None | | No coordinator answered `status` after two minutes |
+| Few pings under way to nodes that are down | A third of a coordinator's time went to them. A node is recorded before it listens, so thousands are down for a moment | 3,857 had joined after two minutes |
+| 50 such pings a second, more as soon as one comes back; only the changed records of nodes are read | Reading all records twice a second took a quarter | Not healthy after four minutes |
+| A joining node waits 5 s before it pings its coordinator. The script also polled `/metrics` in place of `status` | A quarter went to serving calls. My guess was the pings of waiting nodes | All 6,400 in about 3.5 minutes, with a third of a core for each coordinator |
+
+In the last 15 s of that run the coordinators used 0.16 to 0.19 cores, with no collection. They held 6,800 descriptors, not 1,600, since the starved relays had failed and each node had been asked directly.
+`status` did not answer within its 15 s there. One cause is real: a first survey that was cancelled began again from nothing. It now runs on. The script has not been run to its end at this size.
