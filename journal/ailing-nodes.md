@@ -22,5 +22,12 @@ That holds only for files that may go to any triple. Its segments still go to it
 
 ## Measured
 
-Not yet. `python -m tests.faults.ailing` ran once, on a box at a load of 135, where a select took 8 s with no fault. With the lossy node, ten inserts took a median 0.16 s against 0.15 s,
-and the one select 15 s and the one snapshot 10 s against 4. That is too few, and too noisy, to show a gain.
+`python -m tests.faults.ailing`: one node of eight loses 30% of its packets for 25 s, counted from the first second. One run on three cores of a busy box, with no run of 0.4.0 beside it. Seconds, as the median and the worst:
+
+| | Well | Lossy |
+|---|---|---|
+| Insert (100 and 60) | 0.027, 0.068 | 0.025, 0.24 |
+| Snapshot (10 and 6) | 0.73, 0.94 | 0.84, 4.6 |
+| Select (10 and 6) | 1.68, 1.84 | 1.81, 5.6 |
+
+An earlier run, at a load of 135, had time for one select under the fault: 15 s against 8, and one snapshot: 10 s against 4. A slow disk has not been measured.
