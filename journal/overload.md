@@ -36,3 +36,8 @@ Groups and admission were not measured apart.
 - Pacing the checks then made the groups tiny, since a group left as soon as one write had been checked. Hence the last step.
 - A third of a coordinator's time now goes to checking rows, and most of the rest to HTTP. With few callers for each collection there is little to group: 32 callers over eight collections get 100 to 130 a second.
   Sharing a transaction between collections would be the next step.
+
+## Beside 0.4.0
+
+One team and one row, in turns, on three cores that other clusters also used. 0.4.0 had 16 callers and took 79, 61 and 58 inserts a second; in a quieter run it took 112 from 32 callers, and 67 from 128.
+With 1,600 callers this release took 602, 506 and 537, and the other team's longest reads were 1.16, 1.23 and 0.50 s.
