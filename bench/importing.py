@@ -1,12 +1,15 @@
 """Import through the coordinators under TLS, from several importers at once, and say where the CPU goes.
 
     python -m bench.importing --gigabytes 4 --importers 6 --nodes 16
+    python -m bench.importing --gigabytes 4 --importers 32 --nodes 16 --by-nodes    # one import of 32 folders
 
 A coordinator's event loop is one thread, so its CPU time for each GB bounds the rate of any cluster. What the
 idle cluster would have used in the same time is taken off. Many importers show whether rows are sent twice.
 """
 
 import argparse
+import contextlib
+import os
 import resource
 import subprocess
 import sys
@@ -42,6 +45,14 @@ def received(processes: dict[psutil.Process, str]) -> int:
     return sum(each.io_counters().read_chars for each, role in processes.items() if role == "coordinator")
 
 
+def stored_bytes() -> int:
+    total = 0
+    for file in Path(os.environ["MEDOID_DIR"]).glob("data/*/files/*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += file.stat().st_size
+    return total
+
+
 def write_shares(folder: Path, data: Corpus, count: int) -> list[Path]:
     shares = [folder / f"share-{number}" for number in range(count)]
     for share in shares:
@@ -62,6 +73,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--partitions", type=int, help="default: as for so many rows")
+    parser.add_argument("--by-nodes", action="store_true", help="the nodes read the files")
     options = parser.parse_args()
     data = Corpus(int(options.gigabytes * 1e9 / (4 * options.dim)), options.dim)
     placing = ["--partitions", options.partitions] if options.partitions else ["--expected-rows", len(data)]
@@ -70,15 +82,21 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder, cluster:
         shares = write_shares(Path(folder), data, options.importers)
         size = sum(file.stat().st_size for share in shares for file in share.iterdir()) / 1e9
+        if options.by_nodes:
+            medoid.Client().allow_location(folder, team="admin")
         processes = {psutil.Process(each.pid): each.role for each in look().processes}
         at_rest = cpu_seconds(processes)
         time.sleep(IDLE_SECONDS)
         before, read, began = cpu_seconds(processes), received(processes), time.monotonic()
         children = resource.getrusage(resource.RUSAGE_CHILDREN)
         importers = [
-            subprocess.Popen(list(map(str, [*MEDOID, "import", "big", share, *placing])), stdout=sys.stderr)
-            for share in shares
+            subprocess.Popen(list(map(str, [*MEDOID, "import", "big", *own, *placing])), stdout=sys.stderr)
+            for own in ([shares] if options.by_nodes else zip(shares))
         ]
+        peak = 0
+        while any(importer.poll() is None for importer in importers):
+            peak = max(peak, stored_bytes())
+            time.sleep(0.1)
         assert not any(importer.wait() for importer in importers)
         imported = time.monotonic() - began
         assert medoid.Client().collection("big").snapshot("v1").rows == len(data)
@@ -90,6 +108,7 @@ def main() -> None:
 
     print("CPU seconds a GB:", {name: round(value / size, 2) for name, value in sorted(used.items())})
     print(f"the coordinators received {read / size / 1e9:.2f} times the files' bytes")
+    print(f"the disks held at most {peak / size / 3e9:.2f} times three copies of the files")
     print(f"{1000 * size / used['coordinator loops']:.0f} MB/s for each coordinator's core")
     print(f"{size:.1f} GB imported in {imported:.1f} s, and a ready snapshot after {seconds:.1f} s")
     print(f"{1000 * size / seconds:.0f} MB/s")

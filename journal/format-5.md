@@ -29,7 +29,7 @@ old process then did. So there is one new format, and its rules were fixed befor
 | Racks and triples | no | a label in a node's record, and one table of triples that all collections share. A restore deals them anew |
 | Annotations | yes | a collection with its parent's uid and placement key and no dimension: [annotations.md](annotations.md) |
 | Jobs with verdicts, or that read other snapshots | yes | fields of their records, and files of the job: [dedup.md](dedup.md) |
-| Imports by the nodes | no | a job's record; the allowed locations and the known files, in saved tables; and its waves, as batches |
+| Imports by the nodes | yes | a job's record; the allowed locations and the known files, in saved tables; and its waves, as batches |
 
 ## The plan for tablets
 

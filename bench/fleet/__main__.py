@@ -21,6 +21,7 @@ from pathlib import Path
 
 import psutil
 
+import medoid
 from bench.fleet import machine, steps
 from bench.fleet.plan import FIRST_WORKER, Plan, pack, read_plan
 from bench.fleet.summary import summarise
@@ -31,6 +32,7 @@ def time_steps(plan: Plan, options: argparse.Namespace, names: list[str], under:
     for name in names or [name for name in known if name != "once"]:
         if name == "import":
             steps.wait_for_files(plan)
+            medoid.Client().allow_location(*steps.folders(plan), team="admin")
         label = f"{name}, {under}" if under else name
         passed.append(steps.run_step(label, known[name], options.logs, options.limit))
         if not passed[-1] and name in ("import", "snapshot"):  # all the others need them

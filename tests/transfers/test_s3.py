@@ -1,0 +1,39 @@
+"""Against a real S3 server on loopback."""
+
+import pytest
+
+import medoid
+from tests.support.stores import s3_server, write_points
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory):
+    with s3_server(tmp_path_factory.mktemp("s3")) as store:
+        yield store
+
+
+@pytest.fixture(scope="module")
+def cluster(s3, start_shared_cluster):
+    return start_shared_cluster(nodes=3, coordinators=1)
+
+
+def test_a_growing_bucket_is_followed(cluster, client, name, s3, tmp_path):
+    def upload(key, number):
+        write_points(tmp_path / "file", range(100 * number, 100 * number + 100), seed=number)
+        s3.put_file(tmp_path / "file", f"bucket/{key}")
+
+    for number, key in enumerate(["rows/lang=en/0.parquet", "rows/lang=de/1.parquet", "rows-old/0.parquet"]):
+        upload(key, number)
+    client.allow_location("s3://bucket/rows", team="admin")
+    for outside in "rows-old", "rows/../rows-old", "rows*/*.parquet":
+        with pytest.raises(medoid.Forbidden):
+            client.import_files(name, f"s3://bucket/{outside}", read_by="nodes")
+    assert client.import_files(name, "s3://bucket/rows", read_by="nodes").rows == 200
+    upload("rows/lang=de/2.parquet", 3)
+    done = client.import_files(name, "s3://bucket/rows/*/*.parquet", skip_known=True, read_by="nodes")
+    assert (done.rows, done.known_files) == (100, 2)
+
+    by_client = "s3://bucket/rows", "--read-by", "client", "--skip-known"
+    assert cluster.json("import", name, *by_client)["known_files"] == 3
+    assert cluster.json("import", "again", *by_client)["rows"] == 300
+    assert client.collection(name).snapshot().digest == client.collection("again").snapshot().digest
