@@ -205,7 +205,7 @@ def test_refusals(client, name, tmp_path):
     filled(client, name).snapshot("v1")
     (tmp_path / "file").touch()
     assert "cannot write" in refusal("export", name, tmp_path / "file")
-    assert "on this machine" in refusal("export", name, "s3://bucket/out")
+    assert "on this machine" in refusal("export", name, "memory://bucket/out")
     assert "no snapshot 'v2'" in refusal("export", f"{name}@v2", tmp_path / "out")
     assert "partial" in refusal("export", f"{name}@v1", tmp_path / "out", "--partial")
     assert not (tmp_path / "out").exists()

@@ -1,13 +1,16 @@
 """Whatever fails in the middle of an import by the nodes, each row takes effect once."""
 
+import asyncio
 import os
 import threading
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pytest
 
 import medoid
+from medoid.catalog.transfers import DRIVERS
 from medoid.rows.schema import to_matrix
 from tests.support.cluster import eventually
 from tests.support.stores import write_points
@@ -24,7 +27,7 @@ class Halted:
         first = write_points(folder / "part-0.parquet", range(FIRST), DIM)
         self.vectors = np.vstack([first, write_points(self.second, range(FIRST, ALL), DIM, 1)])
         self.collection = client.create_collection(name, DIM, partitions=4)
-        web.intercept = self._hold
+        web.intercept, web.held = self._hold, set()
         self.transfer = client.submit_import(name, self.paths)
         eventually(lambda: self.transfer.poll().rows > FIRST, 120)
         # A row that is written twice looks like one written once, unless another write came in between.
@@ -34,6 +37,7 @@ class Halted:
     def _hold(self, request):
         start = int(request.headers.get("Range", "=0-").partition("=")[2].partition("-")[0])
         if 24e6 < start < 34e6 and self.collection.imports():
+            self.web.held.add(request.client_address[1])
             self.go_on.wait(300)
 
     def check(self):
@@ -54,6 +58,34 @@ def test_it_outlives_every_process_of_a_role(cluster, halted, role):
     cluster.restart(role)
     halted.go_on.set()
     ended = halted.transfer.wait()
+    assert (ended.rows, ended.replaced) == (ALL, 0)
+    halted.check()
+
+
+def busiest_machine(cluster, role, web):
+    """That of the transfer's driver, or of the node that waits for the server."""
+
+    async def driver():
+        async with cluster.etcd() as store:
+            return [each.record for each in await DRIVERS.scan(store)]
+
+    def is_reading(slot):
+        links = psutil.Process(cluster.pid(slot.name)).net_connections()
+        return any(link.laddr.port in web.held for link in links)
+
+    if role == "driver":
+        return cluster.slots(*eventually(lambda: asyncio.run(driver())))[0].machine
+    return eventually(lambda: list(filter(is_reading, cluster.slots("node"))))[0].machine
+
+
+@pytest.mark.parametrize(("fault", "role"), [("kill", "reader"), ("pause", "reader"), ("pause", "driver")])
+def test_it_ends_while_a_machine_is_gone(cluster, halted, fault, role):
+    getattr(cluster, fault)(machine := busiest_machine(cluster, role, halted.web))
+    try:
+        halted.go_on.set()
+        ended = halted.transfer.wait()
+    finally:
+        cluster.resume(machine)
     assert (ended.rows, ended.replaced) == (ALL, 0)
     halted.check()
 

@@ -171,6 +171,23 @@ def test_through_the_command_line_and_http(cluster, client, name, tmp_path):
     assert client.collection(name).snapshot().rows == 17
 
 
+def test_a_purge_takes_the_ids_out_of_a_transfers_report(client, name, shared):
+    done = client.import_files(name, shared, **bad_rows(shared))
+    assert [row.id for row in client.transfer(done.transfer).info.skipped] == ["p/0/7", "p/1/8"]
+    asked = {"ids": ["p/0/7", "p/0/0"], "purge": True}
+    client._transport.call("POST", f"/v1/collections/{name}/deletes", message=asked)
+    assert not client.transfer(done.transfer).info.skipped
+
+
+def test_an_import_stops_at_its_teams_quota(start_cluster, tmp_path):
+    client = start_cluster(nodes=3, coordinators=1, disk_room="20M").client()
+    client.allow_location(tmp_path, team="admin")
+    write_points(tmp_path / "a.parquet", range(2000), 1024)
+    with pytest.raises(medoid.TooLarge, match=r"(?s)quota.*nothing was written"):
+        client.import_files("rows", tmp_path, read_by="nodes")
+    assert client.collection("rows").snapshot().rows == 0
+
+
 def test_a_header_has_every_attribute_of_a_reader():
     class Empty(Reader):
         tables = None

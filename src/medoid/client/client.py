@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection, Original
 from medoid.api.export import Stamp
-from medoid.api.importing import check_placing, describe_input, new_placing
+from medoid.api.importing import NOTHING_WRITTEN, check_placing, describe_input, new_placing
 from medoid.api.jobs import JobInfo
 from medoid.api.locations import Allow, LocationInfo, Revoke, is_inside
 from medoid.api.operations import Status, some_of
@@ -177,7 +177,7 @@ class Client:
                 done.others_unfinished = [each.import_id for each in self.collection(name).imports()]
                 return done
             except Forbidden as refusal:
-                if read_by or (transfer and transfer.info.rows):
+                if read_by or (transfer and transfer.info.import_id and NOTHING_WRITTEN not in str(refusal)):
                     raise
                 _log.warning(f"this client reads the files itself: {str(refusal).splitlines()[0]}")
         known = collection.known_files() if collection and skip_known else {}

@@ -21,7 +21,7 @@ Run = Callable[[Callable[[], Any]], Awaitable[Any]]
 
 _HOLDS_CORE = 3.0  # seconds. After that it is more likely waiting for a server, and must not hold up jobs
 _DUE = 60.0
-_NICENESS = 19
+_NICENESS = 14  # as a long task
 
 
 class Worker:
@@ -54,7 +54,7 @@ async def in_background(work: Callable[[], T]) -> T:
     outcome = concurrent.futures.Future[T]()
 
     def run() -> None:
-        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), _NICENESS)
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), min(os.nice(0) + _NICENESS, 19))
         if outcome.set_running_or_notify_cancel():
             try:
                 outcome.set_result(work())
