@@ -38,12 +38,18 @@ A part costs its coordinator one call and a few transactions: 24 and 42 parts a 
 | by the nodes | 40.8 | 2.8 | 3.0 | 0.9 | 16.4 | 1.29 |
 | by four clients | 46.4 | 9.8 | 5.2 | 12.0 | 29.9 | 1.66 |
 
-The coordinators received 0.01 of the files' bytes. The target of 20 CPU s a GB is missed here. Half of the nodes' time (19.7) is on their event loops, which suggests the five crossings under TLS. It has not been profiled.
+The coordinators received 0.01 of the files' bytes. The target of 20 CPU s a GB is missed here. Half of the nodes' time (19.7) is on their event loops, which suggests the five crossings under TLS.
+
+Without TLS, on 3 nodes and 0.53 GB, the nodes took 22 CPU s a GB from a folder, and 26 from a web server, which sent 1.6 times the files' bytes (one run each, at a load of 200).
+In one process, three runs on 66 MB gave, in CPU s a GB: opening and checking IDs 1.1 to 1.9, decoding and checking 2.8 to 3.0, the part's name 0.2, and sorting and packing 1.7 to 1.8.
+So reading is about 6, and the six copies and the seal are about 16, or 35 under TLS. That is where the next gain is.
+
+1,600 small files, named one by one on 40 servers, took 18 requests and 56 ms of the nodes' CPU each. How much of that stays on the deciding node was not measured.
 
 ## Left
 
-- Profile on a quiet box, then try parts with one copy.
-- Nothing has been run with hundreds of hosts or thousands of files.
+- Time it on a quiet box, then try parts with one copy.
+- Nothing has been run with more than four nodes.
 - A slow node that stays alive keeps its file, and one large file has one reader.
 - s3fs reads ahead by 50 MB, and Parquet's reader goes back and forth between columns. The bytes fetched have not been counted.
 - A small file that unfolds to more than a node's memory can end that node. The transfer gives up after four have ended.

@@ -1,8 +1,10 @@
 """Against a real S3 server on loopback."""
 
+import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from tests.client.helpers import cli_json, refusal
 from tests.support.stores import s3_server, write_points
 
 
@@ -37,3 +39,17 @@ def test_a_growing_bucket_is_followed(cluster, client, name, s3, tmp_path):
     assert cluster.json("import", name, *by_client)["known_files"] == 3
     assert cluster.json("import", "again", *by_client)["rows"] == 300
     assert client.collection(name).snapshot().digest == client.collection("again").snapshot().digest
+
+
+def test_the_client_writes_picks_and_assignments_to_urls(client, name, s3, tmp_path):
+    write_points(tmp_path / "a.parquet", range(100))
+    client.import_files(name, tmp_path)
+    select = "select", name, "-k", 3, "--out"
+    result = cli_json(*select, "s3://bucket/out/picks.txt", "--assignments", "s3://bucket/out/all.parquet")
+    cli_json(*select, f"file://{tmp_path}/picks.txt")
+    for picks in s3.cat_file("bucket/out/picks.txt"), (tmp_path / "picks.txt").read_bytes():
+        assert list(map(int, picks.split())) == result["ids"]
+    assert len(pq.read_table(s3.open("bucket/out/all.parquet"))) == 100
+    assert len(s3.ls("bucket/out")) == 2
+    said = refusal(*select, "unheard-of://me:hunter2@bucket/picks.txt")
+    assert "cannot write" in said and "hunter2" not in said

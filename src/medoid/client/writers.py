@@ -3,11 +3,13 @@
 import contextlib
 import logging
 import os
+import re
 import secrets
+import tempfile
 from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +18,7 @@ import pyarrow.compute as pc
 from medoid.api.results import json_lines, to_json
 from medoid.errors import BadRequest
 from medoid.readers.datacomp import to_subset
+from medoid.readers.files import cause_of, shown
 from medoid.readers.id_files import refuse_other_text
 from medoid.readers.spreadsheet import escape_text
 from medoid.rows.attributes import is_text
@@ -33,6 +36,10 @@ def check_table_path(path: PathLike) -> None:
 
 
 def check_writable(path: PathLike) -> None:
+    if _is_remote(path):
+        with _store_of(path) as (store, key), contextlib.suppress(FileNotFoundError, PermissionError):
+            store.info(key)  # a trial file could not always be deleted, and keys may be for writing only
+        return
     with plain_errors(path):
         draft = _draft_of(_target(path))
         draft.touch()
@@ -40,7 +47,38 @@ def check_writable(path: PathLike) -> None:
 
 
 def resolved(path: PathLike) -> Path:
-    return Path(os.path.realpath(os.path.expanduser(path)))
+    if _is_remote(path):
+        return Path(path)
+    return Path(os.path.realpath(os.path.expanduser(os.fspath(path).removeprefix("file://"))))
+
+
+def _is_remote(path: PathLike) -> bool:
+    return "://" in (text := os.fspath(path)) and not text.startswith("file://")
+
+
+@contextlib.contextmanager
+def _store_of(url: PathLike) -> Iterator[tuple[Any, str]]:
+    from fsspec import url_to_fs  # slow to import
+
+    if re.match(r"(?i)(https?|memory)://|[^?]*::\w+://", text := os.fspath(url)):
+        raise BadRequest(f"cannot write {shown(url)}: give a file, or a URL such as s3://bucket/name")
+    try:
+        yield url_to_fs(text)
+    except Exception as error:  # each protocol has errors of its own
+        raise BadRequest(f"cannot write {shown(url)}: {cause_of(error, shown(url))}") from None
+
+
+@contextlib.contextmanager
+def _uploaded(url: PathLike) -> Iterator[BinaryIO]:
+    with tempfile.NamedTemporaryFile() as draft, open(draft.name, "wb") as file:
+        yield file
+        file.flush()
+        with _store_of(url) as (store, key):
+            if store.async_impl:  # an object store, which shows an object only once it is whole
+                store.put_file(draft.name, key)
+            else:
+                store.put_file(draft.name, part := str(_draft_of(Path(key))))
+                store.mv(part, key)
 
 
 def refuse_inputs(outputs: Iterable[PathLike], inputs: Iterable[PathLike]) -> None:
@@ -76,6 +114,10 @@ def write_text(path: PathLike, text: str) -> None:
 
 @contextlib.contextmanager
 def whole_file(path: PathLike) -> Iterator[BinaryIO]:
+    if _is_remote(path):
+        with plain_errors(shown(path)), _uploaded(path) as remote:
+            yield remote
+        return
     with plain_errors(path):
         target = _target(path)
         draft = _draft_of(target)

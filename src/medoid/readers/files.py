@@ -249,10 +249,10 @@ def reading(name: str) -> Iterator[None]:
             raise
         may_pass = isinstance(error, ConnectionError | TimeoutError) or getattr(error, "errno", 0) in _BUSY
         kind = Unavailable if may_pass and "://" in name else BadRequest
-        raise kind(f"{name} cannot be read: {_cause(error, name)}") from None
+        raise kind(f"{name} cannot be read: {cause_of(error, name)}") from None
 
 
-def _cause(error: BaseException, name: str) -> str:
+def cause_of(error: BaseException, name: str) -> str:
     """A library may quote any piece of a URL in any spelling, so words that quote are not passed on."""
     may_quote = HIDDEN in name and re.search(r"['\"/@?=]", str(error))
     return type(error).__name__ if may_quote else without_credentials(str(error))[:300]
