@@ -85,9 +85,9 @@ def count_rounds(traffic):
     """A round is a wave of transfers between two waves of tasks. The last, in which the finalists go out
     to the partitions, includes its replies."""
     runs = [call for call in traffic if isinstance(call, tasks.Run)]
-    started = [(run.order.stage, start.task.partition) for run in runs for start in run.starts.values()]
-    reading = {stage: partition is not None for stage, partition in started}
-    reads = Counter(partition for _, partition in set(started))
+    started = [(run.order.stage, start.task.partitions) for run in runs for start in run.starts.values()]
+    reading = {stage: bool(partitions) for stage, partitions in started}
+    reads = Counter(partition for _, partitions in set(started) for partition in partitions)
     assert [reads[partition] for partition in range(PARTITIONS)] == [2] * PARTITIONS
 
     receivers, running_now = [], None

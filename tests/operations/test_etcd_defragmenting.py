@@ -1,7 +1,7 @@
 """A file that its own member has defragmented is no copy of the leader's, and so stays a witness."""
 
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -33,7 +33,7 @@ async def test_only_a_file_from_the_leader_is_in_doubt(tmp_path, copied):
     disk, config = Disk(tmp_path), SimpleNamespace(address=Address("127.0.0.1", 1), quota=100)
     if copied == "before":
         replace_file(APPLIED)
-    await Upkeep(config, SimpleNamespace(call_member=call_member), AsyncMock(), disk).step()
+    await Upkeep(config, SimpleNamespace(call_member=call_member), AsyncMock(), disk, Mock()).step()
     if copied == "afterwards":
         replace_file(APPLIED + 1)
     assert (disk.unvetted_copy() is not None) == bool(copied)

@@ -140,7 +140,7 @@ def test_status_stays_short_when_hundreds_of_nodes_are_down():
     text = describe(
         Status(healthy=False, problems=["12 files lack a copy"], notes=[], gauges=[], processes=processes)
     )
-    assert len(text.splitlines()) == 6 and len(text) < 500
+    assert len(text.splitlines()) == 7 and len(text) < 500
     assert "m7 and 17 more" in text and "node-203 (m25)" in text and "12 files lack a copy" in text
 
 
