@@ -20,3 +20,17 @@ So `bench/fleet` is one script for the whole run, which is tried on one box firs
 - `import` does not list a web server's index pages, so the files are named one by one.
 - `python -m` put the checkout's `bench` before the packed one, which a real machine would not have had.
 - Newer source was copied over the packed one, to save a build. uv had hard-linked equal files of all its installs, so that also changed the built 0.4.0 that we compare with. It was built again, and the kit now has copies.
+
+## The main job on one box, beside 0.4.0
+
+32 quiet cores of an AMD EPYC with AVX2 and no VNNI. `bench.job`, float16, k = 50,000, a data seed that nothing was tuned on, three runs each in turn, at cbe8ceb. The values were not checked independently in these runs.
+
+| | 0.4.0, seconds | cbe8ceb | CPU s of leaves | mergers | root | scoring |
+|---|---|---|---|---|---|---|
+| 6.4M x 64 | 14.3, 13.4, 13.1 | 11.9, 12.6, 12.0 | 75 to 72 | 85 to 65 | 4.3 to 4.1 | 177 to 162 |
+| 1.6M x 768 | 43.0, 37.7, 38.1 | 33.6, 33.6, 33.4 | 108 to 111 | 576 to 442 | 22 to 17 | 239 to 227 |
+
+That is 0.89 and 0.88, where the aim is 0.65. With 32 partitions there was no overhead to remove, and scoring is near its roofline ([amx.md](amx.md)).
+
+On the same box, 25 of the panel's 26 synthetic tuning jobs ran on both (a8bf2c0); the largest was cut off by a time limit. Their gain changed by -0.007 to +0.007, but for `corpus1m-capacity`, which lost 0.015.
+Each saving had been judged on a few jobs only, and none of those had so few rows for each pick.
