@@ -34,7 +34,7 @@ _CALLS = (
 )
 _NOTES = (
     *("history", "shrunk", "collection", "user", "backup", "fault"),
-    *("seat_change", "deliveries", "finished", "logs"),
+    *("seat_change", "deliveries", "finished", "logs", "nobody_listens"),
 )
 _OPTIONS = (
     *("where", "weight", "given", "exclude", "balance", "stratify", "candidates", "represent", "min_gain"),
@@ -126,6 +126,7 @@ def _check_history(ops, shapes, report):
 
 def _check_errors(ops, single_faults, report):
     blackouts = [op for op in ops if "blackout" in op.get("fault", "")]  # every machine is down
+    outages = [op for op in ops if op["kind"] == "nobody_listens"]
     for op in ops:
         if op["kind"] == "deliveries" and "500" in op["statuses"]:
             report.add("errors", op, "a late request ended in an internal error")
@@ -139,8 +140,16 @@ def _check_errors(ops, single_faults, report):
             continue
         if op["error"] not in ("Unavailable", "Busy") or op["kind"] == "user":
             report.add("errors", op, f"{op['error']}: {op['message']}")
+        elif any(_found_nobody(op, outage) for outage in outages):
+            continue
         elif single_faults and not op.get("impatient") and not faults_during(blackouts, op):
             report.add("available", op, f"refused after {op['end'] - op['start']:.1f} s: {op['message']}")
+
+
+def _found_nobody(call, outage):
+    """A new client soon gives up where no coordinator listens. It rests up to a second after its last try."""
+    is_within = outage["start"] < call["end"] < outage.get("end", math.inf) + 1.5
+    return is_within and "no coordinator answered" in call["message"]
 
 
 def _check_collection(shape, ops, report):

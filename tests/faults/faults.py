@@ -5,12 +5,14 @@ import functools
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections import defaultdict
 
 import numpy as np
 
+from medoid.client.transport import PATIENCE
 from tests.faults import network
 from tests.faults.late import HOLD
 from tests.faults.rig import MACHINES, TAKEOVER_AFTER
@@ -242,9 +244,22 @@ def slow_disk(rig, seats, rng):
 @contextlib.contextmanager
 def power_cut(rig, seats, rng):
     """All are killed, and the cluster must serve again before the seats come back."""
-    with kill(rig, seats, rng), restart(rig, [seat for seat in rig.seats() if seat not in seats], rng):
+    others = [seat for seat in rig.seats() if seat not in seats]
+    with kill(rig, seats, rng):
+        with rig.workload.recorder.operation("nobody_listens", ()):
+            rig.kill(others)
+            rig.start(others)
+            deadline = time.monotonic() + PATIENCE
+            while not any(map(_listens, rig.seats("coordinator"))) and time.monotonic() < deadline:
+                time.sleep(0.05)
         rig.run("token", "list")
+        assert time.monotonic() < deadline, "it served again only after a user's patience had run out"
         yield
+
+
+def _listens(seat):
+    with socket.socket() as probe:
+        return probe.connect_ex((seat.host, seat.port)) == 0
 
 
 CUTS = {

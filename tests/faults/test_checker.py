@@ -107,6 +107,18 @@ def test_only_unavailable_is_a_fair_error_and_only_under_several_faults(good):
     assert broken(refused, single_faults=True) == {"available"}
 
 
+def test_a_power_cut_excuses_only_calls_that_found_no_coordinator_during_it(good):
+    def complaints(message, since, until):
+        ops = changed(good, "delete", error="Unavailable", message=message)
+        ended = next(op["end"] for op in ops if op.get("message") == message)
+        outage = {"op": len(ops) + 1, "kind": "nobody_listens", "start": ended + since, "end": ended + until}
+        return broken([*ops, outage], single_faults=True)
+
+    assert not complaints("no coordinator answered", -1, 1)
+    assert complaints("etcd cannot be reached", -1, 1) == {"available"}
+    assert complaints("no coordinator answered", -9, -2) == {"available"}
+
+
 def test_a_traceback_in_a_log_is_caught(good):
     assert broken(changed(good, "listing", kind="logs", tracebacks=1, first=["KeyError"])) == {"errors"}
 
