@@ -150,3 +150,12 @@ def test_what_cannot_work_is_refused_and_leaves_nothing(cluster, rows, name, cli
         own.insert([1], VECTORS[:1])
     with pytest.raises(medoid.Forbidden, match="role write"):
         team_client(cluster, "read").collection(name).dedup(0.9, save_as="new")
+
+
+def test_an_earlier_collections_annotation_takes_no_entries_for_a_later_one(rows, name, client):
+    pq.write_table(pa.table({"id": [1], "score": [1]}), "one.parquet")
+    stale = rows.annotate("stale")
+    rows.drop()
+    client.create_collection(name, 8)
+    assert "an earlier collection" in refusal("import", "stale", "one.parquet", "--annotates", name)
+    assert stale.snapshot().rows == 0

@@ -1,9 +1,10 @@
 """A purge reaches the entries that name its rows, in any team's annotations and in their backups."""
 
 import pytest
+import urllib3
 
 from medoid.coordinator.steward import entries as following
-from medoid.errors import NotFound, Unavailable
+from medoid.errors import NotFound
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
 from tests.support.purging import NODES, Crowd, holders, lose_catalog_without, refusal
@@ -30,10 +31,8 @@ def annotated(cluster, crowd, suffix, client=None):
     return marks
 
 
-def entries(cluster, name, patience=60):
-    client = cluster.client()
-    client._transport.patience = patience
-    annotation = client.collection(name)
+def entries(cluster, name):
+    annotation = cluster.client().collection(name)
     pieces = annotation.read_rows(annotation.snapshot().name)
     return {row.pop("$id"): row for piece in pieces for row in piece.to_pylist()}
 
@@ -88,8 +87,10 @@ def test_a_restore_serves_no_entry_of_an_unfinished_purge(cluster, steward, tmp_
     crowd.purge([purged])
 
     crowd.restore(file)
-    with pytest.raises(Unavailable, match="a purge has yet to reach"):
-        entries(cluster, unique, patience=0.2)
+    path = f"/v1/collections/{unique}/snapshots/{cluster.client().collection(unique).snapshot().name}/rows"
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    reply = urllib3.request("GET", cluster.urls[0] + path, headers=headers, timeout=60, retries=False)
+    assert (reply.status, b"a purge has yet to reach" in reply.data) == (503, True)
     steward.until()
     assert len(entries(cluster, unique)) == len(heads) - heads.count(purged) < len(heads) - 6
     assert not crowd.left_of([purged])
@@ -123,3 +124,39 @@ def test_a_released_backup_does_not_bring_entries_back(cluster, steward, tmp_pat
     lose_catalog_without(cluster)
     assert labels.name in refusal(cluster, file).partition("have been purged")[0]
     cluster.run("catalog", "restore", file, "--skip-lost")
+
+
+def test_an_entry_that_no_longer_names_a_row_outlives_its_purge(cluster, steward, tmp_path):
+    crowd = Crowd(cluster)
+    purged, other, early, late, still, again, gone = crowd.names[:7]
+    marks = team_client(cluster).collection(crowd.name).annotate(f"{crowd.name}-marks")
+    for epoch, heads in enumerate(
+        [
+            {early: purged, still: purged, again: other, gone: purged},
+            {early: other, again: purged},
+            {late: purged},
+            {late: other},
+        ]
+    ):
+        marks.insert(list(heads), representative=list(heads.values()))
+        marks.snapshot(f"v{epoch}")
+    marks.delete([gone])
+    back_up(cluster, file := tmp_path / "backup.json")
+    state, after = crowd.purge([purged]), {name: {"representative": other} for name in (early, late)}
+    steward.until()
+    assert (state()["state"], crowd.left_of([purged]), entries(cluster, marks.name)) == ("done", set(), after)
+    (twin := crowd.points.annotate(f"{crowd.name}-twin")).insert([early, late], representative=other)
+    assert (marks.snapshot().rows, marks.snapshot().digest) == (2, twin.snapshot().digest)
+
+    crowd.restore(file)
+    assert (crowd.left_of([purged]), entries(cluster, marks.name)) == (set(), after)
+
+
+def test_a_first_purge_may_name_an_id_that_only_an_annotation_has(cluster, steward, tmp_path, monkeypatch):
+    crowd = Crowd(cluster)
+    (marks := crowd.points.annotate(f"{crowd.name}-marks")).insert(["no row", "nor this"], n=[1, 2])
+    (file := tmp_path / "takedown.txt").write_text("no row\n")
+    monkeypatch.setattr(crowd.points, "_await_purge", lambda info, _: info)  # the steward is the test's
+    crowd.points.delete(file, purge=True)
+    steward.until()
+    assert list(entries(cluster, marks.name)) == ["nor this"]

@@ -89,6 +89,7 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     """The columns from which its imports took their IDs. None if any import did not say."""
     annotates: str | None = None
     """For an annotation, its parent."""
+    annotates_uid: str | None = None
 
 
 class Drop(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

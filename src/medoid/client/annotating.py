@@ -27,8 +27,9 @@ def import_entries(
     progress: Progress | None,
 ) -> Imported:
     """The annotation is made only once the files have been opened."""
-    if annotation and annotation.info.annotates != parent.name:
-        raise BadRequest(f"{name!r} exists, and is no annotation of {parent.name!r}")
+    if annotation and annotation.info.annotates_uid != parent.info.uid:
+        but = ", but of an earlier collection of that name" * (annotation.info.annotates == parent.name)
+        raise BadRequest(f"{name!r} exists, and is no annotation of {parent.name!r}{but}")
     for option in (
         option for option, value in options.items() if value is not None and option not in _OPTIONS
     ):

@@ -12,18 +12,20 @@ from medoid.rows.ids import spelled_alike
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span
 from medoid.rows.schema import ID
+from medoid.storage.segment import EPOCH, last_epochs
 
 
 async def naming(shelf: Shelf, asked: Naming, bulk: memoryview) -> WithBulk[None]:
-    opened, whole = Reading(shelf, asked.columns), Piece((asked.segment,), Span())
+    others = [name for name in asked.columns if name != ID]
+    opened, whole = Reading(shelf, others), Piece((asked.segment,), Span())
 
     def look() -> pa.Buffer:
-        (versions,), wanted = opened.versions(whole, [ID, *asked.columns]), decode_table(bulk)[ID]
-        ids = versions.full[ID]
-        found: list[pa.Array] = []
+        (versions,), wanted = opened.versions(whole, [ID, EPOCH, *others]), decode_table(bulk)[ID]
+        keys = versions.full.select([ID, EPOCH])
+        found = [keys[:0]]
         for places, values in map(versions.cells, set(asked.columns).intersection(versions.names)):
-            found += ids.take(places[_is_among(values, wanted).to_numpy()]).chunks
-        return encode_table(pa.table({ID: pa.chunked_array(found, ids.type).unique()[: asked.most]}))
+            found.append(keys.take(places[_is_among(values, wanted).to_numpy()]))
+        return encode_table(last_epochs(found)[: asked.most])
 
     return WithBulk(None, [await opened.run([whole], look)])
 

@@ -23,7 +23,7 @@ class Naming(msgspec.Struct, frozen=True):
 
 
 NAMING = Rpc("files.naming", Naming, type(None))
-"""The reply's bulk has their IDs."""
+"""The reply's bulk has their IDs, each with the epoch of its last such version."""
 
 
 async def fetch_entries(peers: Peers, partition: PartitionRef) -> Callable[[pa.Table], pa.Table]:

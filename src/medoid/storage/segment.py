@@ -214,6 +214,12 @@ def live_at(versions: pa.Table, epoch: int) -> np.ndarray:
     return order[written & ~(followed & np.roll(written, -1)) & ~versions[DELETED].to_numpy()[order]]
 
 
+def last_epochs(versions: Sequence[pa.Table]) -> pa.Table:
+    """Each ID of the tables, with the latest of its epochs."""
+    found = pa.concat_tables(versions).group_by(ID, use_threads=False).aggregate([(EPOCH, "max")])
+    return pa.table({ID: found[ID], EPOCH: found[f"{EPOCH}_max"]})
+
+
 def count_live(keys: Sequence[pa.Table], epoch: int, span: Span) -> list[int]:
     """The rows that were live at `epoch` in each of the span's partitions."""
     counts = np.zeros(span.stop - span.first, np.int64)

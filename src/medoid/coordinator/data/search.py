@@ -24,6 +24,7 @@ from medoid.protocol.files import LIFETIMES, MADE_FROM, TRACE, FileRef, MadeFrom
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span, arrange, partition_offsets
 from medoid.rows.schema import HASH, ID
+from medoid.storage.segment import last_epochs
 
 _AT_ONCE = 128
 _SCANNED_AT_ONCE = 16  # each reply may have a million IDs
@@ -131,9 +132,9 @@ class Search:
         clean |= found.clean
         return found
 
-    async def naming(self, layout: Layout, columns: list[str], ids: pa.Table, most: int) -> list[pa.Array]:
-        """The IDs of the versions that have one of `ids` in those columns: all, or at least `most`."""
-        files, found, bulk = [each.file for each, _ in layout.stored()], list[pa.Array](), [encode_table(ids)]
+    async def naming(self, layout: Layout, columns: list[str], ids: pa.Table, most: int) -> list[pa.Table]:
+        """`last_epochs` of the versions that have one of `ids` in those columns: all, or at least `most`."""
+        files, found, bulk = [each.file for each, _ in layout.stored()], list[pa.Table](), [encode_table(ids)]
         await self._replicas.know(files)
         turns, hedges = asyncio.Semaphore(_SCANNED_AT_ONCE), Hedges(8)
 
@@ -142,8 +143,8 @@ class Search:
                 if sum(map(len, found)) < most:
                     asked, what = Naming(file, columns, most), f"file {file.name}"
                     _, reply = await ask_holders(self._peers, [file], NAMING, asked, hedges, what, bulk)
-                    if len(more := decode_table(reply)[ID]):
-                        found[:] = [pa.chunked_array([*found, *more.chunks]).unique()]
+                    if len(more := decode_table(reply)):
+                        found[:] = [last_epochs([*found, more])]
 
         await all_of(look(self._replicas.ref(file)) for file in files)
         return found

@@ -348,6 +348,7 @@ class _Handlers:
             request_window=self._data.context.config.request_ttl,
             id_columns=collection.id_columns,
             annotates=collection.annotates.name if collection.annotates else None,
+            annotates_uid=collection.annotates.uid if collection.annotates else None,
         )
 
     async def _snapshot_info(self, collection: Collection, record: SnapshotRecord) -> api.SnapshotInfo:
