@@ -34,6 +34,12 @@ def rows(cluster):
     return rows
 
 
+def let_reach_nodes(data, are_up):
+    peers, nodes = data.context.peers, data.context.members.nodes
+    peers.is_up = lambda _: are_up
+    peers.down = lambda: [] if are_up else [node.url for node in nodes.values()]
+
+
 async def driven_elsewhere(cluster, data, rows, trouble):
     """A run in this process, of a job that another coordinator has adopted."""
     catalog = JobCatalog(data.context.etcd)
@@ -71,7 +77,7 @@ async def test_a_job_is_offered_once_in_each_outage(cluster, monkeypatch, still_
         run = jobs._runs["job"] = mock.Mock(stalled_for=10)
         offers = []
         for is_up in False, False, True, False, False:
-            data.context.peers.is_up = lambda _, is_up=is_up: is_up
+            let_reach_nodes(data, is_up)
             run.info.waiting_for = still_waits_for if is_up else "partition 3"
             await jobs.oversee()
             offers.append(jobs.catalog.resign.await_count)
@@ -82,7 +88,7 @@ async def test_a_coordinator_that_is_still_cut_off_leaves_anothers_offer_to_the_
     async with coordinator(cluster) as data:
         jobs = Jobs(data.context, data, Executor(data.context, data))
         jobs.catalog, jobs._claim = mock.AsyncMock(), mock.AsyncMock()
-        data.context.peers.is_up = lambda _: False
+        let_reach_nodes(data, False)
         jobs._runs["job"] = mock.Mock(stalled_for=10)
         with mock.patch("medoid.coordinator.jobs.service.time") as clock:
             claims = []
@@ -99,7 +105,7 @@ async def test_a_query_at_a_coordinator_that_reaches_no_node_is_soon_left_to_the
     async with coordinator(cluster) as data, asyncio.timeout(60):
         snapshot = await data.snapshots.take(rows.name, "v1")
         await data.snapshots.partitions(snapshot)
-        data.context.peers.is_up = lambda _: False
+        let_reach_nodes(data, False)
         with pytest.raises(Unavailable, match=r"partition 0 .* is out of reach"):
             await Executor(data.context, data).describe("team", snapshot)
 
