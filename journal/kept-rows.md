@@ -21,10 +21,10 @@ The root reads rows for three things. It looks for uncovered rows, to fill idle 
 ## The sample
 
 With S rows in the sample and k picks, idle places can stay unfilled only if fewer than k picks cover the whole sample. The rows that are then missed are about k / S of all at most.
-But "an ample k covers every row" is a promise, and no sample keeps it: a lone row looks just like the one row that a leaf holds of a small pile. So each leaf asks whether k piles could explain its share.
-They leave at most k / (e m) of its m rows without a neighbour. If more are alone, it keeps a sample, and otherwise all.
+But "an ample k covers every row" is a promise, and no sample keeps it: a lone row looks just like the one row that a leaf holds of a small pile. So each leaf asks whether k picks could explain its share.
+They leave at most 2 k / (e m) of its m rows without a neighbour at the square of the threshold. If more are alone, it keeps a sample, and otherwise all.
 
-**What this can miss.** Rows that are alone in their share may still be covered by hubs. If an ample k needs both such hubs and lone rows, in a job of more than four samples, a lone row that nobody drew stays uncovered.
+**Our first rule** asked for a neighbour at the threshold itself, and [took the rows of hubs for lone ones](bugs/kept-sample-misses-lone-rows.md).
 
 For a least gain the sample lacks the few best rows of a much shorter list. Each leaf therefore also picks for k/16, k/256 and so on. A test has ten hubs among 100,000 rows, none of which is among the best 200 picks.
 
@@ -38,6 +38,6 @@ Beside its own picks as given points that job takes 59 s, with 40 groups 25, and
 
 ## Still open
 
-- Where k may be ample, leaves copy every row and the root may read them all.
+- Where k may be ample, leaves copy every row and the root may read them all. A leaf cannot rule that out at a threshold as low as `auto`'s.
 - A least gain still runs all the mergers in its root. That work follows k and not the rows, but it is minutes on two cores at full size.
 - A large group or a target has one root, and no mergers.

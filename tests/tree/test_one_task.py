@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 
 import medoid
+from bench.generators.stream import unit
 from medoid.jobs import idle_picks
 from medoid.jobs.select import leaves, route
 from medoid.jobs.select.common import problem_of, sizes_of
@@ -115,6 +116,20 @@ def test_leaves_keep_every_row_if_k_may_cover_them_all(read, options):
     with tuned(TUNING, rows=(2000, 2000), small_rows=2000, least_candidates=256, candidates_per_pick=(4, 4)):
         result = medoid.select(vectors, 300, merge_capacity=3000, partitions=8, **COVERAGE, **options)
     assert result.value == 20_000
+
+
+@pytest.mark.parametrize("threshold", [0.7, 0.9, 0.99])
+@pytest.mark.parametrize("options", [{}, {"weight": "w"}, {"balance": "one"}], ids=str)
+def test_an_ample_k_covers_lone_rows_beside_rows_that_only_hubs_cover(read, options, threshold):
+    """Ten hubs with 400 spokes each, ten piles and 200 lone rows."""
+    first, row, cosine = unit(normal(2, 220)), np.arange(20_000), threshold + (1 - threshold) / 10
+    hubs, aside = first[:10].repeat(400, 0), normal(3, 4000)
+    spokes = cosine * hubs + (1 - cosine**2) ** 0.5 * unit(aside - hubs * (aside * hubs).sum(1)[:, None])
+    vectors = np.vstack([first, spokes, first[10:20].repeat(1578, 0)])
+    points = medoid.Points(vectors, attributes={"w": 1.0 + row % 3, "one": 1}, partitions=8, threads=2)
+    with tuned(TUNING, rows=(2000, 2000), small_rows=2000, least_candidates=256, candidates_per_pick=(4, 4)):
+        result = points.select(300, merge_capacity=3000, objective="coverage", threshold=threshold, **options)
+    assert result.value == (39_999 if "weight" in options else 20_000)
 
 
 def test_a_sample_for_a_least_gain_has_the_picks_of_a_far_shorter_list(read):

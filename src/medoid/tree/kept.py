@@ -41,15 +41,17 @@ def sample(
 
 
 def _outnumber_picks(problem: Problem, rows: Demand, screen: Screen) -> bool:
-    """Whether more rows are alone in the share than k piles could leave so.
+    """Whether more rows are alone in the share than k picks could cover.
 
-    A pile with a share p of m rows leaves p exp(-p m) of them alone, which is at most 1 / (e m).
+    The rows of one pick need not cover each other, but about half of their pairs have the square of the
+    threshold. Of m rows, a pick with a share p has p exp(-p m / 2) with no such pair, at most 2 / (e m).
     """
     tried, times = rows.urn.draw(TUNING.trial_rows, problem.salt(12))
     trial = rows.take(tried, times)
     to_another = search.top(trial.codes, rows.codes, 2, problem.threads)[1][:, 1]
-    alone = total(trial.capped(to_another).at_stake * screen.passes(tried)) / trial.left
-    return alone > problem.k / (math.e * rows.effective_rows) + _TRIAL_ERROR
+    wider = np.float32(max(2 - problem.objective.reach / 2, 1))  # one plus the threshold
+    alone = total(trial.capped(to_another / wider).at_stake * screen.passes(tried)) / trial.left
+    return alone > 2 * problem.k / (math.e * rows.effective_rows) + _TRIAL_ERROR
 
 
 def _for_shorter_lists(problem: Problem, rows: Demand, most: int, leaves: int) -> np.ndarray:
