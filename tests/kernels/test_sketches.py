@@ -5,6 +5,7 @@ from bench.corpus import Corpus
 from medoid.kernels import search, sketches
 from medoid.kernels._native import KERNELS
 from medoid.kernels.codes import Space
+from medoid.tree import costs
 
 MANY_PAIRS = 1e9
 
@@ -57,3 +58,13 @@ def test_rows_without_main_axes_and_copies_get_no_sketch():
 def test_the_benchmark_corpus_gets_a_sketch():
     rows, sites = encoded(Corpus(7000, 768)[np.random.default_rng(2).permutation(7000)])
     assert sketches.sketched(rows, sites, 5e7, 1)[0].sketch
+
+
+@pytest.mark.parametrize("bits", [2, 8])
+def test_a_merger_reserves_memory_for_its_sketches(topics, monkeypatch, bits):
+    rows, sites = topics
+    merger = costs.Costs(452, 0, bits=bits)
+    memory = merger.picking(len(sites), len(rows), 0)[0]
+    monkeypatch.setattr(sketches, "_LEAST_AXES", 452)
+    held = sum(array.nbytes for each in topics for array in each.sketch.codes.arrays)
+    assert memory - merger.picking(len(sites), len(rows), 0)[0] >= 2 * held

@@ -51,6 +51,11 @@ def sketched(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Code
     ]
 
 
+def sketch_bytes(dim: int) -> int:
+    """The most that a sketch adds to one row."""
+    return (min(dim // 3, _MOST_AXES) + 8) * (dim >= 3 * _LEAST_AXES)
+
+
 def narrow(codes: Codes, sketch: Sketch | None, threads: int) -> Codes:
     """As that sketch's rows are, if there is one."""
     if sketch is None:

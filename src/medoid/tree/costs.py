@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from medoid.kernels.sketches import sketch_bytes
 from medoid.tree.tuning import TUNING
 
 TASK_MEMORY = 16 * 2**30
@@ -87,12 +88,17 @@ class Costs:
     def _pick_memory(self) -> int:
         """Beside a rounded sample the picks are sure to be int8."""
         if 0 < self.bits <= 8:
-            return (2 * self.stored + 3) * self.dim + _GRAPH_BYTES
+            return (2 * self.stored + 3) * self.dim + _GRAPH_BYTES + self._sketch_memory
         return pick_memory(self.dim)
 
     @property
     def _row_memory(self) -> int:
-        return {2: 3, 4: 3, 32: 14}.get(self.bits, 4) * self.dim + _ROW_BYTES
+        return {2: 3, 4: 3, 32: 14}.get(self.bits, 4) * self.dim + _ROW_BYTES + self._sketch_memory
+
+    @property
+    def _sketch_memory(self) -> int:
+        """A merger may give its int8 codes a sketch, which is made in blocks and then joined."""
+        return 2 * sketch_bytes(self.dim) * (0 < self.bits <= 8)
 
     @property
     def _given_memory(self) -> int:
