@@ -41,6 +41,19 @@ At 50M rows in 500 partitions the mergers fell from 234 to 179. **The whole jobs
 
 **A near miss.** On three data sets the shortlist did as well with 0.3 of its effort, and we nearly kept that. Two others, in which every row is a candidate, then lost 0.016 and 0.009.
 
+**And a miss.** The panel then showed `corpus1m-capacity` 0.015 below 0.4.0, where 0.01 is allowed. It has only 20 rows for each pick. We gave the savings back one at a time, in single runs:
+
+| | gain, as the panel reports it |
+|---|---|
+| 0.4.0 | 1.038 |
+| all the savings | 1.023 |
+| the shortlist's full effort | 1.023 |
+| four rows an offer in the check | 1.024 |
+| the shortlist as it was, with visitors, and those four rows | 1.038 |
+
+So few rows cannot judge a shortlist at any effort. A region's own rows now judge alone only if there are 64 for each of its picks, the number below which the search already takes more care.
+That job's mergers took 25 CPU s so, beside 16.5 with the saving and 28 in 0.4.0, on a full box. Of the jobs timed above, those of 800,000 x 384 and 1.6M x 768 have 32 rows a pick, and lose this saving too.
+
 ## What failed
 
 **Visits by the ceiling.** A row visits the regions within a fixed margin of its own. We tried the rule that cells use, under which a row that is nearly served stays at home. Within one merger it looked

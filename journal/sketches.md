@@ -38,3 +38,5 @@ Only mergers use a sketch. All three sets have 768 dimensions, and each figure i
 | `Modalities`, the same | AMX | 22; 18 | 1.000 |
 
 The long tail's run without a sketch was made before other changes to the mergers. With those, the whole job on the corpus takes 92 s, against 139 for 0.4.0.
+
+A sketch of 256 axes raised the traced peak of a merger with 125,000 rows of 768 from 393 to 433 MB, which is 1.2 copies of it. The plan counts two, for every task that gets int8 codes of 384 numbers or more.

@@ -1,0 +1,27 @@
+"""Which rows judge a merger's shortlist. journal/leaner-mergers.md has what that gains and costs."""
+
+from unittest import mock
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from medoid.kernels.codes import Space
+from medoid.kernels.objectives import Cosine
+from medoid.tree import merge
+from medoid.tree.coreset import NO_TWIN, ROW, Candidates, Role, Sample
+from medoid.tree.problem import Problem
+
+
+@pytest.mark.parametrize(("places", "judges"), [(10, 1000), (50, 4000)])
+def test_visitors_judge_too_unless_the_region_has_many_rows_for_each_pick(monkeypatch, places, judges):
+    vectors, rows = np.random.default_rng(0).standard_normal((4000, 16), np.float32), np.zeros(4000, ROW)
+    rows["number"], rows["weight"], rows["opening"], rows["ceiling"] = np.arange(4000), 1, 1, 0.5
+    rows["role"] = np.where(rows["number"] < 1000, Role.HOME, Role.VISITOR)
+    space = Space.around(vectors, True)
+    sample = Sample(space.encode(vectors), space, rows)
+    candidates = Candidates(pa.array(range(1000)), vectors[:1000])
+    monkeypatch.setattr(merge, "shortlist", listing := mock.Mock(wraps=merge.shortlist))
+    wanted = merge.Wanted(1, np.inf, 0, False, places, 200, 200)
+    merge.offers(Problem(Cosine(), 200, 0, None, 1), candidates, np.full(1000, NO_TWIN), sample, wanted)
+    assert len(listing.call_args.args[1]) == judges
