@@ -34,3 +34,4 @@ That is 0.89 and 0.88, where the aim is 0.65. With 32 partitions there was no ov
 
 On the same box, 25 of the panel's 26 synthetic tuning jobs ran on both (a8bf2c0); the largest was cut off by a time limit. Their gain changed by -0.007 to +0.007, but for `corpus1m-capacity`, which lost 0.015.
 Each saving had been judged on a few jobs only, and none of those had so few rows for each pick.
+That saving is now made only with 64 rows for each pick ([leaner-mergers.md](leaner-mergers.md)), and the job has 0.4.0's gain again. 1.6M x 768 has 32, so its figure above is out of date.
