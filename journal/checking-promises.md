@@ -265,6 +265,56 @@ That is not proved, and the run was not repeated.
 
 A purge took up to 247 s while faults came back to back, since old files go only once one steward has lasted 30 s.
 
+## After tablets, triples, group commit and the grid
+
+The brief's five promises, its two or three rounds, and the first table of [promises.md](../docs/promises.md) are unchanged since 0e38478. These are new.
+
+| Promise | Under faults and load |
+|---|---|
+| After a power cut that one machine does not survive, service resumes by itself if etcd has a spare | `power_cut`. It kills processes, so no unsynced write is lost, and the spare's last second of traces is always there |
+| A slow etcd leader slows service for about 15 s | `slow_disk` checks answers and writes. It lasts 12 s at most, so the 15 s are not checked |
+| The excess of requests waits or gets 429, team by team | `overload` checks grouped writes, and that no patient user is refused. Fairness is not checked, and the logs of seed 17123 show no 429 |
+| A rack may fail as one machine may | `--racks` |
+| Machines may die for good, each once `status` is safe again | Two die at the start of `--racks`. No run loses a third, or goes down to three machines |
+| A lossy or slow node is avoided after a few seconds | `lossy` and `slow_disk` check the answers, not the avoiding |
+| Three lost disks lose nothing if `status` was *safe* between them, where it had to be healthy | `--racks` wipes as soon as it is safe |
+| Bundles, sums by machine, hops and the tail change no result | Yes, in `--wide` and `--shrunk` runs, none of which is in CI |
+| Imports by the nodes, annotations, `dedup` and `match` keep the promises | No: the workload has none of them. `test_verdicts.py` strikes the last three with three chosen faults |
+
+| Changed test | Verdict |
+|---|---|
+| The new kinds, and `--racks` | They run only if named. Every earlier seed has the same schedule, workload and limits |
+| `--racks` waits for `safe`, not `healthy`, and never restores | Right, as two machines stay dead. Other runs still wait for `healthy` |
+| `wide.py` lowers four more thresholds | Stricter |
+| `test_loss_under_load.py` takes the holders of a tablet | The same assertions |
+| The catalog that runs through its restore, in `test_generations.py`, first makes its folder and confirms itself | As strict: without the check that follows a request, all six cases fail. A catalog that has never reached its location makes a new folder, and is not tested |
+| `test_rounds.py` counts a bundle's partitions; the mocks of standstills and defragmenting; `status` has a seventh line | As strict |
+| `ask_for_backup` asks one coordinator | The same assertions. It no longer meets a copy of a slow request, which can leave one more unsaved backup. Only saved ones count toward `--keep` |
+| `power_cut` waits until a coordinator listens | See below |
+
+Seed 17123 broke off at its second power cut. The fault asked for service at once, and a new client gives up after 2 s where no port is open, as it has since 0.1.0. So the test
+measured how fast Python starts. It also counted such a refusal as one under a single fault, though every process was down. Now it waits for a port, and the cluster must serve within 60 s of
+the restart. Only "no coordinator answered", while none listened, is excused. A second reader found that as strict.
+
+Each run was `python -m tests.faults.campaign FOLDER`, on five cores of a box whose load was 70 to 660. All but the first had `--faults 200`.
+
+| Commit | Options | Faults | Acknowledged writes | Results; with a hop after leaves or mergers | Violations |
+|---|---|---|---|---|---|
+| 617528b | `--seeds 1 --seconds 420`, which is shrunk | 18 | 5,979 | 441; 117 | 0 |
+| 617528b | `--seeds 17123 --kinds overload,slow_disk,power_cut --seconds 400 --scale 0.1 --pace 0.3` | 4 | 903 | 45 | 13, all from the wrong test above |
+| f518ba6, c14cabe | the same, with the test replaced | 13 | 3,889 | 241; 0 | 0 |
+| c14cabe | `--seeds 17137 --racks --kinds kill,pause,wipe,cut,restart --seconds 300 --scale 0.1 --pace 0.1`, on 52 machines | 9 | 715 | 195; 35 | 0 |
+| bb312f5, after the last fixes | `--seeds 17141 --kinds kill,pause,wipe,old_disk,cut,late,full_disk,overload,slow_disk,power_cut --seconds 220 --scale 0.25 --pace 0.3`, shrunk | 11 | 1,967 | 240; 73 | 0 |
+
+For the 52 machines a copy of `rig.py` had `IN_A_RACK = 13` and one node on each. No threshold was lowered, so the grid was the one that users get. One fault restarted a rack during `leaf.1`.
+The longest insert waits were 3.7 s in the first run, 6.2 s on 52 machines, 30 s in a power cut and 36 s under overload.
+
+Two runs were stopped to free the box, and are not counted. One was the first try of 17123 after the change, at its first fault. The other was `--seeds 17126 --racks`, shrunk, after 6 faults: its only complaints are that it is unfinished.
+No finished run had overlapping faults, a restore or `lossy`.
+
+A wrong guess: that a copy of `src` on `PYTHONPATH` would shield a run from a rebase. The editable install comes first, as a planted bug showed by failing no test.
+So the third run restarted its later processes on a later commit, and the first was replayed on one.
+
 ## What reading found
 
 - Centred vectors were refused as transposed, and an outlier dimension that had been bfloat16 as a column of IDs. Both are [mended](reading-files.md).
