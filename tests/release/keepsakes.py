@@ -4,15 +4,24 @@ import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+import medoid
 from tests.release.earlier import FIRST, ROOT
 from tests.support.cluster import MEDOID, eventually
 
 SAMPLE = ROOT / "docs/sample"
-_REQUEST = ["--where", "label != 'bag'", "--exclude", SAMPLE / "evaluation.txt"]
+_WHERE, _EXCLUDED = "label != 'bag'", SAMPLE / "evaluation.txt"
+_REQUEST = ["--where", _WHERE, "--exclude", _EXCLUDED]
 _PURGE = ["delete", "images", "--ids", "old.parquet", "--purge"]
+
+
+def _scored_in_process(ids):
+    files = SAMPLE / "january"
+    points = medoid.Points.read(files / "img_emb", metadata=files / "metadata", id_column="key", partitions=3)
+    return points.score(ids, where=_WHERE, exclude=_EXCLUDED.read_text().split())
 
 
 class Keepsakes:
@@ -160,7 +169,12 @@ class Keepsakes:
     def check_rows_and_tokens(self):
         score = ["score", "images@january", "--ids", "old.parquet", *_REQUEST, "--recompute", "--json"]
         found = json.loads(self.new(*score, token=self._token).stdout)
-        assert all(found[name] == self._result[name] for name in ("gains", "value", "snapshot_digest"))
+        assert found["snapshot_digest"] == self._result["snapshot_digest"]
+        ours = _scored_in_process(self._result["ids"])
+        for name in ("gains", "value"):
+            assert found[name] == getattr(ours, name)
+            # Bits are promised under one algorithm version. Those before 5 rounded each partition's sums.
+            np.testing.assert_array_max_ulp(found[name], self._result[name], maxulp=1)
         assert self._rows() == 8000
         assert self._notes_left() == self._notes
         assert "revoked" in self.new("collection", "list", token=self._revoked, code=2).stderr
