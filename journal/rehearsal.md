@@ -35,3 +35,21 @@ That is 0.89 and 0.88, where the aim is 0.65. With 32 partitions there was no ov
 On the same box, 25 of the panel's 26 synthetic tuning jobs ran on both (a8bf2c0); the largest was cut off by a time limit. Their gain changed by -0.007 to +0.007, but for `corpus1m-capacity`, which lost 0.015.
 Each saving had been judged on a few jobs only, and none of those had so few rows for each pick.
 That saving is now made only with 64 rows for each pick ([leaner-mergers.md](leaner-mergers.md)), and the job has 0.4.0's gain again. 1.6M x 768 has 32, so its figure above is out of date.
+
+## The cost of 10,000 partitions, beside 0.4.0
+
+The same kind of box, 50 machine labels, a million rows of 64 float32 in 10,000 partitions. Three runs each in turn, at bb312f5, with two jobs and two snapshots in each. The ranges cover all of them.
+CPU time is given with the idle rate taken off, which was measured over only 3 s.
+
+| | Seconds: 0.4.0 | bb312f5 | CPU s of nodes: 0.4.0 | bb312f5 | of coordinators: 0.4.0 | bb312f5 |
+|---|---|---|---|---|---|---|
+| Import of 256 MB, and a snapshot | 24 to 43 | 3.9 to 4.3 | 424 to 450 | 21 to 25 | 12 to 14 | 1.1 to 1.6 |
+| k = 10 of 2,740 rows | 16.6 to 17.4 | 1.0 to 1.1 | 267 to 287 | 6.2 to 7.0 | 8.4 to 9.9 | 0.27 to 0.34 |
+| A snapshot after 20,000 rows | 8.6 to 10.6 | 1.1 to 1.3 | 140 to 153 | 3.2 to 3.9 | 7.0 to 7.9 | 0.13 to 0.25 |
+
+The nodes ended with 864 files in place of 82,000, and about 3,400 descriptors in place of 16,000. An empty idle cluster's nodes take twice the CPU time that they did: 0.16 of a core for 50.
+On a busy box the same snapshot had cost 11 CPU s ([tablets.md](tablets.md)).
+
+## Still to ask of one box
+
+Nothing has yet run with data on 800 labels, `bench.upkeep` has not run to its end, and this script has not been tried since the nodes run its import. All three come before real machines.
