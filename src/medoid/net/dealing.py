@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import lru_cache
 from typing import TypeVar
 from urllib.parse import urlsplit
@@ -48,14 +48,16 @@ class Dealer:
         what: str,
         near: str = "",
         got_to: Callable[[], object] = tuple,
+        holders: Sequence[str] = (),
     ) -> T:
         """`work(url)`, in the order of the calls, but first for the nodes on the host of the URL `near`.
 
+        The nodes with the URLs `holders`, which have its rows, come before even those.
         Failures are counted anew whenever `got_to` shows that the work has moved on.
         """
         failures, deaths = list[float](), 0
         while True:
-            url = await self._take(_host(near))
+            url = await self._take(_host(near), *holders)
             began, was_up, position = time.monotonic(), False, got_to()
             try:
                 was_up = not deaths or await self._peers.probe(url)
@@ -80,10 +82,11 @@ class Dealer:
                 self._give_back(url)
             await asyncio.sleep(_REST * min(len(failures), 4))
 
-    async def _take(self, host: str | None) -> str:
+    async def _take(self, *near: str | None) -> str:
         waiter = asyncio.get_running_loop().create_future()
         self._queue.append(waiter)
-        self._near[host].append(waiter)
+        for host_or_url in near:
+            self._near[host_or_url].append(waiter)
         self._deal_after(0)
         try:
             return await waiter
@@ -111,7 +114,8 @@ class Dealer:
             for place in range(self._busy[url], places)
             if self._resting.get(url, 0) < now and self._peers.answers(url)
         )
-        left = [url for *_, url in free if not self._give(url, self._near[_host(url)])]
+        left = [url for *_, url in free if not self._give(url, self._near[url])]
+        left = [url for url in left if not self._give(url, self._near[_host(url)])]
         for url in left:
             self._give(url, self._queue)
         if waiter := _first(self._queue):

@@ -1,12 +1,15 @@
 """Which files have each partition of a snapshot, and which nodes should read it."""
 
+from collections.abc import Sequence
 from functools import cache
+
+from msgspec.structs import replace
 
 from medoid.catalog.layout import Layout, Manifest, Tablet
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.members import Members
 from medoid.net.loops import breathing
-from medoid.protocol.files import FileRef, PartitionRef, Piece
+from medoid.protocol.files import FileRef, Join, PartitionRef, Piece
 from medoid.rows.placement import Span
 from medoid.rows.schema import Schema
 
@@ -67,3 +70,32 @@ def _readers(tablet: Tablet, index: int) -> tuple[str, ...]:
     if largest.shared:  # its tablets take turns at being read on each holder
         return holders[index % len(holders) :] + holders[: index % len(holders)]
     return tuple(dict.fromkeys([*(name for name in tablet.homes if name in holders), *holders]))
+
+
+def place_of(partition: PartitionRef) -> tuple[tuple[str, ...], object]:
+    """It is the same for neighbours in the same files."""
+    return partition.holders, partition.index if partition.pieces[1:] else partition.pieces[0].segments
+
+
+def as_one(partitions: Sequence[PartitionRef]) -> PartitionRef:
+    """Of neighbours."""
+    if len(partitions) == 1:
+        return partitions[0]
+    pieces = _merged(partitions)
+    joins = (
+        replace(alike[0], pieces=_merged(alike), size=sum(each.size for each in alike))
+        for alike in zip(*(each.joins for each in partitions), strict=True)
+    )
+    rows, size = sum(each.rows for each in partitions), sum(each.size for each in partitions)
+    size = min(size, sum(file.size for piece in pieces for file in piece.segments))
+    return replace(partitions[0], rows=rows, size=size, pieces=pieces, joins=tuple(joins))
+
+
+def _merged(neighbours: Sequence[PartitionRef | Join]) -> tuple[Piece, ...]:
+    pieces: list[Piece] = []
+    for piece in (piece for each in neighbours for piece in each.pieces):
+        if pieces and (pieces[-1].span.stop, pieces[-1].segments) == (piece.span.first, piece.segments):
+            pieces[-1] = Piece(piece.segments, pieces[-1].span._replace(stop=piece.span.stop))
+        else:
+            pieces.append(piece)
+    return tuple(pieces)

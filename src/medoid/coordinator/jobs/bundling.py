@@ -11,9 +11,10 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from medoid.coordinator.data.locating import place_of
 from medoid.coordinator.jobs.hops import Hops, parts
 from medoid.jobs.tasks import Reports, Stage, Task
-from medoid.protocol.files import Join, PartitionRef, Piece
+from medoid.protocol.files import PartitionRef
 
 _LONGEST = 0.25  # seconds of a bundle. Longer tasks dwarf their fixed cost, and alone can go to an idle box
 _BRIEF = 0.01  # seconds that are not worth spreading over more cores
@@ -29,35 +30,7 @@ class Runs(msgspec.Struct, frozen=True):
 
     @staticmethod
     def of(partitions: Sequence[PartitionRef], cores: int) -> "Runs":
-        return Runs([len(list(run)) for _, run in itertools.groupby(partitions, _place)], cores)
-
-
-def _place(partition: PartitionRef) -> tuple[tuple[str, ...], object]:
-    return partition.holders, partition.index if partition.pieces[1:] else partition.pieces[0].segments
-
-
-def as_one(partitions: Sequence[PartitionRef]) -> PartitionRef:
-    """Of neighbours."""
-    if len(partitions) == 1:
-        return partitions[0]
-    pieces = _merged(partitions)
-    joins = (
-        replace(alike[0], pieces=_merged(alike), size=sum(each.size for each in alike))
-        for alike in zip(*(each.joins for each in partitions), strict=True)
-    )
-    rows, size = sum(each.rows for each in partitions), sum(each.size for each in partitions)
-    size = min(size, sum(file.size for piece in pieces for file in piece.segments))
-    return replace(partitions[0], rows=rows, size=size, pieces=pieces, joins=tuple(joins))
-
-
-def _merged(neighbours: Sequence[PartitionRef | Join]) -> tuple[Piece, ...]:
-    pieces: list[Piece] = []
-    for piece in (piece for each in neighbours for piece in each.pieces):
-        if pieces and (pieces[-1].span.stop, pieces[-1].segments) == (piece.span.first, piece.segments):
-            pieces[-1] = Piece(piece.segments, pieces[-1].span._replace(stop=piece.span.stop))
-        else:
-            pieces.append(piece)
-    return tuple(pieces)
+        return Runs([len(list(run)) for _, run in itertools.groupby(partitions, place_of)], cores)
 
 
 class Bundler:

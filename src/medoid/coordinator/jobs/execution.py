@@ -15,9 +15,10 @@ from msgspec.structs import replace
 
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.locating import as_one
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
-from medoid.coordinator.jobs.bundling import Bundler, Runs, as_one
+from medoid.coordinator.jobs.bundling import Bundler, Runs
 from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.state import Attempt, World
