@@ -5,6 +5,7 @@ to end. If it `adds`, its output is their sum. A *hop* passes on rows of many ou
 puller finds them in one place. None of this changes a result.
 """
 
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
@@ -24,6 +25,8 @@ from medoid.rows.schema import ID
 
 AT_ONCE = 8 << 20
 """Bytes of small shares that are read together, and of outputs that are joined."""
+_FEW_ROWS, _BRIEF = 4_096, 0.01  # and seconds, of a member whose time is nearly all the interpreter's
+_INTERPRETER = threading.Lock()
 
 Run = Callable[[str, Task, Inputs], Output]
 
@@ -64,8 +67,17 @@ def outputs(
                 total = [run(f"{stage}.0", Task(index=0), replace(inputs, pulled=replies))]
         yield from total
     else:
+        run = partial(_one_at_a_time, run) if task.seconds <= _BRIEF * task.count else run
         members = (run(stage, *member) for some in loaded for member in apart(job, *some))
         yield from map(_joined, _by_size(members))
+
+
+def _one_at_a_time(run: Run, stage: str, task: Task, inputs: Inputs) -> Output:
+    """Side by side, small members would pass the GIL from core to core at each of their many short calls."""
+    if len(inputs.share or ()) > _FEW_ROWS:
+        return run(stage, task, inputs)
+    with _INTERPRETER:
+        return run(stage, task, replace(inputs, threads=1))
 
 
 def _loaded(job: Job, task: Task, inputs: Inputs, read: Read) -> Iterator[tuple[Task, Inputs]]:
