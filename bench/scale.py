@@ -87,17 +87,15 @@ def say(line: str) -> None:
 
 
 def brief(result: medoid.Result) -> str:
-    """Each stage's seconds, with its retries, and a task's median and slowest pull and run."""
+    """Each stage's seconds, tasks and retries, and where the median and the slowest task's time went."""
 
     def of(stage) -> str:
         times = getattr(stage, "times", {})  # release 0.1.0 has none
-        spread = "".join(
-            f" {name} {times[name][0]:.2f}/{times[name][1]:.2f}" for name in ("pull", "run") if times
-        )
-        retries = f" +{stage.retries}" * bool(stage.retries)
-        return f"{stage.name} {stage.seconds:.2f}{retries}" + spread * ("." not in stage.name)
+        spread = "".join(f" {name} {median:.2f}/{most:.2f}" for name, (median, most) in times.items())
+        size = f"{stage.tasks:>5}+{stage.retries:<3} {stage.cpu_seconds:6.0f} CPU s"
+        return f"{stage.name:<10}{stage.seconds:6.2f} s {size} {stage.bytes_moved / 1e6:6.0f} MB{spread}"
 
-    return " | ".join(map(of, result.trace))
+    return "\n    ".join(map(of, result.trace))
 
 
 def select(collection: medoid.Collection, job: str | None, **asked: object) -> medoid.Result:

@@ -25,7 +25,7 @@ def loaded(start_shared_cluster):
 
 def test_the_trace_says_where_each_stages_time_went(loaded):
     for stage in [stage for stage in loaded[2].trace if stage.round]:
-        assert list(stage.times) == ["dispatch", "pull", "wait", "run"]
+        assert list(stage.times) == ["dispatch", "order", "pull", "wait", "run", "idle"]
         assert all(0 <= median <= most <= stage.seconds + 0.001 for median, most in stage.times.values())
 
 

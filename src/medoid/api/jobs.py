@@ -86,7 +86,8 @@ class StageTrace(msgspec.Struct, kw_only=True):
     """Bytes that the stage's tasks pulled."""
     times: dict[str, tuple[float, float]] = {}
     """Where a task's seconds went, as (median, most): to `dispatch`, which is planning, queueing at the
-    coordinator and messages both ways; to `pull` its inputs; to `wait` for its turn; and to `run`."""
+    coordinator and messages both ways; to `pull` its inputs; to `wait` for its turn; and to `run`.
+    `order` is the messages' part of `dispatch`. A box is `idle` from its last answer until the stage ends."""
     picks: int = 0
     """The candidates that the level below sent to this stage."""
     demand: int = 0

@@ -133,6 +133,8 @@ class StageRun:
     times: list[tuple[float, ...]] = field(default_factory=list)
     cpu_seconds: defaultdict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
     """Of the tasks that read a partition, by box."""
+    last_answers: dict[str, float] = field(default_factory=dict)
+    """When each box gave its own."""
     wanted: int = 0
 
     @cached_property
@@ -183,17 +185,18 @@ class StageRun:
             self.cpu_seconds[attempt.node.box].append(done.cpu_seconds / slot.task.count)
         if not done.cached and slot.report is None:
             self.durations.append(now - attempt.started)
-            dispatch = max(0, now - self.started - done.pull - done.wait - done.run)
-            self.times.append((dispatch, done.pull, done.wait, done.run))
+            self.last_answers[attempt.node.box], arrived = now, now - done.pull - done.wait - done.run
+            dispatch, order = max(0, arrived - self.started), max(0, arrived - attempt.started)
+            self.times.append((dispatch, order, done.pull, done.wait, done.run))
 
     def close(self, now: float) -> list[bytes]:
         """Complete its trace, and give its reports."""
         self.trace.seconds = now - self.started
+        spent = *zip(*self.times, strict=True), [now - last for last in self.last_answers.values()]
         self.trace.times = {
             name: (round(statistics.median(times), 3), round(max(times), 3))
-            for name, times in zip(
-                ("dispatch", "pull", "wait", "run"), zip(*self.times, strict=True), strict=False
-            )
+            for name, times in zip(("dispatch", "order", "pull", "wait", "run", "idle"), spent, strict=False)
+            if times
         }
         return [slot.report or b"" for slot in self.slots]
 
