@@ -50,6 +50,17 @@ CPU time is given with the idle rate taken off, which was measured over only 3 s
 The nodes ended with 864 files in place of 82,000, and about 3,400 descriptors in place of 16,000. An empty idle cluster's nodes take twice the CPU time that they did: 0.16 of a core for 50.
 On a busy box the same snapshot had cost 11 CPU s ([tablets.md](tablets.md)).
 
-## Still to ask of one box
+## What one box showed before any machine was borrowed
 
-Nothing has yet run with data on 800 labels, `bench.upkeep` has not run to its end, and this script has not been tried since the nodes run its import. All three come before real machines.
+One run each, at 3fc8904. The first three had 32 quiet cores, and the last a busy box.
+
+| Run | Outcome |
+|---|---|
+| `bench.importing`: 4 GB, 24 nodes, 10,000 partitions | 111 MB/s by eight clients and 116 by the nodes, with most cores idle |
+| `bench.fleet`: 24 workers, 4M rows in 10,000 partitions | Unfiltered k = 5,000 and k = 1,000 were each given up after 60 s |
+| `bench.upkeep --tls`: 6,400 stand-in nodes | 6,252 had joined after 200 s |
+| `bench.labels`: 800 real nodes with TLS, 1 GB in 800 files | The import stood at 18% after 150 s and 1,759 CPU s of the nodes |
+
+The last was a surprise, since 50 labels had met every target. A seal has each tablet pull its slice of every batch, which is 640,000 pairs of machines for each epoch, whatever its size.
+The nodes spent 60% of their time in TLS handshakes and connects, with 170,000 sockets open. One tablet's time-out then failed the whole seal, and the steward took busy nodes for absent and began to copy their batches.
+Stand-in nodes had shown none of this, because they call nobody. 800 real nodes start in 33 s and take about 30 GB, so there was no good reason to have put this run off.

@@ -4,6 +4,7 @@ python -m bench.fleet KIT pack --hosts 'host{}' --workers 800     once; copy KIT
 KIT/run start NUMBER --data DIR --logs DIR &      on each: 0 to 2 coordinate, 3 is the client, the rest work
 KIT/run time --logs DIR                           on the client: all steps, or those that are named
 KIT/run time traffic once --under 'a rack down'   the same, while you cut machines off
+KIT/run do --logs DIR -- NAME medoid dedup ...    any other module and its words, as a step
 KIT/run check NUMBER --logs DIR                   on each worker
 KIT/run summary --logs DIR                        with all machines' logs somewhere under DIR
 
@@ -78,7 +79,7 @@ def rehearse(plan: Plan, options: argparse.Namespace) -> bool:
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("kit", type=lambda path: Path(path).resolve())
-    parser.add_argument("verb", choices=("pack", "start", "time", "check", "summary", "rehearse"))
+    parser.add_argument("verb", choices=("pack", "start", "time", "do", "check", "summary", "rehearse"))
     parser.add_argument("which", nargs="*", help="a machine's number, or the names of steps")
     sizes = {"workers": 800, "rack": 40, "nodes": 1, "points": 2 * 10**9, "dim": 64, "partitions": 10_000}
     for name, default in sizes.items():
@@ -93,7 +94,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=60, help="of the teams' traffic")
     parser.add_argument("--per-hour", type=int, default=3_600)
     parser.add_argument("--limit", type=float, default=900, help="seconds after which a step is given up")
-    return parser.parse_args()
+    own, _, words = "\0".join(sys.argv[1:]).partition("\0--\0")
+    return parser.parse_args(own.split("\0"), argparse.Namespace(words=words.split("\0")))
 
 
 def main() -> bool:
@@ -111,6 +113,8 @@ def main() -> bool:
             machine.check_share(plan, int(options.which[0]), options.job, logs)
         case "time":
             return time_steps(plan, options, options.which, options.under)
+        case "do":
+            return steps.run_step(options.words[0], options.words[1:], logs, options.limit)
         case "summary":
             return summarise(logs)
         case "rehearse":
