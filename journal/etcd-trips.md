@@ -56,10 +56,35 @@ Two restarted members cannot tell a power cut from this: one lagged, the other i
 | Four voters, so that two quorums share two members | Exact, and needs no protocol. But two dead machines of four stop it, and audits, vetting and takeovers all assume three |
 | A spare notes each member's progress once a second | A copy from the last second or two passes, and loses writes |
 | Coordinators tell the spares each write's revision | A stopped member's revision cannot be read from its log |
-| **Each write leaves a random trace in the log, and the coordinator tells the spares** | Chosen, together with the progress marks. The trace is the key of the delete that took it through the log anyway, and it is told while the second member confirms |
+| Each write leaves a random trace in the log, and the coordinator tells the spares, but waits for none that is down | Built first, and removed by "Tell a deputy of each write that a member misses". See below |
+| **A member names the spares as its deputies, and an answer waits until the member has it or a deputy knows of it** | Chosen |
 
-Only the last was built. The log that would win the election must have the spare's last 64 traces, and each disk must reach its own mark. The cluster served 10.7 s after the restart.
+### The window of the first design
 
-A write does not wait for a spare that is down or slow, or one more dead machine would stop all writes. So this is not exact. If over 64 unknown traces follow the spare's last, it was away, and says nothing.
-A loss now takes four faults at once: the spare missed the writes, one member missed them, a second goes back to a copy from just before, and the third is gone.
-With no spare nothing changes. Nodes could be witnesses, but on three machines they share the members' fate.
+It lost acknowledged writes if the spare missed them, one member missed them, a second went back to a copy from just before, and the third stayed away.
+That is one old disk and three crashes, which 0.4.0 survived by waiting. In a real power cut it took less: the spare synced only once a second, and a member may simply lag.
+A repeat that found its receipt was also acknowledged with no trace at all.
+
+### What cannot be had
+
+Of these three, any two can hold, but not all.
+
+1. Two members go on acknowledging while the third and every spare have just failed.
+2. After a power cut, two members and the spares serve without the third.
+3. One old disk loses no acknowledged write.
+
+Let C and the spares stop at time t, and copy B's disk. By 1, A and B acknowledge a write. Stop both, put the copy back, and start all but A.
+Every disk is now as after a power cut at t, so by 2 they serve, against 3. Release 0.4.0 gave up 2, and the first design 3. This one gives up 1: it costs time, and only when two or more of etcd's machines are down, which may stop etcd anyway.
+
+### Deputies
+
+- Each member's keeper asks the spares once a second, and names those that answer: first in the catalog, through its own member, then on its disk. Before a change it takes the names off its disk.
+  So a disk that names deputies has all that was written before they were named. A spare that is silent three times is dropped, so a dead spare and a member that dies later stop nothing.
+- The records lie under the prefix that every transaction reads anyway, so a coordinator knows them as of that very revision, with no trip.
+- An answer with a new revision, even to a read, waits until each member that has deputies has the revision. Two of them are asked anyway; the third is asked at the same time as the second.
+  If it is slow or down, one deputy syncs the log's committed position instead. So spares are told nothing while all is well, and no trace need be found in a log.
+- Two members start if both disks name deputies, all of those answer, and the longer log reaches what each was told. At most one of the two disks is old. The other has the write, or names a deputy that knows of it.
+- A deputy that takes a dead member's seat first syncs that it no longer vouches for that member. Its claim then deletes the member's record. `--replaces` deletes it on the operator's word.
+- No member names deputies before the upgrade's gate is passed, since a coordinator of 0.4.0 tells none. The first design had missed that too.
+
+What is still assumed: that only one disk is old or lost at a time, and that a member which answers for a revision has synced it. With no spare nothing changes.

@@ -54,11 +54,10 @@ _DIGEST_SIZE = 16
 _PATIENCE = 10.0
 _ASK_THIRD_AFTER = 0.1  # seconds
 _LEAST_TIMEOUT = 1.0
-_OWN = "witness/"
-_NOTE = _OWN + "note"
-_FOUNDING = (
-    _OWN + "founding"
-)  # a random value, which tells this catalog from one that is founded in its place
+OWN = "witness/"
+"""Every transaction also reads the few records under this."""
+_NOTE = OWN + "note"
+_FOUNDING = OWN + "founding"  # a random value, which tells this catalog from one that is founded in its place
 # The gRPC codes that asking again will not change: invalid argument, not found, already exists,
 # permission denied, failed precondition and out of range.
 _FINAL_CODES = {3, 5, 6, 7, 9, 11}
@@ -102,6 +101,18 @@ class Outcome(NamedTuple):
     revision: int
     reads: list[list[Entry]]
     """One list for each `read` of the branch that ran."""
+
+
+class Answer(NamedTuple):
+    """One member's answer to a transaction, while it is being confirmed."""
+
+    member: str
+    likely_second: str
+    cluster: str
+    revision: int
+    own: list[Entry]
+    """The records under `OWN`."""
+    timeout: float
 
 
 @dataclass
@@ -236,8 +247,8 @@ def read(key: str, prefix: bool = False, limit: int = 0, revision: int = 0) -> O
 
 # etcd answers a transaction without a write from one member, which can be stale after a pause.
 _THROUGH_LOG = delete("never-written")
-TRACE = "never-written/"
-"""A write deletes a random key under this one instead. See `member.traces`."""
+# The last note also shows whether two members agree on how many revisions there have been.
+_READ_OWN = read(OWN, prefix=True)
 
 
 def _unsealed(pair: dict[str, Any]) -> tuple[bytes, bytes | None]:
@@ -316,7 +327,7 @@ class Etcd:
         session: aiohttp.ClientSession,
         wary: bool = True,
         are_originals: Callable[[Sequence[str]], Awaitable[bool]] | None = None,
-        tell_spares: Callable[[Sequence[str], str], Awaitable[None]] | None = None,
+        cover: Callable[["Etcd", Answer, Awaitable[str]], Awaitable[None]] | None = None,
     ) -> None:
         """One that is not `wary` takes one member's word, about any catalog. That is for the keepers, who
         must act just when members disagree."""
@@ -335,7 +346,7 @@ class Etcd:
         self._behind: set[str] = set()
         self._wary = wary
         self._are_originals = are_originals
-        self._tell_spares = tell_spares
+        self._cover = cover
         self._founding: bytes | None = None
         self._session = session
         self._current = self.urls[0]
@@ -424,14 +435,10 @@ class Etcd:
         if self.lost:
             raise Unavailable(self.lost)
         founding, floor = self._founding, self.revision
-        # The last note also shows whether two members agree on how many revisions there have been.
-        own = read(_OWN, prefix=True)
-        writes = any("request_range" not in op for op in (*then, *otherwise))
-        through_log = delete(TRACE + secrets.token_hex(8)) if writes and self._tell_spares else _THROUGH_LOG
         body = {
             "compare": [*when, holds(_FOUNDING, founding)] if founding else when,
-            "success": [*then, through_log, own],
-            "failure": [*otherwise, own],
+            "success": [*then, _THROUGH_LOG, _READ_OWN],
+            "failure": [*otherwise, _READ_OWN],
         }
         reply = await self.call("kv/txn", body)
         revision = int(reply["header"]["revision"])
@@ -617,7 +624,7 @@ class Etcd:
                 reply = await self.call_member(member, path, body, timeout)
                 if confirm:
                     self._answering.note(member, time.monotonic() - sent)
-                    await all_of([self._confirm(member, path, body, reply, timeout), *self._telling(body)])
+                    await self._stand_behind(member, path, body, reply, timeout)
                     self._failing_since = math.inf
                     self._current = self._answering.choose(self._current, self.urls)
                 return reply
@@ -635,34 +642,44 @@ class Etcd:
                     raise Unreachable(f"the catalog (etcd) cannot be reached: {error}") from None
                 await asyncio.sleep(0.05)
 
-    def _telling(self, body: dict[str, Any]) -> Iterator[Awaitable[None]]:
-        if self._tell_spares and (spares := [url for url in self.configured if url not in self.urls]):
-            for op in body.get("success", ())[-2:-1]:
-                key = b64decode(op.get("request_delete_range", {}).get("key", "")).decode()
-                if trace := key.partition(TRACE)[2]:
-                    yield self._tell_spares(spares, trace)
+    async def _stand_behind(
+        self, member: str, path: str, body: dict[str, Any], reply: dict[str, Any], timeout: float
+    ) -> None:
+        confirming = self._confirm(member, path, body, reply, timeout)
+        if not self._cover or _READ_OWN not in body.get("success", ())[-1:]:
+            await confirming
+            return
+        header, own = reply["header"], _entries(list(_ranges(reply))[-1])
+        answer = Answer(member, self._witness, header["cluster_id"], int(header["revision"]), own, timeout)
+        await all_of([second := asyncio.ensure_future(confirming), self._cover(self, answer, second)])
+
+    async def require_on(self, member: str, answer: Answer) -> None:
+        """Return if that member has the answer's revision too."""
+        query = {"key": _key(_NOTE), "count_only": True, "revision": answer.revision}
+        if (await self._read_on(member, [query], answer.timeout))["header"]["cluster_id"] != answer.cluster:
+            raise Unavailable(f"{member} holds another catalog")
+
+    async def _read_on(self, url: str, queries: list[dict[str, Any]], timeout: float) -> dict[str, Any]:
+        """What a revision holds never changes, so a member that has it need not ask the leader."""
+        with contextlib.suppress(Refused):
+            at_once = [{"request_range": {**query, "serializable": True}} for query in queries]
+            return await self.call_member(url, "kv/txn", {"success": at_once}, timeout)
+        caught_up = [{"request_range": query} for query in queries]
+        return await self.call_member(url, "kv/txn", {"success": caught_up}, timeout)
 
     async def _confirm(
         self, member: str, path: str, body: dict[str, Any], reply: dict[str, Any], timeout: float
-    ) -> None:
+    ) -> str:
         if path == "kv/txn":
             queries, found = list(_asked(body, reply)), _found(_ranges(reply))
         else:
             queries = [{**body, "revision": body.get("revision") or reply["header"]["revision"]}]
             found = _found([reply])
 
-        async def read_on(url: str) -> dict[str, Any]:
-            """What a revision holds never changes, so a member that has it need not ask the leader."""
-            with contextlib.suppress(Refused):
-                at_once = [{"request_range": {**query, "serializable": True}} for query in queries]
-                return await self.call_member(url, "kv/txn", {"success": at_once}, timeout)
-            caught_up = [{"request_range": query} for query in queries]
-            return await self.call_member(url, "kv/txn", {"success": caught_up}, timeout)
-
         async def agrees(url: str) -> bool:
             sent, other = time.monotonic(), None
             try:
-                other = await read_on(url)
+                other = await self._read_on(url, queries, timeout)
             except Refused as error:  # it has no such revision
                 raise Unavailable(error) from None
             finally:
@@ -671,10 +688,10 @@ class Etcd:
             is_fellow = one["cluster_id"] == two["cluster_id"] and one["member_id"] != two["member_id"]
             return is_fellow and _found(_ranges(other)) == found
 
-        await self._second(member, agrees, _ASK_THIRD_AFTER)
+        return await self._second(member, agrees, _ASK_THIRD_AFTER)
 
-    async def _second(self, member: str, agrees: Callable[[str], Awaitable[bool]], wait: float) -> None:
-        """Return once another member agrees with this one. The last that did is asked first."""
+    async def _second(self, member: str, agrees: Callable[[str], Awaitable[bool]], wait: float) -> str:
+        """Another member, once it agrees with this one. The last that did is asked first."""
 
         async def ask(url: str) -> str:
             if not await agrees(url):
@@ -697,6 +714,7 @@ class Etcd:
                     raise
                 except Unavailable:  # these two are then all that there is to go by
                     continue
+        return witness
 
     async def call_member(self, url: str, path: str, body: dict[str, Any], timeout: float) -> dict[str, Any]:
         reply = await self.call_unchecked(url, path, body, timeout)

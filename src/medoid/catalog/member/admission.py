@@ -7,7 +7,7 @@ only on evidence that whatever it may have forgotten is safe elsewhere:
 - Both others commit a write without it. They then both hold everything, and they are a majority.
 - Or another member is waiting too, with a log that is behind. Whatever those two committed together is then
   on this disk. The member furthest behind never gets this evidence, and waits for the first kind.
-- Or a spare vouches for this disk and one other: see `traces`.
+- Or spares vouch for this disk and one other: see `deputies`.
 
 An old disk may also be wrong about who the other two are. So the second kind counts only when both have
 answered, and neither knows a later roster. A newcomer gets no vote until both have its roster on their disks.

@@ -6,23 +6,26 @@ A log file is a run of frames: 8 bytes of length and padding, then protobuf {1: 
 
 import contextlib
 import functools
-import os
 import secrets
 import shutil
 import struct
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from medoid.catalog import records
 from medoid.catalog.layout import digest_of
 from medoid.catalog.member.roster import Roster
 from medoid.errors import Error
-from medoid.storage.private import make_private_folder, write_private
+from medoid.net.addresses import Address
+from medoid.storage.private import make_private_folder, sync_folder, write_private
+
+T = TypeVar("T")
 
 _METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5
 _FIRST_ELECTED_TERM = 2  # term 1 holds only the list of founders
 _UNTRUSTED, _FOUNDING, _ROSTER, _COPIED = "untrusted", "founding", "roster.json", "copied"
+_DEPUTIES = "deputies.json"
 _ONES = 0xFFFFFFFF
 _CRC_TABLE = [
     functools.reduce(lambda crc, _: crc >> 1 ^ (crc & 1) * 0x82F63B78, range(8), byte) for byte in range(256)
@@ -46,6 +49,19 @@ class Contents(NamedTuple):
 
 
 UNUSABLE = Contents(0, NOWHERE)
+
+
+def write_checked(path: Path, record: object) -> None:
+    write_private(path, records.encode((record, digest_of(record))))
+
+
+def read_checked(path: Path, kind: type[T]) -> T | None:
+    """None if it is missing or damaged."""
+    with contextlib.suppress(OSError, ValueError, Error):
+        record, digest = records.decode(path.read_bytes(), tuple[kind, str])  # type: ignore[valid-type]
+        if digest == digest_of(record):
+            return record
+    return None
 
 
 class Disk:
@@ -120,19 +136,26 @@ class Disk:
         return False
 
     def read_roster(self) -> Roster | None:
-        with contextlib.suppress(OSError, ValueError, Error):
-            roster, digest = records.decode((self._folder / _ROSTER).read_bytes(), tuple[Roster, str])
-            if digest == digest_of(roster):
-                return roster
-        return None
+        return read_checked(self._folder / _ROSTER, Roster)
 
     def write_roster(self, roster: Roster) -> None:
-        write_private(self._folder / _ROSTER, records.encode((roster, digest_of(roster))))
+        write_checked(self._folder / _ROSTER, roster)
+
+    def read_deputies(self) -> tuple[Address, ...]:
+        return read_checked(self._folder / _DEPUTIES, tuple[Address, ...]) or ()
+
+    def write_deputies(self, spares: tuple[Address, ...]) -> None:
+        if spares:
+            write_checked(self._folder / _DEPUTIES, spares)
+        else:  # which a full disk can do too
+            (self._folder / _DEPUTIES).unlink(missing_ok=True)
+            sync_folder(self._folder)
 
     def erase(self, untrusted: bool) -> None:
         """Empty the disk, but for the roster. While marked `untrusted`, it is never started from again."""
         make_private_folder(self._folder)
         self.mark(untrusted)
+        self.write_deputies(())
         if not untrusted:
             (self._folder / _FOUNDING).write_bytes(b"begun")
         if (self._folder / "member").exists():
@@ -157,11 +180,7 @@ class Disk:
             (self._folder / _UNTRUSTED).touch()
         else:
             (self._folder / _UNTRUSTED).unlink(missing_ok=True)
-        descriptor = os.open(self._folder, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_folder(self._folder)
 
 
 def _read_log(log: bytes) -> Contents | None:

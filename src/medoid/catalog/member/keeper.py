@@ -40,6 +40,17 @@ from medoid.catalog.member.config import (
     name_of,
     raft_url,
 )
+from medoid.catalog.member.deputies import (
+    REACH,
+    TELL,
+    TESTIFY,
+    Memory,
+    Naming,
+    Reach,
+    are_vouched_for,
+    reach_of,
+    testimony_of,
+)
 from medoid.catalog.member.disk import NOWHERE, UNUSABLE, Contents, Disk
 from medoid.catalog.member.leading import LeaderWatch
 from medoid.catalog.member.process import common_flags, etcd_process
@@ -47,7 +58,6 @@ from medoid.catalog.member.program import find_etcd
 from medoid.catalog.member.roster import Roster
 from medoid.catalog.member.seats import Seat, Unseated
 from medoid.catalog.member.spare import Spare
-from medoid.catalog.member.traces import REACH, TELL, TESTIFY, Memory, Reach, Testimony, reach_of, vouches
 from medoid.catalog.member.upkeep import Upkeep
 from medoid.catalog.member.vetting import Vetting
 from medoid.errors import Conflict, Error, Unavailable
@@ -84,8 +94,8 @@ async def run_member(config: MemberConfig, on_pid: Callable[[int | None], None] 
         app = make_app(security)
         serve(app, STANCE, keeper.tell_stance)
         serve(app, REACH, keeper.tell_reach)
-        serve(app, TELL, (memory := Memory(config.data_dir)).hear)
-        serve(app, TESTIFY, memory.testify)
+        serve(app, TELL, keeper.memory.hear)
+        serve(app, TESTIFY, keeper.memory.testify)
         await first_of(run_until_signalled(app, listener), keeper.run())
 
 
@@ -102,6 +112,7 @@ class _Keeper:
         self._on_pid = on_pid
         self._name = name_of(config.address)
         self._disk = Disk(config.data_dir)
+        self.memory = Memory(config.data_dir)
         self._session = session
         self._rest = [member for member in config.members if member != config.address]
         self._others = others = Etcd([client_url(each) for each in self._rest], session, wary=False)
@@ -118,8 +129,8 @@ class _Keeper:
     async def tell_stance(self, _: None, __: memoryview) -> Stance:
         return self._told()
 
-    async def tell_reach(self, traces: list[bytes], _: object = None) -> Reach:
-        return await asyncio.to_thread(reach_of, self._config.data_dir, self._seat.saved, traces)
+    async def tell_reach(self, _: None = None, __: object = None) -> Reach:
+        return await asyncio.to_thread(reach_of, self._disk, self._seat.saved)
 
     def _told(self) -> Stance:
         return replace(
@@ -175,7 +186,8 @@ class _Keeper:
         self._wait_with(UNUSABLE)
         self._erase(untrusted=True)
         log.info("standing by as a spare")
-        await Spare(config, self._others, self._seat, self._stance_of).until_seated(self._replaces)
+        spare = Spare(config, self._others, self._seat, self.memory, self._stance_of)
+        await spare.until_seated(self._replaces)
         return "learn"
 
     def _erase(self, untrusted: bool) -> None:
@@ -268,15 +280,10 @@ class _Keeper:
         heard = [other for other, stance in zip(others, stances, strict=True) if stance]
         if len(heard) != 1:
             return False
-        spares = (keeper_address(each).url(tls=True) for each in self._rest if each not in others)
-        asked = (self._peers.call(spare, TESTIFY, None, timeout=2) for spare in spares)
-        verdicts, partner = set(), keeper_address(heard[0]).url(tls=True)
-        for testimony in await asyncio.gather(*asked, return_exceptions=True):
-            if isinstance(testimony, Testimony):
-                own = await self.tell_reach(testimony.traces)
-                its = await self._peers.call(partner, REACH, testimony.traces)
-                verdicts.add(vouches(testimony, {self._config.address: own, heard[0]: its}))
-        return verdicts - {None} == {True}
+        partner = await self._peers.call(keeper_address(heard[0]).url(tls=True), REACH, None)
+        reaches = {self._config.address: await self.tell_reach(), heard[0]: partner}
+        deputies = {each for reach in reaches.values() for each in reach.deputies}
+        return are_vouched_for(reaches, {each: await testimony_of(self._peers, each) for each in deputies})
 
     async def _stance_of(self, member: Address) -> Stance | None:
         try:
@@ -335,7 +342,8 @@ class _Keeper:
             self._disk.mark(untrusted=False)
             self._stance = Stance(self._name, "voting")
             log.info("caught up, and voting again")
-        async with running(self._keep_up(), self._watch.run()):
+        naming = Naming(self._config, self._disk, self._peers, self._session)
+        async with running(self._keep_up(), self._watch.run(), naming.run()):
             fault = await first_of(
                 self._until_outvoted(),
                 self._until_copy_is_in_doubt(),

@@ -12,9 +12,9 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.member.absentees import Absentees
 from medoid.catalog.member.admission import STANCE
 from medoid.catalog.member.config import keeper_address
-from medoid.catalog.member.traces import Teller
 from medoid.errors import Error
 from medoid.net.addresses import Address
 from medoid.net.peers import Peers, open_session
@@ -28,7 +28,7 @@ _PATIENCE = 0.25  # after which the third member is asked instead
 async def open_catalog(urls: Sequence[str], security: Security) -> AsyncIterator[Etcd]:
     """The catalog, as a coordinator uses it."""
     async with open_session(security) as session, Peers(security) as keepers:
-        yield Etcd(urls, session, are_originals=_Originals(keepers).include, tell_spares=Teller(keepers).tell)
+        yield Etcd(urls, session, are_originals=_Originals(keepers).include, cover=Absentees(keepers).cover)
 
 
 class _Originals:

@@ -6,7 +6,7 @@ record, and then any keeper carries it out. The roster names a newcomer only onc
 
 import msgspec
 
-from medoid.catalog.etcd import Etcd
+from medoid.catalog.etcd import OWN, Etcd
 from medoid.catalog.member.config import client_url
 from medoid.catalog.member.notice import BUSY
 from medoid.catalog.tables import InBackup, Table
@@ -44,6 +44,14 @@ class Roster(msgspec.Struct, frozen=True):
         return Roster((*self.others(handover.leaving), handover.coming), self.epoch + 1, self.cluster)
 
 
+class Deputies(msgspec.Struct, frozen=True):
+    """One of these spares must be told of whatever the member misses. See `deputies`."""
+
+    member: Address
+    spares: tuple[Address, ...]
+
+
+DEPUTIES = Table(OWN + "deputies/", Deputies, InBackup.REBUILT)  # the member's name
 ROSTER = Table("etcd-roster", Roster, InBackup.REBUILT)
 SPARES = Table("etcd-spares/", Address, InBackup.REBUILT)  # name; leased to the spare
 

@@ -11,7 +11,7 @@ from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Compare, Etcd, Refused
 from medoid.catalog.member.config import MEMBERS, MemberConfig, client_url, name_of, raft_url
 from medoid.catalog.member.disk import Contents, Disk
-from medoid.catalog.member.roster import ROSTER, Handover, Roster
+from medoid.catalog.member.roster import DEPUTIES, ROSTER, Handover, Roster
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.errors import Error, Unavailable
 from medoid.net.addresses import Address
@@ -82,7 +82,8 @@ class Seat:
             return False
         claimed = replace(roster, handover=Handover(leaving, self._config.address))
         unchanged = etcd.holds(ROSTER.prefix, records.encode(roster))
-        return (await self._etcd.txn([unchanged, *provided], [ROSTER.put("", claimed)])).succeeded
+        changes = [ROSTER.put("", claimed), DEPUTIES.delete(name_of(leaving))]
+        return (await self._etcd.txn([unchanged, *provided], changes)).succeeded
 
     async def is_current(self, disk: Contents | None) -> bool:
         """Commit through the others, and say whether they find nothing against this disk."""

@@ -11,9 +11,10 @@ from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.lease import Lease
 from medoid.catalog.member.config import MemberConfig, name_of
-from medoid.catalog.member.roster import SPARES, Roster
+from medoid.catalog.member.deputies import Memory
+from medoid.catalog.member.roster import DEPUTIES, ROSTER, SPARES, Deputies, Roster
 from medoid.catalog.member.seats import PROGRESS, Seat
-from medoid.catalog.member.traces import Memory
+from medoid.catalog.tables import Stored
 from medoid.errors import Unavailable
 from medoid.net.addresses import Address
 
@@ -25,14 +26,22 @@ _MENDING = 10  # times the patience, for a member whose keeper answers: it may b
 
 class Spare:
     def __init__(
-        self, config: MemberConfig, store: Etcd, seat: Seat, answers: Callable[[Address], Awaitable[object]]
+        self,
+        config: MemberConfig,
+        store: Etcd,
+        seat: Seat,
+        memory: Memory,
+        answers: Callable[[Address], Awaitable[object]],
     ) -> None:
         self._config = config
         self._etcd = store
         self._seat = seat
         self._keeper_answers = answers
         self._lease = Lease(store)
-        self._memory = Memory(config.data_dir)
+        self._memory = memory
+        self._claimed: dict[Address, bytes | None] = {}
+        """The progress at which each seat was claimed. Coordinators may then cease to tell what it misses."""
+        self._named: dict[Address, Stored[Deputies]] = {}
         self._epoch = 0
         self._progress: dict[Address, bytes | None] = {}
         # In looks, not seconds: time in which this machine was paused or cut off proves nothing.
@@ -67,14 +76,21 @@ class Spare:
         """
         if roster.epoch != self._epoch:
             self._epoch, self._still = roster.epoch, Counter()
-        outcome = await self._etcd.txn((), [etcd.read(PROGRESS + name_of(each)) for each in roster.members])
+        reads = [etcd.read(PROGRESS + name_of(each)) for each in roster.members]
+        *marks, named = (await self._etcd.txn((), [*reads, DEPUTIES.read_under("")])).reads
+        self._named = {stored.record.member: stored for stored in map(DEPUTIES.decode, named)}
         before = self._progress
         self._progress = {
             member: entries[0].value if entries else None
-            for member, entries in zip(roster.members, outcome.reads, strict=True)
+            for member, entries in zip(roster.members, marks, strict=True)
         }
-        reached = [records.decode(each, int) if each else 0 for each in self._progress.values()]
-        await asyncio.to_thread(self._memory.note, replace(roster, handover=None), reached)
+        self._claimed = {
+            member: progress
+            for member, progress in self._claimed.items()
+            if member not in self._named or progress == self._progress.get(member)
+        }
+        if await self._note(roster):
+            await self._forget_former(roster)
         for member, progress in self._progress.items():
             self._still[member] = self._still[member] + 1 if progress == before.get(member) else 0
         stalled = [member for member in roster.members if self._still[member] > _FRESH]
@@ -87,10 +103,32 @@ class Spare:
         is_gone = overdue >= _MENDING or (overdue >= 1 and not await self._keeper_answers(member))
         return member if is_gone else None
 
+    async def _note(self, roster: Roster) -> bool:
+        leaving = {*self._claimed, roster.handover and roster.handover.leaving}
+        reached = [
+            None if member in leaving else records.decode(mark, int) if mark else 0
+            for member, mark in self._progress.items()
+        ]
+        return await self._memory.note(replace(roster, handover=None), reached)
+
+    async def _forget_former(self, roster: Roster) -> None:
+        """A spare of release 0.4.0 takes a seat without deleting its deputies."""
+        for member, named in self._named.items():
+            if member not in roster.members and self._config.address in named.record.spares:
+                same = [DEPUTIES.unchanged(named), etcd.holds(ROSTER.prefix, records.encode(roster))]
+                await self._etcd.txn(same, [DEPUTIES.delete(named.key)])
+
     async def _claim(self, roster: Roster, gone: Address) -> bool:
-        """A claim that arrives after the member has come back does nothing."""
-        key, progress = PROGRESS + name_of(gone), self._progress[gone]
+        """A claim that arrives after the member has come back does nothing.
+
+        If the member has deputies, it takes one of them, which first ceases to vouch for it.
+        """
+        key, progress, named = PROGRESS + name_of(gone), self._progress[gone], self._named.get(gone)
+        if named and self._config.address not in named.record.spares:
+            return False
+        self._claimed[gone] = progress
         unmoved = etcd.holds(key, progress) if progress else etcd.at_revision(key, 0)
-        if claimed := await self._seat.claim(roster, gone, unmoved):
+        same = DEPUTIES.unchanged(named) if named else DEPUTIES.absent(name_of(gone))
+        if claimed := await self._note(roster) and await self._seat.claim(roster, gone, unmoved, same):
             log.warning("%s has made no progress for %d s: taking its seat", gone, self._still[gone])
         return claimed
