@@ -53,7 +53,7 @@ def end(load, keepsakes, lose_catalog, single_faults):
 
 
 @pytest.mark.parametrize("release", [LAST, THIRD, SECOND, FIRST], ids=lambda release: release.version)
-def test_after_a_kill_with_writes_unsealed(release, old, tmp_path):
+def test_after_a_kill_with_writes_unsealed(release, old, tmp_path, request):
     async def unsealed():
         async with cluster.etcd() as etcd:
             return await etcd.scan(BATCHES.prefix)
@@ -68,6 +68,7 @@ def test_after_a_kill_with_writes_unsealed(release, old, tmp_path):
         ca_file = str(cluster.home.credentials / "ca.pem")
         keepsakes = Keepsakes(tmp_path, release, reaching(cluster.urls, cluster.token, ca_file))
         load = Load(tmp_path, release, old, cluster.urls, cluster.token, ca_file)
+        request.addfinalizer(load.dismiss)
         begin(load, keepsakes)
         for shape in (shape for shape in load.shapes if not shape.planted):
             load.user(shape).insert([1, 2, 3])
@@ -154,7 +155,7 @@ def strike(rig, load, seed):
 
 @pytest.mark.parametrize("order", [whole_machines, roles_apart])
 @pytest.mark.timeout(3600)  # faults and purges make its history, which is replayed, several times as long
-def test_a_machine_at_a_time(order, release, old, tmp_path):
+def test_a_machine_at_a_time(order, release, old, tmp_path, request):
     def lose_catalog():
         rig.kill(rig.seats())
         for seat in rig.seats("etcd"):
@@ -167,6 +168,7 @@ def test_a_machine_at_a_time(order, release, old, tmp_path):
         rig.wait_healthy()
         keepsakes = Keepsakes(tmp_path, release, reaching(rig.urls, rig.token, rig.ca_file))
         load = Load(tmp_path, release, old, rig.urls, rig.token, rig.ca_file)
+        request.addfinalizer(load.dismiss)
         begin(load, keepsakes)
         for step, seats in enumerate(order(rig)):
             with load.recorder.operation("fault", (), fault=f"upgrade {[seat.name for seat in seats]}"):

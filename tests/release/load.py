@@ -59,10 +59,12 @@ class _User(User):
     def _job_operation(self, request, *arguments, **options):
         with super()._job_operation(request, *arguments, **options) as reply:
             yield reply
-            # The result has this figure, and a client before 0.3.0 no field for it.
-            lacks = self._is_old and self._load.earlier.algorithm <= SECOND.algorithm
-            if lacks and "represent" in request and reply.get("algorithm") == ALGORITHM_VERSION:
-                reply["near_copies"] = self._load.admin.job(reply["job"]).wait().near_copies
+            # The result has these figures, and an earlier client no field for them.
+            if self._is_old and reply.get("algorithm") == ALGORITHM_VERSION:
+                stored = self._load.admin.job(reply["job"]).wait()
+                reply["cut_short"] = stored.cut_short
+                if self._load.earlier.algorithm <= SECOND.algorithm:
+                    reply["near_copies"] = stored.near_copies
 
     def export_files(self, snapshot):
         """The first release's client cannot."""
@@ -119,6 +121,10 @@ class Load(Workload):
         roles += [None]  # one who creates, imports and drops
         for number, each in enumerate(itertools.product([self._old, medoid], roles)):
             self._spawn(act, number, *each)
+
+    def dismiss(self):
+        """Or the users of a case that has failed would load the next."""
+        self._stop.set()
 
     def go_on(self, jobs=12):
         """Until so many more jobs have been answered."""
