@@ -31,6 +31,19 @@ And a restore cannot hide such entries at once, so the annotation cannot be read
 
 A kept result lies among its own collection's files in a backup, where an annotation's purge does not look. So it may not hold an annotation's columns.
 
+## After a drop
+
+A result kept a purged ID if what it had read was dropped first, and a dropped parent could not be purged at all, though other teams' annotations had its IDs.
+
+| Option | Why, or why not |
+|---|---|
+| A drop takes the annotations and results with it | It would destroy other teams' work |
+| A drop is refused while annotations exist | Any team could pin another's collection |
+| A purge erases every result that outlived its source | Those are the results that cannot be computed again |
+| **A job records whose IDs it may hold, and a purge searches its files. A name can be purged with no collection** | Chosen. The stand-in has no rows, so the rest is the path of a name that was made again |
+
+The steward reads those files itself, one at a time, until it finds an ID. That is slow for the verdicts on billions of rows, but it happens only until such a job expires.
+
 ## Saving
 
 The annotation and its import are made in one transaction. With two steps, a second driver could begin another import after the first had finished, and hold off snapshots for good.

@@ -8,5 +8,7 @@
 - **Test.** `tests/data/test_purge_annotations.py`.
 - **Cost.** One more scan of the annotation's keys, if any entry has the row as a value.
 - **Considered.** Deleting and writing the entry back would undo a write or a delete that came in between. Guarding against that lets a busy annotation hold up another team's purge.
-- **Left.** Two cases still delete the entry. An earlier backup that is restored during the purge gets an ordinary purge, since its epochs may end below the bound.
-  And a backup from before a restore may name the row at a later epoch than the live entry's.
+- **Two more cases,** both around a restore, had one cause: a single verdict on an entry stood for the catalog and all backups, whose versions of it differ. An earlier backup that was restored during the purge
+  got an ordinary purge. And a backup from before a restore could name the row at a later epoch than the live entry's. In the same way, a backup lost an entry that named the row only later.
+- **Their fix.** Each layout is judged alone, and a purge of entries has a *scope*: the layouts that agreed. A restore empties the scopes and searches again, so the first purge keeps its list for as long as they keep theirs.
+  The price is that layouts which disagree each get their own copy of a rewritten file.

@@ -160,3 +160,76 @@ def test_a_first_purge_may_name_an_id_that_only_an_annotation_has(cluster, stewa
     crowd.points.delete(file, purge=True)
     steward.until()
     assert list(entries(cluster, marks.name)) == ["nor this"]
+
+
+@pytest.mark.parametrize("restored", ["before the purge", "during it", "after it"])
+def test_each_backup_is_judged_by_its_own_version_of_an_entry(cluster, steward, tmp_path, restored):
+    crowd = Crowd(cluster)
+    purged, other, corrected, spoilt, late = crowd.names[:5]
+    marks = crowd.points.annotate(f"{crowd.name}-marks")
+    marks.insert([corrected, late], representative=purged)
+    marks.snapshot("first")
+    marks.insert([corrected, spoilt], representative=other)
+    back_up(cluster, earlier := tmp_path / "earlier.json")
+    marks.insert([spoilt, late], representative=[purged, other])
+    back_up(cluster, later := tmp_path / "later.json")
+    if restored == "before the purge":
+        crowd.restore(earlier)
+    state = crowd.purge([purged])
+    while restored == "during it" and not state()["annotations"]:
+        steward.do("purge")
+    if restored == "after it":
+        steward.until()
+    if restored != "before the purge":
+        crowd.restore(earlier)
+    steward.until()
+    innocent = {"representative": other}
+    assert entries(cluster, marks.name) == {corrected: innocent, spoilt: innocent}
+    assert not crowd.left_of([purged])
+    crowd.restore(later)
+    assert entries(cluster, marks.name) == {corrected: innocent, late: innocent}
+
+
+@pytest.mark.parametrize("dropped", ["the annotation", "the collection"])
+def test_a_purge_reaches_the_results_that_outlived_what_they_read(cluster, steward, dropped):
+    crowd, other = Crowd(cluster), Crowd(cluster)
+    matched = other.points.submit_match(crowd.name, above=0, save_as=(leaks := f"{crowd.name}-leaks"))
+    matched.wait()
+    named = other.points.submit(1, with_=leaks, columns=["nearest"])
+    (purged,) = named.wait().columns["nearest"]
+    erased = [matched, named, crowd.points.submit_dedup(0.5), crowd.points.submit_score([purged])]
+    spared = other.points.submit(1, with_=leaks, columns=["similarity"])
+    for job in *erased, spared:
+        job.wait()
+    cluster.client().drop_collection(leaks)
+    if dropped == "the collection":
+        crowd.points.drop()
+    state = crowd.purge([purged])
+    steward.until()
+    assert (state()["state"], state()["results"], crowd.left_of([purged])) == ("done", len(erased), set())
+    for job in erased:
+        with pytest.raises(NotFound, match="erased by a purge"):
+            cluster.client().job(job.id).wait()
+    assert cluster.client().job(spared.id).wait().ids
+
+
+def test_a_dropped_parent_can_be_purged_by_its_owner_alone(cluster, steward, tmp_path, monkeypatch):
+    owner, stranger = (team_client(cluster, team=team) for team in ("owner", "stranger"))
+    (parent := owner.create_collection("gone", 2)).insert([1, 2, 3], [[1, 0], [0, 1], [1, 1]])
+    stranger.collection("gone").annotate("stays").insert([1, 2, 3, 4], representative=[1, 1, 3, 4])
+    parent.drop()
+    for client, name in (stranger, "gone"), (owner, "never"):
+        with pytest.raises(NotFound):
+            client.dropped_collection(name)
+    (file := tmp_path / "takedown.txt").write_text("1\n")
+    assert "(stays)" in cluster.run("delete", "gone", "--ids", file, "--purge", "--dry-run").stdout
+    monkeypatch.setattr(type(parent), "_await_purge", lambda _, info, __: info)  # the steward is the test's
+    owner.dropped_collection("gone").delete(file, purge=True)
+    steward.until()
+    assert sorted(entries(cluster, "stays")) == [3, 4]
+
+    (taken := stranger.create_collection("gone", 2)).insert([3], [[1, 0]])
+    taken.annotate("new").insert([3], n=[1])
+    owner.dropped_collection("gone").delete([3], purge=True)
+    steward.until()
+    assert [list(entries(cluster, name)) for name in ("stays", "gone", "new")] == [[4], [3], [3]]

@@ -92,6 +92,11 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     annotates_uid: str | None = None
 
 
+class Find(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    dropped: bool = False
+    """Stand for the team's dropped collections of this name. Only a purge can be sent to the reply's uid."""
+
+
 class Drop(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     uid: str | None = None
     """Drop only this collection and never a later one of its name; succeed if it is gone already."""

@@ -35,6 +35,16 @@ ERASED = Failure("the job's result was erased by a purge, as its snapshot held p
 LOST = Failure("the job's files were lost, and given up by `medoid collection accept-loss`", NotFound.status)
 
 
+class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A team's collection whose IDs a job's files may hold."""
+
+    name: str
+    owner: str
+    column: str
+    through: str
+    """The uid of what the job read them from: that collection, or an annotation."""
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     info: JobInfo
     submission: str
@@ -55,11 +65,13 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """While it runs: the slow boxes of the job before it. Whoever drives it then places its leaves alike."""
     accepted: float | None = None
     """The cluster's clock. Release 0.3.0 records none."""
+    sources: tuple[Source, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def least_format(self) -> int:
         """A release that cannot keep jobs would let a kept one expire."""
-        return 5 if self.info.options or self.info.reads or self.info.save_as else 2 if self.info.kept else 1
+        info = self.info
+        return 5 if self.sources or info.options or info.reads or info.save_as else 2 if info.kept else 1
 
     @property
     def uids(self) -> list[str]:
@@ -89,6 +101,7 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
     info: _Brief
     collection_uid: str
     digest: str
+    sources: tuple[Source, ...] = ()
 
     @property
     def snapshot_key(self) -> str:

@@ -26,6 +26,14 @@ class Remade(msgspec.Struct, frozen=True):
     """Backups that the restore missed too. They were mended, and may have rows that were written later."""
 
 
+class Scope(msgspec.Struct, frozen=True):
+    """Of a purge of entries for their values, which may differ between the catalog and each backup."""
+
+    live: bool
+    backups: list[str]
+    """If `live`, those that it spares. Else the only ones that it reaches."""
+
+
 class Purge(msgspec.Struct, frozen=True, kw_only=True):
     info: PurgeInfo
     uid: str
@@ -51,6 +59,7 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     """The annotations, by uid, whose entries for these rows have purges of their own, or need none."""
     asked: Moment | None = None
     """When it began. Release 0.3.0 did not say."""
+    scope: Scope | None = None
 
     @property
     def key(self) -> str:
@@ -60,7 +69,13 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     def is_uncounted(self) -> bool:
         return self.info.state == "erasing" and self.info.matched is None
 
+    @property
+    def reaches_live(self) -> bool:
+        return self.scope is None or self.scope.live
+
     def spares(self, backup: str) -> bool:
+        if self.scope:
+            return (backup in self.scope.backups) == self.scope.live
         return self.remade is not None and backup in self.remade.spared
 
     def is_sealed_by(self, epoch: int) -> bool:

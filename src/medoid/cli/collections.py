@@ -1,5 +1,6 @@
 """`medoid collection`, `snapshot`, `describe` and `delete`."""
 
+import contextlib
 import functools
 from collections.abc import Iterator
 
@@ -11,6 +12,8 @@ from medoid.cli import options
 from medoid.cli.display import clock, counted, print_json, print_table
 from medoid.cli.losses import loss_lines
 from medoid.client.client import Client
+from medoid.client.collection import Collection
+from medoid.errors import NotFound
 from medoid.rows.describe import AttributeSummary
 
 _COLLECTION = click.argument("name", metavar="COLLECTION")
@@ -176,11 +179,14 @@ def _short(value: object) -> str | None:
 )
 @click.option("--dry-run", is_flag=True, help="With --purge: change nothing, and say what it would touch.")
 @click.option("--allow-unmatched", is_flag=True, help="Go ahead if a list holds no ID, or names no row.")
+@click.option(
+    "--dropped", is_flag=True, help="Purge your dropped collection, if another team has its name now."
+)
 @options.as_json
-def delete(name: str, ids: str, as_json: bool, **how: bool) -> None:
+def delete(name: str, ids: str, dropped: bool, as_json: bool, **how: bool) -> None:
     """Delete points by ID. Earlier snapshots keep them; those that do are named."""
     announce = functools.cache(lambda step: click.echo(f"purging: {step}", err=True))
-    points = Client().collection(name)
+    points = Client().dropped_collection(name) if dropped else _to_delete_from(name, how["purge"])
     deleted = points.delete(ids, progress=lambda info: announce(info.explained()), **how)
     if as_json:
         return print_json(deleted)
@@ -195,6 +201,16 @@ def delete(name: str, ids: str, as_json: bool, **how: bool) -> None:
         click.echo(f"so do {counted(deleted.more_automatic, 'older automatic snapshot')}, until they expire")
     for holder in deleted.unchecked:
         click.echo(f"snapshot {holder} could not be searched just now, and may hold some")
+
+
+def _to_delete_from(name: str, is_purge: bool) -> Collection:
+    try:
+        return Client().collection(name)
+    except NotFound:
+        if is_purge:
+            with contextlib.suppress(NotFound):
+                return Client().dropped_collection(name)
+        raise
 
 
 def _purge_lines(info: PurgeInfo) -> Iterator[str]:

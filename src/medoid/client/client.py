@@ -102,6 +102,13 @@ class Client:
         )
         return Collection(self._transport, info)
 
+    def dropped_collection(self, name: str) -> Collection:
+        """The team's dropped collections of that name, for `delete(ids, purge=True)` and nothing else."""
+        path = path_of("collections", checked_name(name))
+        return Collection(
+            self._transport, self._transport.call("GET", path, CollectionInfo, query={"dropped": True})
+        )
+
     def collections(self) -> list[CollectionInfo]:
         return self._transport.call("GET", "/v1/collections", list[CollectionInfo])
 

@@ -229,9 +229,9 @@ class Collection:
         )
 
     def _matched(self, ids: pa.Array) -> int:
-        """At least one, if an annotation names any."""
+        """At least one, if an annotation or a result names any."""
         purges = self.delete(ids, purge=True, dry_run=True).purges
-        return sum(each.matched or bool(each.annotations) for each in purges)
+        return sum(each.matched or bool(each.annotations or each.results) for each in purges)
 
     def _refuse_miss(self, file: str, lists: pa.ChunkedArray, is_purge: bool) -> None:
         go_on = "If that is meant, add --allow-unmatched"

@@ -21,7 +21,7 @@ from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, latest
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.mends import Mend, mend_kind, mend_name
-from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Moment, Purge, ids_name
+from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Moment, Purge, Scope, ids_name
 from medoid.catalog.rolls import ASK_AGAIN, GAPS, ROLL_KIND, Gap, Roll
 from medoid.catalog.tokens import Tokens
 from medoid.catalog.used_names import add_marks
@@ -254,7 +254,7 @@ class _Restore:
         """Without the snapshots and results that have an unfinished purge's rows, so none is ever served."""
         data, uid = self._data, saved.collection.uid
         for purge, ids in self._left.purges.values():
-            if purge.uid == uid:
+            if purge.uid == uid and purge.reaches_live and not self._is_redone(purge):
                 through = bound.through if (bound := self._bounded(purge)) else EVERY_EPOCH
                 look = Look(data, replace(purge, through=through), ids, set())
                 changes, results = await look.in_saved(saved, self._places)
@@ -266,8 +266,17 @@ class _Restore:
                 saved = backups.mended(saved, Mend(backup="", uid=uid, replaced=replaced, changes=changes))
         return saved
 
+    def _is_redone(self, purge: Purge) -> bool:
+        """Whether its entries will be searched for again. They may have other values in this backup."""
+        asked = self._left.purges.get(purge.part_of) if purge.scope else None
+        return asked is not None and (self._bounded(asked.record) or asked.record).info.state == "erasing"
+
     def _bounded(self, purge: Purge) -> Purge | None:
         """Its record, if the backup has its delete."""
+        if self._is_redone(purge):  # so it only sees off the files that it has replaced
+            return replace(purge, scope=Scope(live=False, backups=[]), bounded=True)
+        if not purge.reaches_live:
+            return purge
         saved = self._saved.get(purge.uid)
         # With no later epoch, the backup has nothing from after the purges that this one stands for.
         if (
@@ -347,8 +356,9 @@ class _Restore:
             if await PURGES.get(self._etcd, key := purge.key):
                 continue
             bounded = self._bounded(purge)
-            record = replace(bounded or purge, at=now, erased=0, cleared=[], ids_file="")
-            async with self._data.blobs.staged({ids_name(key): encode_list(purge, ids)}) as (in_time, named):
+            record = replace(bounded or purge, at=now, erased=0, cleared=[], followed=[], ids_file="")
+            listed = encode_list(record if self._is_redone(purge) else purge, ids)
+            async with self._data.blobs.staged({ids_name(key): listed}) as (in_time, named):
                 along = [guard, PURGES.absent(key), *in_time], [PURGES.put(key, record), *named]
                 is_deleted = bounded or purge.uid not in restored
                 if not is_deleted and (stored := await COLLECTIONS.get(self._etcd, purge.info.collection)):

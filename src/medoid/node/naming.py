@@ -1,14 +1,13 @@
 """Finding an annotation's entries that have a purged ID as a value."""
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from medoid.net.wire import WithBulk
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
 from medoid.protocol.annotations import Naming
 from medoid.protocol.files import Piece
-from medoid.rows.ids import spelled_alike
+from medoid.rows.annotating import is_among
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span
 from medoid.rows.schema import ID
@@ -24,14 +23,7 @@ async def naming(shelf: Shelf, asked: Naming, bulk: memoryview) -> WithBulk[None
         keys = versions.full.select([ID, EPOCH])
         found = [keys[:0]]
         for places, values in map(versions.cells, set(asked.columns).intersection(versions.names)):
-            found.append(keys.take(places[_is_among(values, wanted).to_numpy()]))
+            found.append(keys.take(places[is_among(values, wanted).to_numpy()]))
         return encode_table(last_epochs(found)[: asked.most])
 
     return WithBulk(None, [await opened.run([whole], look)])
-
-
-def _is_among(values: pa.ChunkedArray, ids: pa.ChunkedArray) -> pa.ChunkedArray:
-    """A user's file may have given numbers for texts, or floats for integers."""
-    if pa.types.is_integer(values.type) or pa.types.is_floating(values.type):
-        return pc.is_in(values, spelled_alike(ids, "int64").cast(values.type, safe=False))
-    return pc.is_in(values.cast(pa.large_string()), ids.cast(pa.large_string()).combine_chunks())

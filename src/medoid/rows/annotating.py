@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from medoid.errors import BadRequest
+from medoid.rows.ids import spelled_alike
 from medoid.rows.schema import HASH, ID, Schema
 
 REPRESENTATIVE, NEAREST = "representative", "nearest"
@@ -70,3 +71,10 @@ def _places(rows: pa.Table, entries: pa.Table) -> pa.Array | slice:
     ):
         return places
     return pc.index_in(rows[ID], entries[ID].combine_chunks())
+
+
+def is_among(values: pa.ChunkedArray, ids: pa.ChunkedArray) -> pa.ChunkedArray:
+    """A user's file may have given numbers for texts, or floats for integers."""
+    if pa.types.is_integer(values.type) or pa.types.is_floating(values.type):
+        return pc.is_in(values, spelled_alike(ids, "int64").cast(values.type, safe=False))
+    return pc.is_in(values.cast(pa.large_string()), ids.cast(pa.large_string()).combine_chunks())

@@ -164,13 +164,20 @@ class Purges:
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
         """A new record with its `formers`. The steward names a backup with one that is missed here."""
         name, formers = purge.info.collection, dict[str, Identity]()
-        for hold in await BLOBS.scan(self._etcd, HOLDS):
-            with contextlib.suppress(Unavailable, NotFound):
-                formers |= (await self._label(hold)).namesakes(name, purge.owner, purge.uid)
+        for label in await self.labels():
+            formers |= label.namesakes(name, purge.owner, purge.uid)
         formers = dict(list(formers.items())[-_MOST_FORMERS:])  # the oldest backups are released first
         now = await self._etcd.txn((), [TIME.read("")])
         asked = (time.record.now, now.revision) if (time := TIME.one(now.reads[0])) else None
         return replace(purge, formers=list(formers), asked=asked), formers
+
+    async def labels(self) -> list[Label]:
+        """Of the kept backups that are within reach."""
+        found = []
+        for hold in await BLOBS.scan(self._etcd, HOLDS):
+            with contextlib.suppress(Unavailable, NotFound):
+                found.append(await self._label(hold))
+        return found
 
     async def _label(self, hold: Stored[File]) -> Label:
         async def read() -> Label:

@@ -26,12 +26,13 @@ from medoid.catalog.data import (
     SNAPSHOTS,
     Collection,
     Head,
+    Relative,
     SnapshotRecord,
     in_the_way,
 )
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import Identity
-from medoid.catalog.jobs import JobRecord
+from medoid.catalog.jobs import JobRecord, Source
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored
@@ -50,7 +51,7 @@ from medoid.net.loops import breathing
 from medoid.protocol.files import PartitionRef
 from medoid.rows.annotating import joined_schema, names_of
 from medoid.rows.digest import rows_digest
-from medoid.rows.schema import Schema
+from medoid.rows.schema import ID, Schema
 
 MAX_JOINED = 8
 _WIDE = 512  # bytes of a schema that is not repeated in each snapshot's record
@@ -75,6 +76,17 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     """If it is read with annotations: itself without them, and then theirs. `schema` has all columns."""
     has_frame: bool = False
     """One has been made for it."""
+    owner: str = ""
+    relatives: tuple[tuple[str, Relative], ...] = ()
+
+    def sources(self, ids_as: str) -> list[Source]:
+        """For a job whose answer has this snapshot's IDs in that column."""
+        return [Source(self.collection, self.owner, ids_as, self.uid)] + [
+            Source(relative.name, relative.owner, column, each.uid)
+            for each in self.joined
+            for column, relative in each.relatives
+            if column != ID
+        ]
 
     def cited_as(self, role: Role) -> Cited:
         return Cited(
@@ -211,6 +223,8 @@ class Snapshots:
             rows=(await self._manifest(collection.uid, record.epoch, collection.partitions_of(record))).rows,
             placement_key=collection.placement_key,
             has_frame=bool(record.frame),
+            owner=collection.owner,
+            relatives=tuple(collection.relatives.items()),
         )
 
     async def create(

@@ -22,11 +22,12 @@ from medoid.api.results import as_json
 from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, Head, SnapshotRecord
 from medoid.catalog.tables import Stored
 from medoid.coordinator import members
+from medoid.coordinator.data.dropped import stand_ins
 from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.intake import is_handed_over
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
-from medoid.coordinator.data.purges import purge_id
+from medoid.coordinator.data.purges import Along, CheckOutdated, purge_id
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.http.allowance import DOWNLOADS, UNFOLDING
 from medoid.coordinator.http.meaning import collection_to_change, is_untimed
@@ -34,7 +35,7 @@ from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import Guard, rows_to_skip, stream_parquet, stream_tables
 from medoid.coordinator.upgrade import require_finished
-from medoid.errors import BadRequest, Error, Forbidden, NotFound, TooLarge, Unavailable
+from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.wire import UNREADABLE
 from medoid.rows.attributes import MAX_ATTRIBUTES
@@ -68,7 +69,7 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Acc
             "POST", every, on.create_collection, "write", body=api.CreateCollection, reply=api.CollectionInfo
         ),
         Route("GET", every, on.list_collections, "read", reply=list[api.CollectionInfo]),
-        Route("GET", one, on.get_collection, "read", reply=api.CollectionInfo),
+        Route("GET", one, on.get_collection, "read", query=api.Find, reply=api.CollectionInfo),
         Route("DELETE", one, on.drop_collection, "write", query=api.Drop),
         Route("POST", one + "/accept-loss", on.accept_loss, "admin", reply=AcceptedLoss),
         Route(
@@ -130,7 +131,12 @@ class _Handlers:
 
     async def get_collection(self, call: Call) -> api.CollectionInfo:
         """Describe a collection."""
-        return await self._info(await self._find(call))
+        if not (call.uid or call.query.dropped):
+            return await self._info(await self._find(call))
+        found = await (self._dropped(call) if call.query.dropped else self._or_dropped(call, self._stored))
+        if isinstance(found, Collection):
+            return await self._info(found, Head(schema=found.schema))
+        return await self._info(found.record)
 
     async def drop_collection(self, call: Call) -> None:
         """Drop a collection with all its snapshots. This is refused while a job runs on it."""
@@ -191,37 +197,48 @@ class _Handlers:
 
     async def delete_rows(self, call: Call) -> api.Deleted:
         """Delete rows by ID. Without `purge`, snapshots keep them, and the reply names those that do."""
-        stored = await self._find_own(call)
+        found = await (self._or_dropped(call, self._find_own) if call.body.purge else self._find_own(call))
+        collection, purges = found if isinstance(found, Collection) else found.record, self._data.purges
         _refuse_column_names(call.query)
         if call.query.import_id is not None:
             raise BadRequest("an import cannot delete rows")
-        ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, stored.record.schema)
-        digest, collection, purges = xxh3_64_hexdigest(body), stored.record, self._data.purges
-        write = partial(self._data.intake.write, stored, call.query, IdsToDelete(ids), len(body))
-        write = partial(write, during=call.body.during)
+        ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, collection.schema)
+        digest = xxh3_64_hexdigest(body)
+
+        async def write(digest: str, along: Along | None = None) -> int:
+            if isinstance(found, Collection):  # which has no rows to delete
+                if not (await self._data.context.etcd.txn(*along or ([], []))).succeeded:
+                    raise CheckOutdated("the purge's checks are out of date")
+                return 0
+            asked = found, call.query, IdsToDelete(ids), len(body), digest, not call.uid
+            return await self._data.intake.write(*asked, along or ([], []), during=call.body.during)
+
         if call.body.dry_run:
             if not call.body.purge:
                 raise BadRequest("only a purge has a dry run")
-            found = [await self._dry_run(collection, ids)] if len(ids) else []
+            told = [await self._dry_run(collection, ids)] if len(ids) else []
             never = not await purges.has_had_any(collection.uid)
-            return api.Deleted(rows=0, ticket=await self._data.clock.now(), purges=found, never_purged=never)
+            return api.Deleted(rows=0, ticket=await self._data.clock.now(), purges=told, never_purged=never)
         if call.body.purge and len(ids):
             purge = purge_id(call.query, digest)
             try:  # a late copy of the request must not put the IDs on the disks again
                 info = await purges.get(collection.uid, purge)
             except NotFound:
-                await purges.start(collection, purge, ids, partial(write, digest + "-purge", not call.uid))
+                await purges.start(collection, purge, ids, partial(write, digest + "-purge"))
                 info = await purges.get(collection.uid, purge)
             await self._data.rolls.publish(purge)
             return api.Deleted(rows=len(ids), ticket=await self._data.clock.now(), purges=[info])
-        deleted = api.Deleted(rows=await write(digest, not call.uid), ticket=await self._data.clock.now())
+        deleted = api.Deleted(rows=await write(digest), ticket=await self._data.clock.now())
         if not (call.body.find_snapshots and deleted.rows):
             return deleted
         return await self._with_snapshots(deleted, collection, ids)
 
     async def get_purge(self, call: Call) -> PurgeInfo:
         """Show how far a purge is. A finished one is known for the request window."""
-        return await self._data.purges.get(call.uid or (await self._find(call)).uid, call.path["purge"])
+        if not (uid := call.uid):
+            found = await self._or_dropped(call, self._stored)
+            uid = (found if isinstance(found, Collection) else found.record).uid
+        return await self._data.purges.get(uid, call.path["purge"])
 
     async def create_snapshot(self, call: Call) -> api.SnapshotInfo:
         """Name the collection as it is now, with every write that has been acknowledged."""
@@ -325,6 +342,27 @@ class _Handlers:
         if call.request.method == "GET":
             return await self._data.collections.get(call.path["collection"], call.uid)
         return await collection_to_change(self._data, call, call.path["collection"], call.uid)
+
+    async def _or_dropped(
+        self, call: Call, find: Callable[[Call], Awaitable[Stored[Collection]]]
+    ) -> Stored[Collection] | Collection:
+        try:
+            return await find(call)
+        except NotFound:
+            with contextlib.suppress(NotFound):
+                return await self._dropped(call)
+            raise
+
+    async def _dropped(self, call: Call) -> Collection:
+        name, caller = call.path["collection"], call.caller
+        found = await stand_ins(self._data.context.etcd, name, await self._data.purges.labels())
+        found = [each for each in found if call.uid in (None, each.uid)]
+        own = [each for each in found if each.owner == caller.team]
+        if len(found := own or found * (caller.role == "admin")) > 1:
+            raise Conflict(f"several teams have dropped a collection {name!r}: use the token of one of them")
+        if not found:
+            raise NotFound(f"the team has no collection {name[:200]!r} that is dropped and not made again")
+        return found[0]
 
     async def _find(self, call: Call) -> Collection:
         return (await self._stored(call)).record

@@ -45,7 +45,7 @@ from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.jobs.saving import left_over
 from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, take_against
 from medoid.coordinator.jobs.verdict_run import VerdictRun
-from medoid.coordinator.upgrade import require_finished
+from medoid.coordinator.upgrade import is_known_finished, require_finished
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable, from_status
 from medoid.jobs import id_lists
 from medoid.jobs.kinds import accept
@@ -54,7 +54,7 @@ from medoid.jobs.plan import ALGORITHM_VERSION, largest_sure_stage
 from medoid.jobs.request import ID_LISTS, Request
 from medoid.jobs.tasks import Job
 from medoid.net.wire import Rpc
-from medoid.rows.annotating import names_of
+from medoid.rows.annotating import NEAREST, names_of
 from medoid.rows.filters import all_of
 from medoid.rows.ids import cast_ids
 from medoid.rows.ipc import encode_table
@@ -345,7 +345,9 @@ class Jobs:
         # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
         rows, picking = (snapshot.uid, snapshot.epoch, snapshot.digest), replace(request, columns=())
         contents |= {each.uid: digest_of(each.epoch, each.digest) for each in annotations}
+        sources = *snapshot.sources(ID), *(one for each in against for one in each.sources(NEAREST))
         record = JobRecord(
+            sources=sources if info.reads or is_known_finished(self._context) else msgspec.UNSET,
             info=info,
             submission=submission,
             collection_uid=snapshot.uid,

@@ -17,7 +17,7 @@ from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog.data import COLLECTIONS, Collection
 from medoid.catalog.holds import Identity
 from medoid.catalog.layout import Layout, digest_of
-from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
+from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, Scope, ids_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list, ids_for
@@ -30,6 +30,8 @@ from medoid.storage.preparing import IdsToDelete
 from medoid.storage.segment import EPOCH, last_epochs
 
 log = logging.getLogger(__name__)
+
+_LIVE = ""  # in place of a backup
 
 
 class _Annotation(NamedTuple):
@@ -47,6 +49,7 @@ class _Part(NamedTuple):
     ids: pa.Array
     through: int | None = None
     """If given, all were written again after this epoch. Then none is deleted, and only older versions go."""
+    scope: Scope | None = None
 
 
 class Entries:
@@ -100,35 +103,53 @@ class Entries:
 
     async def _find(self, annotation: _Annotation) -> list[_Part]:
         """Its entries that name a row in any version or backup: all, or as many as a purge takes."""
-        search, doomed, naming = self._data.search, list[pa.Array](), list[pa.Table]()
+        search, doomed, layouts = self._data.search, list[pa.Array](), await self._layouts(annotation)
         own = await asyncio.to_thread(ids_for, self._wanted[ID], annotation.identity)
-        others, replaced = [name for name in annotation.columns if name != ID], list[_Part]()
-        for layout in (layouts := await self._layouts(annotation)):
-            if ID in annotation.columns:
-                places = (await search.trace(layout, own, EVERY_EPOCH, set())).matched
-                doomed += own[ID].take(pa.array(places, pa.int64())).chunks
-            if others:
-                naming += await search.naming(layout, others, self._wanted.select([ID]), MAX_DELETE)
-        if naming:
-            named, written = (await asyncio.to_thread(last_epochs, naming))[:MAX_DELETE], []
-            if annotation.stored:
-                written = await search.naming(layouts[0], [ID], named.select([ID]), len(named) + 1)
-            current, replaced = await asyncio.to_thread(_sorted_out, named, *written or [named])
-            doomed += current.chunks
-        ids = pa.chunked_array(doomed, ARROW_TYPES[annotation.identity.id_type])
-        deleted = (await asyncio.to_thread(ids.unique))[:MAX_DELETE]
-        return [_Part(deleted), *replaced] if len(deleted) else replaced
+        for layout, _ in layouts if ID in annotation.columns else ():
+            places = (await search.trace(layout, own, EVERY_EPOCH, set())).matched
+            doomed += own[ID].take(pa.array(places, pa.int64())).chunks
+        ids = await asyncio.to_thread(
+            pa.chunked_array(doomed, ARROW_TYPES[annotation.identity.id_type]).unique
+        )
+        # Layouts that agree share their purges, so that a file which they share is written once.
+        alike: list[tuple[list[_Part], list[str]]] = []
+        for layout, holders in layouts:
+            parts = await self._by_value(annotation, layout, ids)
+            if same := next((its for found, its in alike if found == parts), None):
+                same += holders
+            else:
+                alike.append((parts, holders))
+        found, backups = [_Part(ids)] * bool(len(ids)), {each.backup for each in self._holds}
+        for parts, holders in alike:
+            live = _LIVE in holders
+            scope = Scope(live, sorted(backups.difference(holders)) if live else holders)
+            found += [part._replace(scope=scope) for part in parts]
+        return found
 
-    async def _layouts(self, annotation: _Annotation) -> list[Layout]:
-        """The present one first, unless it has been dropped."""
+    async def _by_value(self, annotation: _Annotation, layout: Layout, doomed: pa.Array) -> list[_Part]:
+        """One layout's entries that have a row in a column, but for those that go anyway."""
+        search, columns = self._data.search, [name for name in annotation.columns if name != ID]
+        if not (
+            naming := columns and await search.naming(layout, columns, self._wanted.select([ID]), MAX_DELETE)
+        ):
+            return []
+        if not (named := await asyncio.to_thread(_others, naming, doomed)):
+            return []
+        (written,) = await search.naming(layout, [ID], named.select([ID]), len(named) + 1)
+        return await asyncio.to_thread(_sorted_out, named, written)
+
+    async def _layouts(self, annotation: _Annotation) -> list[tuple[Layout, list[str]]]:
+        """Each with the backups that have it."""
         data, layouts = self._data, []
         if annotation.stored:
             head = await data.sealer.seal(annotation.stored.record)
-            layouts.append(await data.layouts.load(annotation.uid, head.record))
+            layouts.append((await data.layouts.load(annotation.uid, head.record), [_LIVE]))
         if own := [each for each in self._holds if each.uid == annotation.uid]:
             places = await whereabouts(data.context)
             by_name = {name: held for held in own for name in held.files if "-layout-" in name}
-            layouts += [await layout_in(data, held, name, places) for name, held in by_name.items()]
+            for name, held in by_name.items():
+                holders = [each.backup for each in own if name in each.files]
+                layouts.append((await layout_in(data, held, name, places), holders))
         return layouts
 
     async def _follow(self, stored: Stored[Purge], annotation: _Annotation, found: _Part) -> Stored[Purge]:
@@ -139,8 +160,11 @@ class Entries:
         name = digest_of(stored.key, stored.revision, purge.at)[:16]
         info = PurgeInfo(purge=name, collection=identity.name, state="erasing", ids=len(entries))
         part = Purge(info=info, uid=annotation.uid, owner=identity.owner, through=0, at=0, part_of=stored.key)
+        part = replace(part, scope=found.scope)
+        if not part.reaches_live:
+            part = replace(part, through=found.through or EVERY_EPOCH, bounded=True)
         listed = encode_list(part, await asyncio.to_thread(ids_for, entries, identity))
-        if found.through is not None:  # but not in the list: an older backup's restore needs the delete
+        if found.through is not None:  # but not in the list: a restore that cannot search again must delete
             part = replace(part, through=found.through, bounded=True)
         async with self._data.blobs.staged({ids_name(part.key): listed}) as (in_time, named):
             when = [PURGES.unchanged(stored), *in_time]
@@ -164,8 +188,13 @@ class Entries:
         return stored
 
 
-def _sorted_out(named: pa.Table, written: pa.Table) -> tuple[pa.ChunkedArray, list[_Part]]:
-    """The entries that still name a row, and the fewest parts for those that no longer do.
+def _others(naming: list[pa.Table], doomed: pa.Array) -> pa.Table:
+    named = last_epochs(naming)
+    return named.filter(pc.invert(pc.is_in(named[ID], doomed))).sort_by(ID)[:MAX_DELETE]
+
+
+def _sorted_out(named: pa.Table, written: pa.Table) -> list[_Part]:
+    """A part for the entries that still name a row, and the fewest parts for those that no longer do.
 
     The tables have the last epoch in which each named one, and in which it was written.
     """
@@ -177,4 +206,4 @@ def _sorted_out(named: pa.Table, written: pa.Table) -> tuple[pa.ChunkedArray, li
         taken = left & (epochs < last[left].min())
         parts.append(_Part(named[ID].filter(taken).combine_chunks(), int(epochs[taken].max())))
         left &= ~taken
-    return current, parts
+    return [_Part(current.combine_chunks()), *parts] if len(current) else parts

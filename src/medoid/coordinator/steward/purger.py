@@ -1,5 +1,6 @@
 """Carrying every unfinished purge a step further."""
 
+import contextlib
 import logging
 import math
 import time
@@ -22,6 +23,7 @@ from medoid.coordinator.data.purges import former_purges, new_purge
 from medoid.coordinator.steward.entries import Entries
 from medoid.coordinator.steward.erasure import Erasure
 from medoid.coordinator.steward.held import Held, HeldFiles
+from medoid.coordinator.steward.orphans import add_orphans
 from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.stock import Stocktaker
@@ -65,6 +67,8 @@ class Purger:
         is_restored = await RESTORE.get(self._etcd, "") is not None
         others = await self._survey.other_catalogs(listing) if listing and is_restored else []
         uncounted = {stored.key for stored in purges if stored.record.is_uncounted}
+        # A restore searches for such entries anew, with the list of the purge that was asked for.
+        needed = {each.record.part_of for each in purges if each.record.scope and not each.record.ids_file}
         for stored in purges:
             purge = stored.record
             if purge.part_of in uncounted:  # that one counts its rows too
@@ -81,19 +85,21 @@ class Purger:
                 if not purge.ids_file and uncleared(stored.record, holds) and await self._erase(stored):
                     busy = True  # a backup that was being made meanwhile, or was out of reach
                 elif listing:
-                    await self._remnants.step(stored, listing, holds, others)
+                    await self._remnants.step(stored, listing, holds, others, purge.key in needed)
             except Error as error:
                 log.warning("a purge of %s must wait: %s", purge.info.collection, error)
         return busy
 
     async def dry_run(self, collection: Collection, ids: pa.Array) -> PurgeInfo:
         await self._data.purges.check_allowed()
-        await self._data.sealer.seal(collection)
+        with contextlib.suppress(NotFound):  # it may stand in for dropped ones
+            await self._data.sealer.seal(collection)
         purge, wanted = await new_purge(collection, "", ids, EVERY_EPOCH)
         await self._data.import_order.check_purge(collection, wanted)
         (purge, _), holds = await self._data.purges.widened(purge), await self._held.read()
         reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, holds)
         await self._count_formers(reach, purge, wanted, holds)
+        await add_orphans(reach, self._data, await self._stocktaker.take(), purge, wanted[ID], set())
         live = {stored.record.uid for stored in await COLLECTIONS.scan(self._etcd)}
         reach.unsearched += strangers(purge, math.inf, holds, live).difference(reach.unsearched)
         annotations = sorted(await Entries(self._data, wanted, holds).names(purge))[:MOST_NAMED]
@@ -157,4 +163,8 @@ class Purger:
             await self._count_formers(reach, purge, wanted, holds)
         if not (purge.erased or reach.snapshots):
             stored, reach.in_annotations = await Entries(self._data, wanted, holds).step(stored)
+        # Last, since an annotation may be dropped while its entries wait for their turn.
+        if not (purge.erased or purge.part_of) and (purge.is_uncounted or not reach.in_catalog):
+            stock = await self._stocktaker.take()
+            await add_orphans(reach, self._data, stock, purge, wanted[ID], self._clean[stored.key])
         return await Erasure(self._data, stored, reach).step() or stored.record != purge

@@ -157,7 +157,7 @@ class Look:
         """Call it once the delete is sealed: a snapshot that is made later holds none of the rows."""
         purge, reach, data = self._purge, self._reach, self._data
         known = await COLLECTIONS.get(data.context.etcd, purge.info.collection)
-        if known and known.record.uid == purge.uid and not purge.erased:
+        if known and known.record.uid == purge.uid and purge.reaches_live and not purge.erased:
             reach.collection = known.record
             head = await data.layouts.head(known.record)
             layout = await data.layouts.load(purge.uid, head.record)

@@ -55,11 +55,16 @@ class Remnants:
         self._watches: dict[str, _Watch] = {}
 
     async def step(
-        self, stored: Stored[Purge], listing: Listing, holds: list[Held], others: Sequence[str] = ()
+        self,
+        stored: Stored[Purge],
+        listing: Listing,
+        holds: list[Held],
+        others: Sequence[str],
+        is_needed: bool,
     ) -> None:
         """`listing` was read after the purge's record, and `holds` after that.
 
-        `others` are lost catalogs whose files may hold the rows.
+        `others` are lost catalogs whose files may hold the rows. The list stays while it `is_needed`.
         """
         key, purge = stored.key, stored.record
         if listing.floor <= purge.at:  # a file may yet be committed
@@ -77,7 +82,7 @@ class Remnants:
         backups = {each.backup for each in keeping} | strangers(purge, stored.created, holds, live)
         when, ops = [], []
         # The list stays for as long as a backup that is kept may have the rows: its restore would need it.
-        if ids and left <= {ids_file} and not (backups or (away and unsearched)):
+        if ids and left <= {ids_file} and not (is_needed or backups or (away and unsearched)):
             marks = await ERASED_BY.scan(self._etcd, short := mark_of(purge.uid))
             new = marked({each.key: each.record for each in marks}, purge.uid, purge.at)
             named = await ERASED_BY.get(self._etcd, by_name := name_mark(purge.info.collection, purge.owner))
@@ -92,7 +97,7 @@ class Remnants:
         unread = {collection for name in left for collection in listing.may_have_missed(name)}
         info = replace(
             purge.info,
-            state="collecting" if left or ops else "waiting" if kept_by or away else "done",
+            state="collecting" if left or ops else "waiting" if kept_by or away or is_needed else "done",
             waits_for_backups=kept_by[:MOST_NAMED],
             waits_for_collections=sorted(unread)[:MOST_NAMED],
             waits_for_nodes=sorted(away)[:MOST_NAMED],

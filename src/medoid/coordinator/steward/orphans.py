@@ -1,0 +1,74 @@
+"""A purge's way to the jobs that took IDs from a collection or an annotation that has been dropped since.
+
+No snapshot is left to say whether they read the rows, so their own files are searched.
+"""
+
+import asyncio
+from collections.abc import Iterator
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.api.jobs import RESULT_KEY
+from medoid.api.results import outline_of
+from medoid.catalog.jobs import ERASED, REQUEST, job_of_blob
+from medoid.catalog.purges import Purge
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.steward.reach import Reach
+from medoid.coordinator.steward.stock import Stock
+from medoid.jobs.match.against import AGAINST
+from medoid.net.loops import breathing
+from medoid.rows.annotating import NEAREST, REPRESENTATIVE, is_among
+from medoid.rows.ipc import decode_table
+from medoid.rows.schema import ID
+
+
+async def add_orphans(
+    reach: Reach, data: Data, stock: Stock, purge: Purge, ids: pa.ChunkedArray, clean: set[str]
+) -> None:
+    """`clean` names the searches that found nothing, and gains more."""
+    columns, gone = dict[str, set[str]](), dict[str, str]()
+    async for stored in breathing(stock.jobs):
+        for source in stored.record.sources:
+            is_named = (source.name, source.owner) == (purge.info.collection, purge.owner)
+            if is_named and source.through not in stock.heads and stored.key not in reach.gone:
+                info, gone[stored.key] = stored.record.info, source.through + "/"
+                if info.state == "refused" and info.failure != ERASED:
+                    reach.refusals.append(stored.key)
+                    reach.gone[stored.key] = gone[stored.key]
+                elif info.state == "done" and not info.kept:
+                    columns.setdefault(stored.key, set()).add(source.column)
+    async for blob in breathing(stock.blobs if columns else []):
+        job, part = job_of_blob(blob.key) or "", blob.key.rpartition("/")[2]
+        if job not in columns or job in reach.gone or part == REQUEST:
+            continue
+        if (searched := f"{blob.record.name} {sorted(columns[job])}") not in clean:
+            table = decode_table(await data.replicas.read(blob.record))
+            if await asyncio.to_thread(_has_any, table, part, columns[job], ids):
+                reach.results.append(job)
+                reach.gone[job] = gone[job]
+            else:
+                clean.add(searched)
+
+
+def _has_any(table: pa.Table, part: str, columns: set[str], ids: pa.ChunkedArray) -> bool:
+    return any(pc.any(is_among(values, ids)).as_py() for values in _values(table, part, columns))
+
+
+def _values(table: pa.Table, part: str, columns: set[str]) -> Iterator[pa.ChunkedArray]:
+    """All that one of a job's files has of those columns."""
+
+    def is_meant(name: str) -> bool:
+        return name.rpartition(".")[2] in columns
+
+    if (NEAREST if part.startswith(AGAINST) else ID) in columns:
+        yield from table.columns[:1]
+        columns = columns | {REPRESENTATIVE}
+    yield from (table[name] for name in filter(is_meant, table.column_names))
+    if RESULT_KEY in (table.schema.metadata or {}):
+        result = outline_of(table)
+        examples = result.examples.members + result.examples.worst
+        texts = [group.value for name in filter(is_meant, result.groups) for group in result.groups[name]]
+        texts += [each.texts[name] for each in examples for name in filter(is_meant, each.texts)]
+        texts += [str(each.id) for each in examples if ID in columns]
+        yield pa.chunked_array([texts], pa.large_string())
