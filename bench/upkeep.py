@@ -3,29 +3,36 @@
 python -m bench.upkeep [--machines 800] [--nodes 8] [--partitions 10000] [--tls]
 
 etcd and the coordinators are real. The nodes join, store and answer with the real code, but hundreds share
-a process, and they run no task. A fiftieth of the machines are killed before the second idle spell.
+a process, and they run no task. Each machine has a loopback address and a certificate of its own.
+A fiftieth of the machines are killed, and later a rack falls silent.
 """
 
 import argparse
 import asyncio
+import contextlib
+import logging
 import multiprocessing
 import re
 import socket
+import threading
 import time
 
 import numpy as np
 import psutil
+import urllib3
 import uvloop
 from aiohttp import web
 
 import medoid
 from bench.cluster import local_cluster
 from medoid.cli.launcher import box
+from medoid.cli.launcher.certificates import issue
 from medoid.client.discovery import connect
 from medoid.client.layout import Home
 from medoid.net.addresses import Address
+from medoid.net.hangups import worth_logging
 from medoid.net.peers import Peers
-from medoid.net.security import load_security
+from medoid.net.security import AUTHORITY, load_security
 from medoid.net.server import make_app, serve, serve_line
 from medoid.node import joining
 from medoid.node.box.board import Board
@@ -36,6 +43,9 @@ from medoid.node.generations import Fence
 from medoid.protocol.crews import ASK_CREW
 from medoid.protocol.files import Inventory
 from medoid.protocol.tasks import LINE
+
+RACK = 40
+FIRST_PORT = 9400
 
 
 class QuickInventory:
@@ -70,20 +80,27 @@ async def run_store(config: NodeConfig, listener: socket.socket, board: Board) -
         await joining.stay_joined(config, peers, config.name, crew.unasked_for)
 
 
-def run_machines(numbers: range, nodes: int) -> None:
+def host_of(number: int) -> str:
+    return f"127.40.{number // 250}.{number % 250 + 1}"
+
+
+def run_machines(numbers: list[int], nodes: int) -> None:
     home = Home()
     layout = home.read()
-    security = load_security(home.credentials, layout.tls)
+    logging.getLogger("asyncio").addFilter(worth_logging)
 
-    async def run_machine(label: str) -> None:
-        folder = home.folder / "many" / label
+    async def run_machine(machine: int) -> None:
+        folder = home.folder / "many" / (label := f"host{machine}")
+        security = load_security(home.credentials.with_name(host_of(machine)), layout.tls)
         listeners = [socket.socket() for _ in range(nodes)]
-        for listener in listeners:
-            listener.bind(("127.0.0.1", 0))
+        for port, listener in enumerate(listeners, FIRST_PORT):
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            listener.bind((host_of(machine), port))
         configs = [
             NodeConfig(
                 name=f"{label}-{number}",
                 machine=label,
+                rack=f"rack{machine // RACK}",
                 origin=Address(*listener.getsockname()).url(layout.tls),
                 data_dir=folder / str(number),
                 box_dir=folder,
@@ -102,7 +119,7 @@ def run_machines(numbers: range, nodes: int) -> None:
         await asyncio.gather(*map(run_store, configs, listeners, [board] * nodes))
 
     async def run() -> None:
-        await asyncio.gather(*(run_machine(f"host{number}") for number in numbers))
+        await asyncio.gather(*map(run_machine, numbers))
 
     uvloop.run(run())
 
@@ -112,6 +129,19 @@ class Meter:
         home = Home()
         self._processes = [psutil.Process(home.pids_of(slot)[-1]) for slot in home.read().of("coordinator")]
         self._began, self._used = time.monotonic(), self._cpu()
+        self._stalls = np.zeros(len(self._processes))
+        for at, slot in enumerate(home.read().of("coordinator")):
+            threading.Thread(target=self._ping, args=(at, home.read().url(slot)), daemon=True).start()
+
+    def _ping(self, at: int, url: str) -> None:
+        """A stall is counted in the coordinator's CPU time, of which a busy box adds none."""
+        pool = urllib3.PoolManager(ca_certs=Home().credentials / AUTHORITY, retries=False)
+        with contextlib.suppress(urllib3.exceptions.HTTPError, psutil.Error):
+            while True:
+                before = self._cpu()[at]
+                pool.request("GET", f"{url}/ping")
+                self._stalls[at] = max(self._stalls[at], self._cpu()[at] - before)
+                time.sleep(0.1)
 
     def _cpu(self) -> np.ndarray:
         return np.array([sum(each.cpu_times()[:2]) for each in self._processes])
@@ -120,11 +150,13 @@ class Meter:
         seconds, used = time.monotonic() - self._began, self._cpu()
         print(
             f"{what}: {seconds:.2f} s; cores {((used - self._used) / seconds).round(3)}; "
+            f"longest stalls {self._stalls.round(2)}; "
             f"descriptors {[each.num_fds() for each in self._processes]}; "
             f"MB {[each.memory_info().rss >> 20 for each in self._processes]}",
             flush=True,
         )
         self._began, self._used = time.monotonic(), used
+        self._stalls[:] = 0
 
 
 def measure(args: argparse.Namespace, hosts: list[multiprocessing.Process]) -> None:
@@ -133,28 +165,35 @@ def measure(args: argparse.Namespace, hosts: list[multiprocessing.Process]) -> N
     def nodes_up() -> int:
         return int(re.search(rb'processes_up{role="node"} (\d+)', http.request("GET", "/metrics").data)[1])
 
+    def status() -> None:
+        found = client.status()
+        files = [each.value for each in found.gauges if each.name == "files"]
+        meter.lap(f"status (files: {files}, safe: {found.safe}, {found.problems})")
+
     while (up := nodes_up()) < 3 + args.machines * args.nodes:
         meter.lap(f"{up} nodes have joined and answered a survey")
-        time.sleep(15)
+        time.sleep(10)
     client.status(wait=True)
     meter.lap("healthy")
-    if rows := 20 * args.partitions:
+    if rows := 5 * args.partitions:
         points = client.create_collection("many", dim=64, partitions=args.partitions)
         points.insert(np.arange(rows), np.random.default_rng(0).normal(size=(rows, 64)).astype("f4"))
         points.snapshot("v1")
         meter.lap("loaded")
     time.sleep(20)
     meter.lap("idle")
-    hosts[0].kill()
-    time.sleep(85)
-    meter.lap("killed and repaired")
+    status()
+    for what, fail in ("killed", hosts[0].kill), ("a rack silent", psutil.Process(hosts[1].pid).suspend):
+        fail()
+        status()
+        time.sleep(85)
+        meter.lap(f"{what}, and repaired")
+        status()
     time.sleep(30)
     meter.lap("idle")
     nodes_up()
     meter.lap("metrics")
-    found = client.status()
-    files = [each.value for each in found.gauges if each.name == "files"]
-    meter.lap(f"status (files: {files}, safe: {found.safe}, {found.problems})")
+    status()
 
 
 def main() -> None:
@@ -162,12 +201,15 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=800)
     parser.add_argument("--nodes", type=int, default=8, help="on each machine")
     parser.add_argument("--partitions", type=int, default=10_000)
+    parser.add_argument("--processes", type=int, default=24, help="that play the machines")
     parser.add_argument("--tls", action="store_true")
     args = parser.parse_args()
     box.prepare_process()
-    doomed = args.machines // 50
-    parts = [range(doomed), *(range(doomed + first, args.machines, 12) for first in range(12))]
+    doomed, rack = list(range(RACK, args.machines, 47)), list(range(RACK))
+    others = [number for number in range(RACK, args.machines) if number not in doomed]
+    parts = [doomed, rack, *(others[first :: args.processes] for first in range(args.processes))]
     with local_cluster(3, *["--tls"] * args.tls):
+        issue(Home().credentials.parent, [host_of(number) for number in range(args.machines)])
         hosts = [multiprocessing.Process(target=run_machines, args=(part, args.nodes)) for part in parts]
         try:
             for host in hosts:

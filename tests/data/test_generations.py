@@ -162,6 +162,24 @@ async def test_a_restore_leaves_too_few_machines_untold_to_vouch_for_the_lost_ca
     assert not await last.may_run_on(nodes)
 
 
+@pytest.mark.parametrize("answering, most_asked, word", [(800, 100, True), (51, 800, True), (50, 800, None)])
+async def test_of_many_machines_few_are_asked_to_vouch_unless_those_fail(answering, most_asked, word):
+    nodes = [
+        NodeInfo(name=f"n{at}", machine=f"m{at}", box="", cores=1, url=str(at), algorithm=5, release=5)
+        for at in range(800)
+    ]
+
+    async def call(url, *_, **__):
+        if int(url) >= answering:
+            raise Unavailable
+        return {}
+
+    context = Mock(members=Mock(nodes={node.name: node for node in nodes}), config=Mock(recovery=None))
+    context.peers.call = AsyncMock(side_effect=call)
+    assert await generations.is_current_on_nodes(context, generations.Held("", {}), "a", vouch=True) is word
+    assert context.peers.call.call_count <= most_asked
+
+
 async def test_nodes_of_release_4_are_witnesses_too(cluster, name, monkeypatch):
     """Two nodes are upgraded, and one of those is down."""
     tell = generations.tell

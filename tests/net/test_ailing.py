@@ -33,6 +33,24 @@ async def test_a_machine_that_loses_packets_is_ailing_until_it_loses_none():
     assert "a1" not in await network.after_a_slow_call("a1")
 
 
+async def test_a_thousand_slow_calls_start_few_examinations():
+    network = Network()
+    for number in range(1000):
+        network.ailing.suspect(f"d{number}")
+        while network.ailing._examinations:
+            await asyncio.sleep(0)
+    assert 0 < len(network.ailing._not_before) < 100
+
+
+async def test_none_is_ailing_when_all_are_slow_now_and_then():
+    network = Network()
+    network.delays = {
+        "a": itertools.cycle([0.5, 0.001]),
+        **dict.fromkeys("bc", itertools.cycle([0.001, 0.5])),
+    }
+    assert not await network.after_a_slow_call("a1")
+
+
 async def test_none_is_ailing_when_all_are_slow():
     network = Network()
     network.delays = dict.fromkeys("abc", itertools.repeat(0.5))

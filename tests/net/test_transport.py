@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -128,6 +129,34 @@ async def test_a_busy_peer_is_waited_for_and_a_paused_one_is_not(server, peers):
     os.kill(server.pid, signal.SIGCONT)
     while not peers.is_up(server.url):
         await asyncio.sleep(0.05)
+
+
+async def test_long_work_outlasts_a_stall_that_ends_a_new_call(server, peers, monkeypatch):
+    monkeypatch.setattr("medoid.net.peers._MOST_GRACE", 600)
+    async with peers.watching(server.url, None) as deadline:
+        peers.expect(server.url, deadline, began=time.monotonic() - 1200)
+        server.send_signal(signal.SIGSTOP)
+        with pytest.raises(Unreachable):
+            await asyncio.create_task(peers.call(server.url, ECHO, 0.0, timeout=None))
+        await asyncio.sleep(0.3)
+        assert not deadline.expired()
+
+
+async def test_a_late_answer_to_a_ping_still_counts(server, peers):
+    server.send_signal(signal.SIGSTOP)
+    assert not await peers.probe(server.url)
+    server.send_signal(signal.SIGCONT)
+    await peers._peers[server.url].late_ping
+    assert peers.is_up(server.url)
+
+
+async def test_a_call_that_runs_out_of_time_does_not_give_up_a_peer_that_answers(server, peers):
+    with pytest.raises(Unreachable):
+        async with peers.watching(server.url, None) as deadline:
+            await peers.call(server.url, ECHO, 0.0)
+            deadline.reschedule(0)
+            await asyncio.Event().wait()
+    assert peers.is_up(server.url)
 
 
 async def test_callers_share_a_run_until_the_last_one_leaves():

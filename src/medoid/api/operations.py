@@ -112,6 +112,7 @@ class NodeNames(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 class NodeState(msgspec.Struct, kw_only=True):
     name: str
     machine: str
+    rack: str = ""
     url: str
     up: bool
     draining: bool

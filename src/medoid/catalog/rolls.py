@@ -73,5 +73,10 @@ ASK_AGAIN = Table("purge-again/", bool, InBackup.REBUILT)
 MISSED = Table("missed-purges/", bool, InBackup.DROPPED)
 
 
+def may_be_away(machines: int) -> int:
+    """How many of a lost catalog's machines a restore with no recovery location can do without."""
+    return max(1, machines // 16)
+
+
 def is_roll(name: str) -> bool:
     return f"-{ROLL_KIND}-" in name

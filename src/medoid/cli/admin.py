@@ -75,7 +75,11 @@ def list_nodes(as_json: bool) -> None:
     found = connect().call("GET", "/v1/nodes", list[NodeState])
     if as_json:
         return print_json(found)
-    print_table(("node", "machine", "URL", "state"), ((n.name, n.machine, n.url, _state(n)) for n in found))
+    has_racks = any(node.rack for node in found)
+    print_table(
+        ("node", "machine", *["rack"] * has_racks, "URL", "state"),
+        ((n.name, n.machine, *[n.rack or "-"] * has_racks, n.url, _state(n)) for n in found),
+    )
 
 
 @nodes.command()

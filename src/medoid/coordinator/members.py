@@ -1,7 +1,7 @@
 """The cluster's nodes, as this coordinator last read them."""
 
 import asyncio
-import math
+import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
@@ -18,6 +18,7 @@ from medoid.catalog.placement import ABSENCES, TRIPLES, Absences, Triples
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.catalog.turns import Turns
 from medoid.errors import Conflict, Error, NotFound
+from medoid.net.loops import all_of
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
@@ -40,6 +41,7 @@ _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
 _MOST_NEWS = 500  # records in one read
 _JOINS_AT_ONCE = 128  # or thousands would crowd out the lease and the requests
+_WARMED_AT_ONCE = 8
 _ASK_AGAIN = 10.0  # seconds
 
 
@@ -121,11 +123,16 @@ class Members:
 
         Of many nodes, that is to one on each machine.
         """
-        for url in self._kept_warm:
-            if time.monotonic() - self._warmed.get(url, -math.inf) > KEEP_CONNECTIONS / 2:
-                self._warmed[url] = time.monotonic()
-                pings = [self._peers.call(url, PING, None) for _ in range(2)]
-                await asyncio.gather(*pings, return_exceptions=True)
+        due = time.monotonic() - KEEP_CONNECTIONS / 2
+        cold = (url for url in self._kept_warm if url and self._warmed.get(url, due) <= due)
+
+        async def warm() -> None:
+            for url in filter(self._peers.is_up, cold):
+                with contextlib.suppress(Error):
+                    await all_of(self._peers.call(url, PING, None) for _ in range(2))
+                    self._warmed[url] = time.monotonic()
+
+        await all_of(warm() for _ in range(_WARMED_AT_ONCE))
 
     async def join(self, join: Join, _: memoryview) -> int | None:
         async with self._joins:

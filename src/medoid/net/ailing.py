@@ -14,6 +14,8 @@ _LATE = 0.15  # seconds; TCP sends a lost packet again after 0.2 at the soonest
 _TIMES = 4  # the usual time, which comes on top
 _PINGS, _LATE_PINGS = 20, 3
 _AT_ONCE = 4
+_NEW_EVERY = 2.0  # seconds, after the first few. Under load every peer is slow, and pings would add to that
+_MOST_AILING = 16  # more looks like load
 _AGAIN_IF_AILING, _AGAIN_IF_WELL = 2.0, 5.0  # seconds
 
 
@@ -26,6 +28,7 @@ class Ailing:
         self._usual: dict[str, float] = {}
         self._prompt = deque[str](maxlen=32)
         self._not_before: dict[str, float] = {}
+        self._next_new = 0.0
         self._examinations: dict[str, asyncio.Task[None]] = {}
 
     def __contains__(self, url: str) -> bool:
@@ -43,9 +46,15 @@ class Ailing:
             self._prompt.append(url)
 
     def suspect(self, url: str) -> None:
-        if len(self._examinations) < _AT_ONCE and self._not_before.get(url, 0) < time.monotonic():
-            self._not_before[url] = math.inf
-            self._examinations[url] = asyncio.create_task(self._examine(url))
+        now = time.monotonic()
+        if len(self._examinations) == _AT_ONCE or now <= self._not_before.get(url, 0):
+            return
+        if self._ailing.isdisjoint([url, *self._kin(url)]):
+            if now < self._next_new or len(self._ailing) >= _MOST_AILING:
+                return
+            self._next_new = max(self._next_new, now - 2 * _AT_ONCE * _NEW_EVERY) + _NEW_EVERY
+        self._not_before[url] = math.inf
+        self._examinations[url] = asyncio.create_task(self._examine(url))
 
     def close(self) -> None:
         for examination in self._examinations.values():
@@ -71,7 +80,10 @@ class Ailing:
             seconds, usual = await asyncio.gather(self._ping(url), self._ping(controls[turn % len(controls)]))
             if seconds == math.inf:
                 return url in self._ailing
-            if (late := late + _is_late(seconds, usual)) == _LATE_PINGS:
+            if (
+                usual < math.inf
+                and (late := late + _is_late(seconds, usual) - _is_late(usual, seconds)) == _LATE_PINGS
+            ):
                 return True
         return False
 

@@ -1,6 +1,7 @@
 """Asking another peer when one fails or is slow."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
@@ -30,6 +31,7 @@ class Hedges:
         def add() -> bool:
             nonlocal last_start
             if (start := next(unused, None)) is None:
+                last_start = math.inf
                 return False
             attempt = asyncio.ensure_future(start())
             attempt.add_done_callback(_forget)
@@ -47,7 +49,9 @@ class Hedges:
                 if self.free and time.monotonic() >= last_start + wait and add():
                     self.free -= 1
                     spares += 1
-                rest = min(max(last_start + wait - time.monotonic(), _LOOK_AGAIN), 60)
+                # A thousand races may be waiting for a spare, so each looks ever more seldom.
+                due = last_start + wait - time.monotonic()
+                rest = min(max(due, min(-due / 4, 10 * _LOOK_AGAIN), _LOOK_AGAIN), 60)
                 done, _ = await asyncio.wait(running, timeout=rest, return_when=asyncio.FIRST_COMPLETED)
                 for attempt in done:
                     running.remove(attempt)

@@ -3,6 +3,9 @@
 A call may rightly take minutes, so its deadline cannot find a dead peer. Instead a peer that has been
 silent during a call is pinged, and its calls fail as soon as a ping goes unanswered. Any byte of
 any reply counts as an answer.
+
+Giving up a live peer wastes work and so adds to the load that made it slow. So the patience is longer at a
+first contact, while answers are slow, and for a call that has run long. journal/busy-or-dead.md says more.
 """
 
 import asyncio
@@ -17,7 +20,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import aiohttp
 import msgspec
@@ -34,7 +37,10 @@ CALLER = "Medoid-Caller"
 PING_AFTER = 0.4
 _PING_RARE_AFTER = 5.0  # the pings of thousands of joining nodes would leave no time for their joins
 PATIENCE = 1.5
+_FIRST_PATIENCE = 4.0  # a handshake comes first, and on some networks a first packet takes seconds
 _MOST_PATIENCE = 6.0
+_GRACE, _MOST_GRACE = 0.5, 10.0  # of the time that a call had run when its peer fell silent; seconds
+_PINGS_A_TICK = 25
 _SILENT_AFTER = 0.25  # of the patience
 _MARGIN = 3  # times the slowest recent answer to a ping
 _TICK = 0.1
@@ -50,13 +56,33 @@ class Unreachable(Unavailable):
     """A peer did not answer. The call may still take effect."""
 
 
+class _Call(NamedTuple):
+    ping_after: float
+    began: float
+
+
 @dataclass
 class _Peer:
     quiet_since: float = 0.0
+    heard_at: float = -math.inf
     answers: int = 0
-    calls: dict[asyncio.Timeout, float] = field(default_factory=dict)
-    """With the silence that each allows before a ping."""
+    calls: dict[asyncio.Timeout, _Call] = field(default_factory=dict)
+    doomed: Sequence[asyncio.Timeout] = ()
+    """The calls that were under way when it was given up, unless it has been heard since."""
     probe: asyncio.Task[bool] | None = None
+    late_ping: asyncio.Task[None] | None = None
+
+    def grace(self, call: _Call) -> float:
+        return min(_GRACE * (self.heard_at - call.began), _MOST_GRACE)
+
+    def ping_after(self) -> float:
+        return min(max(call.ping_after, self.grace(call) / 2) for call in self.calls.values())
+
+    def end_doomed_calls(self) -> None:
+        silence = time.monotonic() - self.heard_at
+        for deadline in self.doomed:
+            if (call := self.calls.get(deadline)) and silence >= self.grace(call) and not deadline.expired():
+                deadline.reschedule(0)
 
 
 class _Pool(aiohttp.TCPConnector):
@@ -136,6 +162,9 @@ class Peers:
     async def __aexit__(self, *_: Any) -> None:
         self._watchdog.cancel()
         self._ailing.close()
+        for peer in self._peers.values():
+            if peer.late_ping:
+                peer.late_ping.cancel()
         await asyncio.gather(self._session.close(), self._narrow.close())
 
     async def call(
@@ -147,10 +176,11 @@ class Peers:
         self, url: str, rpc: Rpc[M, R], message: M, bulk: Bulk = (), timeout: float | None = 60
     ) -> tuple[R, memoryview]:
         """The reply and its bulk bytes. Raises Unreachable, or the error that the handler raised."""
-        began = time.monotonic()
-        async with self.watching(url, timeout, _PING_RARE_AFTER if rpc.is_rare else PING_AFTER):
+        began, is_first = time.monotonic(), self._is_first_contact(url)
+        ping_after = PATIENCE if is_first else PING_AFTER  # or its handshake would queue behind the call's
+        async with self.watching(url, timeout, _PING_RARE_AFTER if rpc.is_rare else ping_after):
             reply = await self._exchange(url, rpc, Body(message, bulk))
-        if not rpc.is_rare:
+        if not (rpc.is_rare or (is_first and time.monotonic() - began > _TICK)):
             self._ailing.note(url, rpc.name, time.monotonic() - began)
         return reply
 
@@ -173,25 +203,29 @@ class Peers:
         self, url: str, timeout: float | None, ping_after: float = PING_AFTER
     ) -> AsyncIterator[asyncio.Timeout]:
         """Ends the block with Unreachable if the peer fails, stays silent, or has other credentials."""
+        began = time.monotonic()
         try:
             async with asyncio.timeout(timeout) as deadline:
-                self.expect(url, deadline, ping_after)
+                self.expect(url, deadline, ping_after, began)
                 try:
                     yield deadline
                 finally:
                     self.stop_expecting(url, deadline)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError, Unauthorized) as error:
-            if url not in self._down:
+            is_only_slow = deadline.expired() and self._peers[url].heard_at > began
+            if not (is_only_slow or url in self._down):
                 self._probe_kin(url)
-            self._down.add(url)
+                self._down.add(url)
             raise Unreachable(f"{url} did not answer ({str(error) or 'timed out'})") from None
 
-    def expect(self, url: str, deadline: asyncio.Timeout, ping_after: float = PING_AFTER) -> None:
-        """The peer owes an answer. If it is given up, the deadline passes."""
+    def expect(
+        self, url: str, deadline: asyncio.Timeout, ping_after: float = PING_AFTER, began: float = math.inf
+    ) -> None:
+        """The peer owes an answer. If it is given up, the deadline passes. Long work gets a grace."""
         peer = self._peers[url]
-        if not peer.calls or ping_after < min(peer.calls.values()):
+        if not peer.calls or ping_after < peer.ping_after():
             peer.quiet_since = time.monotonic()
-        peer.calls[deadline] = ping_after
+        peer.calls[deadline] = _Call(ping_after, began)
         self._awaited[url] = peer
         self._wake.set()
 
@@ -200,7 +234,8 @@ class Peers:
 
     def heard(self, url: str) -> None:
         peer = self._peers[url]
-        peer.quiet_since, peer.answers = time.monotonic(), peer.answers + 1
+        peer.quiet_since = peer.heard_at = time.monotonic()
+        peer.answers, peer.doomed = peer.answers + 1, ()
         self.silent.discard(url)
         self._down.discard(url)
 
@@ -311,12 +346,15 @@ class Peers:
                 self._wake.clear()
                 await self._wake.wait()
             await asyncio.sleep(_TICK)
-            now = time.monotonic()
+            now, due = time.monotonic(), []
             for url, peer in list(self._awaited.items()):
+                peer.end_doomed_calls()
                 if not peer.calls:
                     del self._awaited[url]
-                elif now - peer.quiet_since > min(peer.calls.values()):
-                    self._start_probe(url)
+                elif (since := peer.quiet_since + peer.ping_after()) < now and not self._is_probed(url):
+                    due.append((since, url))
+            for _, url in heapq.nsmallest(_PINGS_A_TICK, due):
+                self._start_probe(url)
 
     def _start_probe(self, url: str) -> asyncio.Task[bool]:
         peer = self._peers[url]
@@ -341,18 +379,35 @@ class Peers:
             max(PATIENCE, waited * _MARGIN * (time.monotonic() - when < _MOST_PATIENCE)), _MOST_PATIENCE
         )
 
+    def _is_first_contact(self, url: str) -> bool:
+        """Or the first since its connections have lapsed. Until then TCP's probes keep the way open."""
+        return time.monotonic() - self._peers[url].heard_at > self._keep_seconds
+
+    async def _await_late(self, ping: asyncio.Task[Any], waited: float) -> None:
+        """An answer shows that the patience was too short, and saves the next call a handshake."""
+        began = time.monotonic()
+        with contextlib.suppress(aiohttp.ClientError, OSError, Error, msgspec.DecodeError):
+            await asyncio.wait_for(ping, 2 * _MOST_PATIENCE - waited)
+            waited += time.monotonic() - began
+            if self._overdue or waited < 2 * PATIENCE:  # or else it has more likely been paused
+                self._slow_answer = waited, time.monotonic()
+
     async def _probe(self, url: str, peer: _Peer) -> bool:
         answers, was_down = peer.answers, url in self._down
         ping = asyncio.create_task(self._exchange(url, PING, Body(None, ())))
         ping.add_done_callback(lambda task: task.cancelled() or task.exception())
         # Count ticks, not seconds: time in which this process was paused is not the peer's silence.
-        waited = 0.0
-        while waited < self._patience() and not (await asyncio.wait([ping], timeout=_TICK))[0]:
-            waited += _TICK
+        is_first = self._is_first_contact(url) and not was_down
+        waited, tick, patience = 0.0, _TICK, _FIRST_PATIENCE if is_first else PATIENCE
+        while waited < patience and not (await asyncio.wait([ping], timeout=tick))[0]:
+            patience = max(patience, self._patience())
+            waited += tick
+            tick = max(_TICK, min(waited / 3, patience - waited)) if url in self.silent else _TICK
             if url not in self._down and peer.answers == answers:
                 if waited == _TICK:
                     self._overdue.add(url)
-                    self._ailing.suspect(url)
+                    if not is_first:
+                        self._ailing.suspect(url)
                     self._probe_kin(url)
                 if waited >= _SILENT_AFTER * self._patience():
                     self.silent.add(url)
@@ -363,7 +418,10 @@ class Peers:
             and waited * _MARGIN >= self._patience()
         ):
             self._slow_answer = waited, time.monotonic()
-        ping.cancel()
+        if not ping.done() and (peer.late_ping is None or peer.late_ping.done()):
+            peer.late_ping = asyncio.create_task(self._await_late(ping, waited))
+        else:
+            ping.cancel()
         peer.quiet_since = time.monotonic()
         self.silent.discard(url)
         self._overdue.discard(url)
@@ -375,7 +433,6 @@ class Peers:
                     self._start_probe(other)
             return True
         self._down.add(url)
-        for deadline in peer.calls:
-            if not deadline.expired():
-                deadline.reschedule(0)
+        peer.doomed = list(peer.calls)
+        peer.end_doomed_calls()
         return False

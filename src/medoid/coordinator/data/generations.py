@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 import secrets
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import ClassVar, NamedTuple
 
 import msgspec
@@ -16,6 +17,7 @@ from medoid.api.operations import some_of
 from medoid.catalog import records
 from medoid.catalog.clock import TIME
 from medoid.catalog.foreign import ABANDONED
+from medoid.catalog.rolls import may_be_away
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data import recovery
@@ -42,7 +44,9 @@ log = logging.getLogger(__name__)
 CONFIRMED_FOR = 2.0
 """Seconds for which a coordinator takes changes without asking again. A restore or `abandon` outwaits it."""
 PATIENCE = 10.0
-_MACHINES_ASKED = 2 * QUORUM
+_FEW_VOUCH = 8  # machines
+_ASK_REST_AFTER = 1.0  # seconds
+_asking: set[asyncio.Task[None]] = set()  # the event loop holds tasks only weakly
 _FOLDER = recovery.GENERATIONS
 
 
@@ -166,8 +170,11 @@ def vouching(machines: int, has_location: bool) -> int:
     """How many of a catalog's machines can vouch for it. A restore must not leave so many untold.
 
     With a location they only stand in for it, so more can be asked of them, and less of a restore.
+    With none they are asked every second while there are changes, so of many machines a few must do.
     """
-    return max(QUORUM, machines - max(1, (machines - 1) // 3) if has_location else -(-machines // 2))
+    if has_location:
+        return max(QUORUM, machines - max(1, (machines - 1) // 3))
+    return max(QUORUM, min(-(-machines // 2), _FEW_VOUCH), may_be_away(machines) + 1)
 
 
 async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch: bool = False) -> bool | None:
@@ -175,12 +182,6 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch:
     members = context.members.nodes.values()
     everyone = len({node.machine for node in members})
     needed = vouching(everyone, bool(context.config.recovery)) if vouch else QUORUM
-    nodes = [node for node in members if node.url]
-    random.shuffle(nodes)
-    nodes.sort(key=lambda node: (not context.peers.answers(node.url), node.release < RELEASE))
-    machines = dict[str, NodeInfo]()
-    for node in nodes:
-        machines.setdefault(node.machine, node)
     agreeing, refusing, enough = list[str](), list[str](), asyncio.Event()
 
     async def ask(node: NodeInfo) -> None:
@@ -195,14 +196,43 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch:
             if len(agreeing) == needed or len(refusing) == QUORUM:
                 enough.set()
 
-    asked = list(machines.values())[: everyone if vouch else _MACHINES_ASKED]
-    await first_of(all_of(map(ask, asked)), enough.wait())
+    def start(nodes: Iterable[NodeInfo]) -> list[asyncio.Task[None]]:
+        """A call is left to end by itself, since cancelling it would close its connection."""
+        _asking.update(tasks := [asyncio.create_task(ask(node)) for node in nodes])
+        for task in tasks:
+            task.add_done_callback(_asking.discard)
+        return tasks
+
+    unasked = _one_of_each_machine(context)
+    calls = start(itertools.islice(unasked, needed + max(QUORUM, needed // 2)))
+    if vouch:
+        await first_of(all_of(map(asyncio.shield, calls)), enough.wait(), asyncio.sleep(_ASK_REST_AFTER))
+        calls += [] if enough.is_set() else start(unasked)
+    await first_of(all_of(map(asyncio.shield, calls)), enough.wait())
     if len(refusing) >= QUORUM:
         return False
     if refusing:  # one disk must not stop the cluster: it may be from a restore of copies of the disks
         log.warning("%s alone takes this catalog for replaced, and refuses its calls", *refusing)
     witnesses = {node.machine for node in members if node.release >= RELEASE}
     return len(agreeing) >= min(needed, len(witnesses)) or None
+
+
+def _one_of_each_machine(context: Context) -> Iterator[NodeInfo]:
+    """At random, but those that answer first. Of a machine it is the node whose connections are kept."""
+
+    def rank(node: NodeInfo) -> tuple[bool, bool]:
+        return not context.peers.answers(node.url), node.release < RELEASE
+
+    machines, last = dict[str, list[NodeInfo]](), []
+    for node in context.members.nodes.values():
+        if node.url:
+            machines.setdefault(node.machine, []).append(node)
+    for nodes in random.sample(list(machines.values()), len(machines)):
+        if any(rank(best := min(nodes, key=lambda node: (rank(node), node.url)))):
+            last.append(best)
+        else:
+            yield best
+    yield from sorted(last, key=rank)
 
 
 async def names_lost(context: Context, node: NodeInfo) -> set[str]:

@@ -53,6 +53,7 @@ class NodeRoutes:
             NodeState(
                 name=node.name,
                 machine=node.machine,
+                rack=node.rack,
                 url=node.origin,
                 up=node.url in heard,
                 draining=node.draining,

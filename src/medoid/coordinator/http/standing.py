@@ -37,6 +37,7 @@ _LOCATION_STALE = _ASK_LOCATION_EVERY + 3 * PATIENCE  # so that no write waits f
 _NEVER_WAIT = PING.path, NAME.path, WHICH_RELEASE.path, "/ping", "/openapi.json", "/v1/status", "/metrics"
 """These must answer while etcd or the nodes do not."""
 _ASK_MACHINES_AFTER = 0.1  # of the location's silence
+_A_CALL = 0.0005  # seconds more for each node, which is what asking it costs
 _WRITES = re.compile(r"/v1/collections/[^/]+/(rows|deletes)")
 _REMOVE = "/v1/nodes/remove"  # which is how a cluster gets its witnesses back
 _RESTORE = "/v1/catalog/restore"  # which ends as another catalog, and confirms that itself
@@ -131,9 +132,10 @@ class Standing:
             return word
 
         witnesses = partial(self._location.word, 0), partial(self._ask_nodes, vouch=True)
+        wait = min(_ASK_MACHINES_AFTER + len(self._context.members.nodes) * _A_CALL, CONFIRMED_FOR / 4)
         try:
             return await Hedges(1).first_answer(
-                (partial(sure, ask) for ask in witnesses), _ASK_MACHINES_AFTER, "no witness can be asked"
+                (partial(sure, ask) for ask in witnesses), wait, "no witness can be asked"
             )
         except Unavailable as error:
             if _IN_DOUBT not in str(error):  # etcd is away, which is the cause to name

@@ -97,7 +97,9 @@ class Repair:
                 copied = await self._copy_held(listed.file, asked, stamp)
                 progress |= copied
                 return
-            file = await self._copy(listed.file, asked, stamp)
+            if await self._is_sealed(listed.record):
+                return
+            file = await self._copy(listed.file, asked, stamp, listed.record)
             progress |= file is not None
             if file and file != listed.file:
                 if isinstance(listed.record, Stored):
@@ -112,7 +114,9 @@ class Repair:
                 for _, listed, asked in plans
                 if not (is_hunted and isinstance(listed.record, Held) and is_hunted(listed.record))
             ]
-            await in_waves(work, _RATE, _LANES)
+            await in_waves(
+                work, _RATE, _LANES, {node.box: node.cores for node in self._survey.nodes.values()}
+            )
             for collection, _ in listing.layouts:
                 if collection.uid in moved:
                     await self._update(
@@ -148,10 +152,17 @@ class Repair:
         is_batch = isinstance(listed.record, Stored) and isinstance(listed.record.record, Batch)
         return is_batch or self._placement.has_triple(listed.file.holders)
 
+    async def _is_sealed(self, record: object) -> bool:
+        """Whether it lists a batch that has been sealed since the survey. Those are deleted at once."""
+        if not (isinstance(record, Stored) and isinstance(record.record, Batch)):
+            return False
+        head = await HEADS.get(self._context.etcd, record.key.partition("/")[0])
+        return head is None or record.created <= head.record.sealed_through
+
     def _sources(self, file: File) -> list[str]:
         survey = self._survey
         listed = [name for name in file.holders if survey.has(name, file)]
-        return listed or [name for name in survey.nodes if survey.has(name, file)]
+        return listed or survey.showing(file)
 
     def _urgency(self, file: File, nodes: Sequence[str]) -> tuple[float, int]:
         """What has just failed comes last, or it could use up every wave."""
@@ -200,7 +211,7 @@ class Repair:
             return _Asked(needy + [name for name in answering if name not in needy], are_all=True)
         return _Asked(needy)
 
-    async def _copy(self, file: File, asked: _Asked, stamp: int) -> File | None:
+    async def _copy(self, file: File, asked: _Asked, stamp: int, record: object = None) -> File | None:
         """The file with its new holders, or None if nothing was gained."""
         survey, sources = self._survey, self._sources(file)
         members = self._context.members.nodes  # unlike the survey's, they are no older than the stamp
@@ -213,7 +224,8 @@ class Repair:
                     survey.nodes[name].url, COPY, order, (), 2 * deadline(file.size)
                 )
             except Error as error:
-                log.warning("%s cannot copy %s: %s", name, file.name, error)
+                if not await self._is_sealed(record):
+                    log.warning("%s cannot copy %s: %s", name, file.name, error)
                 self._failed[name, file.name] = time.monotonic()
                 return False
             return True

@@ -145,7 +145,10 @@ class Steward:
         start = time.monotonic()
         try:
             listing = await self._survey.take()
-            rest = _rest_since(start, min(max(1, len(self._survey.nodes) / _NODES_A_SECOND), _MOST_FOR_NODES))
+            least = min(max(1, len(self._survey.nodes) / _NODES_A_SECOND), _MOST_FOR_NODES)
+            rest = _rest_since(start + self._survey.asked_for, least)
+            if await self._survey.has_misjudged():
+                listing = await self._survey.take()
             store, now = self._context.etcd, await self._clock.now()
             await record_absences(self._context, self._survey, now)
             await publish_health(self._reporter, self._survey, listing, now)

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field
+from itertools import islice
 
 import msgspec
 
@@ -24,7 +25,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.steward.held import Held, HeldFiles
 from medoid.errors import Error, Unavailable
-from medoid.net.loops import breathing
+from medoid.net.loops import all_of, breathing
 from medoid.net.peers import Unreachable
 from medoid.protocol.copies import COPIES, QUORUM
 from medoid.protocol.crews import ask_crews
@@ -121,9 +122,12 @@ class Survey:
         self._blobs = blobs
         self.nodes: dict[str, NodeInfo] = {}
         self.holdings: dict[str, Holdings] = {}
+        self.asked_for = 0.0
+        """The seconds of the last survey that went to the nodes."""
         self._overdue: set[str] = set()
         self._shown: dict[str, tuple[str, set[str]]] = {}
         """The machine and the files of each node that answers."""
+        self._anywhere: set[str] | None = None
 
     def forget(self) -> None:
         self.holdings, self._shown = {}, {}
@@ -145,6 +149,7 @@ class Survey:
         nodes, turns = self._context.members.nodes, asyncio.Semaphore(_ASKED_AT_ONCE)
         holdings = {name: self.holdings.get(name) or Holdings() for name in nodes}
 
+        began = time.monotonic()
         prompt = (node for name, node in nodes.items() if not holdings[name].is_slow)
         relayed = await ask_crews(self._context.peers, prompt, lambda node: holdings[node.name].version)
         for name, node in nodes.items():
@@ -156,14 +161,24 @@ class Survey:
                 await self._ask(nodes[name], holdings[name])
 
         await asyncio.gather(*(ask(name) for name, node in nodes.items() if node.url not in relayed))
-        self.nodes, self.holdings = nodes, holdings
+        self.nodes, self.holdings, self.asked_for = nodes, holdings, time.monotonic() - began
         machines = {node.url: node.machine for node in nodes.values()}  # names with one URL are one disk
         self._shown = {
             name: (machines[nodes[name].url], held.names) for name, held in holdings.items() if held.answers
         }
+        self._anywhere = None
         listing.holds_unreadable = holds is None
         listing.exposed = await self._exposed(holds, listing) if holds else []
         return listing
+
+    async def has_misjudged(self) -> bool:
+        """Whether enough machines were silent to leave last copies, and a new one answers after all."""
+        silent = [self.nodes[name] for name, held in self.holdings.items() if not held.answers]
+        if len({node.machine for node in silent}) < QUORUM:
+            return False
+        known = self._context.members.absences.record.since
+        new = (node.url for node in silent if node.url and node.name not in known)
+        return any(await all_of(map(self._context.peers.probe, islice(new, _ASKED_AT_ONCE))))
 
     @property
     def hears_enough(self) -> bool:
@@ -191,6 +206,12 @@ class Survey:
     def has(self, node: str, file: File) -> bool:
         held = self.holdings.get(node)
         return held is not None and held.answers and file.name in held.names
+
+    def showing(self, file: File) -> list[str]:
+        """All the nodes that have it, listed or not."""
+        if self._anywhere is None:
+            self._anywhere = set[str]().union(*(names for _, names in self._shown.values()))
+        return [name for name in self.nodes if self.has(name, file)] if file.name in self._anywhere else []
 
     def copies(self, file: File) -> int:
         """The machines on which a listed holder has just shown the file."""

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 
 from medoid.net.loops import all_of
 
@@ -18,8 +18,13 @@ async def pace(start: float, size: int, rate: float, lanes: int) -> None:
     await asyncio.sleep(start + size * lanes / rate - time.monotonic())
 
 
-async def in_waves(work: Iterable[tuple[str, int, Step]], rate: float, lanes: int) -> None:
-    """Do a few seconds of `work`, each item a box, a size and a step, at `rate` bytes a second a box."""
+async def in_waves(
+    work: Iterable[tuple[str, int, Step]], rate: float, lanes: int, cores: Mapping[str, int] = {}
+) -> None:
+    """Do a few seconds of `work`, each item a box, a size and a step, at `rate` bytes a second a box.
+
+    A box with fewer `cores` than lanes uses only so many, and their share of the rate.
+    """
     queues = defaultdict(list)
     for box, size, step in work:
         queues[box].append((size, step))
@@ -33,4 +38,5 @@ async def in_waves(work: Iterable[tuple[str, int, Step]], rate: float, lanes: in
                 await step()
                 await pace(start, size, rate, lanes)
 
-    await all_of(lane(queue) for queue in map(iter, queues.values()) for _ in range(lanes))
+    shared = {box: iter(queue) for box, queue in queues.items()}
+    await all_of(lane(shared[box]) for box in shared for _ in range(min(lanes, cores.get(box) or lanes)))

@@ -68,7 +68,7 @@ async def find_missing(store: Etcd, survey: Survey, listing: Listing) -> list[Mi
     unseen = [
         listed
         async for listed in breathing(listing.files)
-        if not survey.copies(listed.file) and not any(survey.has(name, listed.file) for name in survey.nodes)
+        if not survey.copies(listed.file) and not survey.showing(listed.file)
     ]
     if not unseen:
         return []
