@@ -35,6 +35,8 @@ def commands(plan: Plan, number: int, kit: Path, data: Path) -> dict[str, list]:
         }
     node = [*own("node"), *label, "--rack", f"r{plan.rack_of(number)}", "--count", plan.nodes]
     node += ["--coordinators", plan.addresses("coordinator"), "--data-dir", data]
+    if "{}" not in plan.hosts:  # each would take the whole box for its own
+        node += ["--cores", plan.nodes, "--memory", f"{2 * plan.nodes}G"]
     return {} if number == CLIENT else {"node": node}
 
 
