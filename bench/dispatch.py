@@ -1,91 +1,174 @@
-"""All that jobs cost a coordinator on 1,000 nodes and 125 machines, which one box plays: see `bench.crowd`.
+"""What a job on 2 billion rows costs a coordinator, on 800 machines that one box plays: see `bench.crowd`.
 
-python -m bench.dispatch
+    python -m bench.dispatch --spread 2 --down 16
+    python -m bench.dispatch -k 100 --passing 400000 --at-once 12
 
-The coordinators, etcd, the plan, its reports and the client are real. The steward's upkeep is given apart.
+The plan, the driver, the triples and the lines are real. One real leaf runs, and its report stands for all.
 """
 
 import argparse
-import statistics
+import asyncio
+import random
+import socket
+import tempfile
 import time
+from collections import Counter
+from pathlib import Path
+from types import SimpleNamespace
 
-import medoid
-from bench.cluster import command, load, local_cluster
+import msgspec
+import numpy as np
+import pyarrow as pa
+import uvloop
+from msgspec.structs import replace
+
+from bench.cluster import command
 from bench.corpus import Corpus
-from bench.crowd import crowd
-from bench.scale import cpu_of
-from medoid.cli.status import look
-from medoid.client.layout import Home
-from medoid.net.security import AUTHORITY, SECRET
+from bench.crowd import Play, crowd
+from bench.scale import brief
+from medoid.coordinator.data.triples import Machine, mend
+from medoid.coordinator.jobs.crews import Crews
+from medoid.coordinator.jobs.execution import Execution, Work
+from medoid.coordinator.memory import collect_seldom
+from medoid.jobs.kinds import resolve
+from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.jobs.request import Request
+from medoid.jobs.score import Round
+from medoid.jobs.select import leaves, mergers
+from medoid.jobs.tasks import Inputs, Job, Task
+from medoid.net.loops import running
+from medoid.net.peers import Peers
+from medoid.net.security import load_security
+from medoid.protocol.files import FileRef, PartitionRef, Piece
+from medoid.protocol.nodes import NodeInfo
+from medoid.rows.placement import Span, mix
+from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
+from medoid.tree import frame
 
-_OWN_NODES = 3  # the fewest with which a cluster starts
-_RESTING = 20.0  # seconds; two of the steward's rounds
+# CPU seconds of a task at 64 dimensions. The others take what the plan says.
+SECONDS = {"leaf": 0.8, "root": 2.0, "score": 1.1, "score.end": 0.4}
+FILTERED_SECONDS = {"leaf": 0.005, "root": 1.0, "score": 0.005, "score.end": 0.05}
+_EDGES = 200  # of an offer
+encode = msgspec.msgpack.encode
 
 
-def coordinators() -> list:
-    return [each for each in look().processes if each.role == "coordinator"]
+def play_of(job: Job, passing: int) -> Play:
+    total, dim, count = sum(job.rows), job.schema.dim, len(job.rows)
+    data, draw = Corpus(total, dim, dtype="float16"), np.random.default_rng(0)
+    some = draw.choice(total, frame.sample_size(total, dim), replace=False)
+    fitted = {} if passing else {"frame": frame.fit_frame(data[some], frame.cell_count(total, dim), 4)}
+    ids = np.arange(0, passing or total, count)
+    ids = ids[np.argsort(mix(ids, 1))]
+    share = pa.table({ID: ids, HASH: mix(ids, 1), VECTOR: from_matrix(data[ids])})
+    inputs = Inputs(share, {}, fitted, 4, left_out=job.rows[0] - len(ids), all_pass=True)
+    first = leaves.run_task(job, leaves.stage(job).tasks[0], inputs).report
+    leaf = msgspec.msgpack.decode(first, type=leaves.LeafReport)
+
+    def report(stage: str, task: Task) -> bytes:
+        if stage == "leaf":
+            own = [
+                replace(leaf, partition=p, packed_needs=leaf.packed_needs * (p < 64)) for p in task.partitions
+            ]
+            return encode(list(map(encode, own)) if task.count > 1 else own[0])
+        if stage == "merge":
+            offers = msgspec.msgpack.decode(task.params, type=mergers.MergeOrder).wanted.count
+            worth = np.sort(draw.random(offers, np.float32))[::-1]
+            return encode(mergers.MergeReport(worth.tobytes(), np.full(offers, _EDGES, "<u4").tobytes()))
+        return encode(Round(passing or total, job.request.k)) if stage == "root" else b""
+
+    known = FILTERED_SECONDS if passing else SECONDS
+    return lambda stage, task: (known.get(stage, 0) * task.count or task.seconds, report(stage, task))
 
 
-def fill(nodes: int, partitions: int, rows: int) -> None:
-    command("status", "--nodes", nodes + _OWN_NODES, "--wait")
-    for verb in "drain", "remove":
-        command("nodes", verb, *(f"node-{number}" for number in range(_OWN_NODES)))
-    collection = medoid.Client().create_collection("tiny", dim=64, partitions=partitions)
-    load("tiny", Corpus(partitions * rows), writers=1)
-    collection.snapshot("v1")
-
-
-def upkeep(processes: list) -> list[float]:
-    before = [cpu_of(process.pid) for process in processes]
-    time.sleep(_RESTING)
-    return [(cpu_of(process.pid) - cpu) / _RESTING for process, cpu in zip(processes, before, strict=True)]
-
-
-def measure(driver, sizes: list[int], repeats: int, where: str | None) -> None:
-    credentials = Home().credentials
-    client = medoid.Client(driver.url, (credentials / SECRET).read_text(), ca_file=credentials / AUTHORITY)
-    collection = client.collection("tiny")
-    for k in sizes:
-        runs = []
-        for _ in range(1 + repeats):  # the first is computed
-            before, began = cpu_of(driver.pid), time.perf_counter()
-            result = collection.select(k, snapshot="v1", where=where, recompute=True)
-            seconds = time.perf_counter() - began
-            time.sleep(0.3)  # for the release of its outputs
-            runs.append((cpu_of(driver.pid) - before, seconds))
-        cpu, seconds = zip(*runs[1:], strict=True)
-        stages = ", ".join(f"{stage.name} {stage.tasks} in {stage.seconds:.2f}" for stage in result.trace)
-        print(
-            f"k = {k:,}: {statistics.median(cpu):.2f} CPU s ({min(cpu):.2f} to {max(cpu):.2f}) "
-            f"in {statistics.median(seconds):.2f} s; {stages}",
-            flush=True,
+def partitions_of(job: Job, urls: dict[str, str]) -> list[PartitionRef]:
+    triples, count = mend((), {name: Machine("", 1) for name in urls}), len(job.rows)
+    files = [
+        FileRef(f"{at:064}", 1 << 28, f"{at:032}", tuple(map(urls.get, of))) for at, of in enumerate(triples)
+    ]
+    usual = {"rows": job.rows[0], "size": 1 << 25, "epoch": 1, "schema": job.schema}
+    return [
+        PartitionRef(
+            index=p, holders=triples[at], pieces=(Piece((files[at],), Span(p, p + 1, count)),), **usual
         )
+        for p, at in enumerate(np.arange(count) * len(triples) // count)
+    ]
+
+
+def giving(value: object):
+    return lambda *_: asyncio.sleep(0, value)
+
+
+async def measure(job: Job, urls: dict[str, str], certs: Path, options: argparse.Namespace) -> None:
+    usual = {"cores": options.cores, "algorithm": ALGORITHM_VERSION}
+    nodes = {n: NodeInfo(name=n, machine=n, box=n, url=url, **usual) for n, url in urls.items()}
+    partitions, by_url = partitions_of(job, urls), {node.url: node for node in nodes.values()}
+    data = SimpleNamespace(
+        snapshots=SimpleNamespace(partitions=giving(partitions)),
+        blobs=SimpleNamespace(find=giving(partitions[0].pieces[0].segments[0])),
+    )
+    cpu, stalls, current = Counter(), Counter(), []
+
+    async def watch() -> None:
+        while True:
+            before = time.monotonic(), time.process_time()
+            await asyncio.sleep(0.01)
+            if current and (trace := current[0].driver.trace):
+                stalls[trace[-1].name] = max(stalls[trace[-1].name], time.monotonic() - before[0] - 0.01)
+                cpu[trace[-1].name] += time.process_time() - before[1]
+
+    async def run(name: str) -> list:
+        ours = {"team": "t", "snapshot": None, "attachments": {"frame": ""}, "paces": crews.paces}
+        async with Execution(context, data, crews, Work(id=name, digest=name, job=job, **ours)) as execution:
+            current.append(execution)
+            await execution.hand_over(giving(True))
+        return execution.driver.trace
+
+    async with Peers(load_security(certs, True)) as peers:
+        members = SimpleNamespace(nodes=nodes, down=lambda: [by_url[url] for url in peers.down()])
+        crews = Crews(
+            context := SimpleNamespace(peers=peers, members=members, config=SimpleNamespace(url=""))
+        )
+        async with running(crews.run(), watch(), collect_seldom()):
+            await asyncio.sleep(6)  # for the lines
+            for repeat in range(options.repeats):
+                began, _ = time.monotonic(), [each.clear() for each in (cpu, stalls, current)]
+                traces = await asyncio.gather(*(run(f"{repeat}-{each}") for each in range(options.at_once)))
+                seconds, cores = time.monotonic() - began, options.cores * (options.machines - options.down)
+                filled = sum(stage.cpu_seconds for trace in traces for stage in trace) / cores
+                print(f"{seconds:.2f} s, or {seconds / filled:.2f} times what its CPU time fills")
+                print("   ", brief(SimpleNamespace(trace=traces[0])))
+                spent = ", ".join(f"{name} {cpu[name]:.2f}/{stalls[name]:.2f}" for name in cpu)
+                print(
+                    f"    the coordinator: {cpu.total():.2f} CPU s; with its longest stalls: {spent}",
+                    flush=True,
+                )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--machines", type=int, default=125)
-    parser.add_argument("--cores", type=int, default=8, help="and nodes, of each machine")
-    parser.add_argument("--partitions", type=int, help="default: one for each node")
-    parser.add_argument("--where")
-    parser.add_argument("--rows", type=int, default=2_000, help="in each partition")
-    parser.add_argument("-k", type=int, nargs="+", default=[100, 50_000])
-    parser.add_argument("--repeats", type=int, default=5)
-    options = parser.parse_args()
-    with local_cluster(_OWN_NODES, "--coordinators", 2, "--tls"):
-        processes, home = coordinators(), Home()
+    sizes = {"machines": 800, "cores": 1, "down": 0, "partitions": 10_000, "at-once": 1, "repeats": 2}
+    for name, default in sizes.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("-k", type=int, default=50_000)
+    parser.add_argument("--passing", type=int, default=0, help="the rows that a filter keeps")
+    parser.add_argument("--spread", type=float, default=1.0, help="the slowest machine over the fastest")
+    options, draw = parser.parse_args(), random.Random(0)
+    schema = Schema(dim=64, vector_type="float16")
+    request = Request(k=options.k, where=f"id < {options.passing}" if options.passing else None)
+    rows = (200_000,) * options.partitions
+    job = Job(kind="select", request=resolve(request, "select", schema), schema=schema, rows=rows)
+    paces = {f"m{number}": options.spread ** draw.uniform(-0.5, 0.5) for number in range(options.machines)}
+    with tempfile.TemporaryDirectory() as folder, socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        command("certs", folder, "127.0.0.1")
         with crowd(
-            options.machines,
-            options.cores,
-            home.folder / "crowd",
-            tuple(p.url for p in processes),
-            home.credentials,
-        ):
-            nodes = options.machines * options.cores
-            fill(nodes, options.partitions or nodes, options.rows)
-            resting = upkeep(processes)
-            print(f"at rest: {min(resting):.3f} CPU s a second, and {max(resting):.3f} for the steward")
-            measure(processes[resting.index(min(resting))], options.k, options.repeats, options.where)
+            paces, play_of(job, options.passing), options.cores, certs := Path(folder, "127.0.0.1")
+        ) as urls:
+            urls |= {
+                name: f"https://127.0.0.1:{closed.getsockname()[1]}/{name}"
+                for name in draw.sample(list(urls), options.down)
+            }
+            uvloop.run(measure(job, urls, certs, options))
 
 
 if __name__ == "__main__":
