@@ -36,9 +36,17 @@ def stages(partitions: int, mergers: int) -> list[Stage]:
         )
         return Stage(name=name, round=1, tasks=tuple(tasks), **form)
 
+    def of_merger(number: int) -> tuple[Pull, ...]:
+        """As in a real plan, some share a region's picks by leaves, and some regions are empty."""
+        first, half = 2 * number, partitions // 2
+        if (part := number % 8) > 1:
+            return (Pull("leaf", (0, partitions), (first, first + 2)),)
+        first, leaves = first - 2 * part, (half, partitions) if part else (0, half)
+        return Pull("leaf", leaves, (first, first + 1)), Pull("leaf", (0, partitions), (first + 1, first + 2))
+
     return [
         stage("leaf", [()] * partitions, True, joins=True),
-        stage("merge", [(Pull("leaf", (0, partitions), (m, m + 1)),) for m in range(mergers)], joins=True),
+        stage("merge", list(map(of_merger, range(mergers))), joins=True),
         stage("root", [tuple(Pull("merge", (m, m + 1), (0, 9)) for m in range(mergers))]),
         stage("score", [(Pull("root", (0, 1)),)] * partitions, True, adds=True),
         stage("score.end", [(Pull("score", (0, partitions), name="replies"),)]),
@@ -129,9 +137,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     for name, default in {
         "machines": 800,
-        "cores": 2,
+        "cores": 1,
         "partitions": 10_000,
-        "mergers": 1024,
+        "mergers": 750,
         "seed": 0,
     }.items():
         parser.add_argument(f"--{name}", type=int, default=default)

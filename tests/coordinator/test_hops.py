@@ -42,6 +42,11 @@ def test_every_pull_is_from_a_machine_that_was_greeted(down):
         assert crews - {each.node.crew} <= (set() if "score.1" in each.stage else greeted[each.node.crew])
 
 
+def test_no_machine_regroups_twice():
+    hops = Counter(each.node.box for each in attempts_with(()) if each.stage.startswith("leaf.1"))
+    assert set(hops.values()) == {1}
+
+
 def test_hops_over_outputs_that_lie_elsewhere_have_other_names():
     first, again, other = ({each.stage for each in attempts_with(down)} for down in ((), (), ("m3",)))
     assert first == again and first & other == {stage.name for stage in PLAN}

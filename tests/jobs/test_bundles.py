@@ -30,6 +30,7 @@ LISTS = {"given": range(0, 40), "exclude": range(30, 300)}
 JOBS = {
     "direct": ("select", {"k": 5, "where": "row < 60", "columns": ("label",)}, {}),
     "region": ("select", {"k": 20, "merge_capacity": 600, "weight": "w"}, {}),
+    "split regions": ("select", {"k": 8, "merge_capacity": 64}, {}),
     "hash": ("select", {"k": 10, "merge_capacity": 600, "routing": "hash", "where": "id > 'é/2'"}, {}),
     "lists": ("select", {"k": 10, "where": "label = 'label 1'", "objective": "rbf", "gamma": 0.1}, LISTS),
     "default": ("select", {"k": 20, "objective": "rbf", "where": "row > 9"}, {}),
@@ -77,7 +78,7 @@ async def on_one_node(job, tables, runs, folder, draw):
         algorithm=plan.ALGORITHM_VERSION,
         plan=msgspec.Raw(msgspec.msgpack.encode(job)),
         rows=pack_rows(job.rows),
-        packed_relays=pack_relays([]),
+        packed_relays=pack_relays(()),
         **{"files": {}, "keeper": None, "quick": True, "due": 0},
     )
     async with running(board.run()):

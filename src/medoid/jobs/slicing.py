@@ -17,6 +17,8 @@ class Members(NamedTuple):
     stop: int
     label: int | None = None
     """The index of the output's first task, if each row is to say its SOURCE and its BUCKET."""
+    is_regrouped: bool = False
+    """The output is a hop's, and the range is one of the SOURCE that its rows say."""
 
 
 def cut(
@@ -29,7 +31,11 @@ def cut(
 
     `offsets` has a row for each member, if there are several. It may lack last buckets that are empty.
     """
-    first, stop, label = members or (0, None, None)
+    first, stop, label, is_regrouped = members or (0, None, None, False)
+    if is_regrouped:
+        sources = (table := cut(rows, offsets, buckets, None))[SOURCE].to_numpy()
+        is_wanted = (first <= sources) & (sources < stop)
+        return table if is_wanted.all() else table.filter(is_wanted)
     ends = np.atleast_2d(offsets)[first:stop]
     ends = ends.take(np.arange(buckets[0], buckets[1] + 1), axis=1, mode="clip") if buckets else ends
     table = rows(int(ends[0, 0]), int(ends[-1, -1] - ends[0, 0]))

@@ -63,8 +63,8 @@ class Pull(msgspec.Struct, frozen=True, array_like=True):
     """Only these sources of the range, in this order."""
     labelled: bool = False
     """Each row comes with its source and its bucket."""
-    regrouped: bool = False
-    """The rows have yet to be put in the order of their sources."""
+    regrouped: tuple[int, int] | None = None
+    """It takes the rows of these first sources, and they have yet to be put in that order."""
 
     def named(self, name: str) -> "Pull":
         return msgspec.structs.replace(self, name=name)

@@ -90,7 +90,8 @@ def pack_rows(rows: tuple[int, ...]) -> bytes:
     return zlib.compress(np.array(rows, "<u8").view(np.uint8).reshape(-1, 8).T.tobytes(), 1)
 
 
-def pack_relays(relays: list[str]) -> bytes:
+@lru_cache(4)
+def pack_relays(relays: tuple[str, ...]) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(relays), 1)
 
 

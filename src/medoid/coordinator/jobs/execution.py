@@ -63,6 +63,7 @@ _STEP_AFTER = 0.02  # seconds for which good news waits for more, while many tas
 _FEW = 16
 """So many crews are watched closely. If more read partitions, they may be quieter until few are left:
 help for one cannot come before others are idle. A merger's machine holds what all the others wait for."""
+_FEW_PULLERS = 128
 _SLOWEST_BEAT = 2.0
 _HANDED_AT_ONCE = 64
 _MOST_HANDINGS = 4
@@ -120,6 +121,7 @@ class Execution:
         self._waking: asyncio.TimerHandle | None = None
         self._wake = asyncio.Event()
         self._used: dict[str, NodeInfo] = {}
+        self._crews_used: set[int] = set()
         self.keep_outputs = False
         world = World(
             crews.fleet, crews.answers, lambda index: self._partitions[index].holders, crews.is_ailing
@@ -212,9 +214,10 @@ class Execution:
                         if not command.attempt.spare:
                             self._peers.suspect(command.attempt.node.url)
                         self._crews.cancel(slip)
-                beat, packed = min(BEAT * max(1, len(orders) / _FEW), _SLOWEST_BEAT), dict[int, bytes]()
+                self._crews_used.update(crew for _, crew in orders)
+                packed = dict[int, bytes]()
                 for attempts in orders.values():
-                    self._start(attempts, BEAT if attempts[0].task.partition is None else beat, packed)
+                    self._start(attempts, packed)
                 if len(self._used) >= WIDE:
                     self._crews.greet()
                 if self.driver.finished:
@@ -236,7 +239,7 @@ class Execution:
         if slip.link:
             self._peers.doubt(slip.link.url)
 
-    def _start(self, attempts: list[Attempt], beat: float, packed: dict[int, bytes]) -> None:
+    def _start(self, attempts: list[Attempt], packed: dict[int, bytes]) -> None:
         """They are of one stage, and on one crew. `packed` has the long lists that they may share."""
 
         def pack(source: Source) -> Source | bytes:
@@ -245,12 +248,14 @@ class Execution:
             return packed.get(id(source), source)
 
         work, first = self._work, attempts[0]
+        few = _FEW_PULLERS if first.task.partition is None else _FEW
+        beat = min(BEAT * max(1, len(self._crews_used) / few), _SLOWEST_BEAT)
         spent, cores = sum(stage.cpu_seconds for stage in self.driver.trace), self._crews.fleet().cores
         quick = first.box_seconds <= work.quick_seconds(cores, spent)
         # In a burst of small jobs the oldest finishes first. A long job is owed half of the cores.
         due = self._began + (first.box_seconds if quick else 2 * (first.box_seconds + spent / cores))
         if id(first.relays) not in packed:
-            packed[id(first.relays)] = pack_relays(first.relays)
+            packed[id(first.relays)] = pack_relays(tuple(first.relays))
         order = Order(
             job=work.id,
             team=work.team,

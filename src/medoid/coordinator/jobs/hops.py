@@ -3,10 +3,13 @@
 Without them each puller would call every machine: 640,000 calls among 800. With them a machine calls 56.
 """
 
+import bisect
+import itertools
 import math
 import zlib
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -83,18 +86,21 @@ class Hops:
         return self._regrouped(stage, number) or self._gathered(stage, number)
 
     def _regrouped(self, stage: Stage, number: int) -> Hop | None:
-        """For pulls from all the source's tasks. Each column takes some of the buckets."""
-        source, grid, readers = self._source, self._grid, defaultdict[_Buckets, list[int]](list)
-        everyone = 0, source.size
+        """For pulls from many of the source's tasks. Each column takes some of the buckets."""
+        source, grid, everyone = self._source, self._grid, (0, self._source.size)
+        wanted, reads = dict[_Buckets, int](), Counter[_Buckets]()
 
         def buckets_of(pull: Pull) -> _Buckets | None:
-            is_wide = pull.stage == source.name and pull.tasks == everyone and not pull.in_pieces
-            return pull.buckets if is_wide else None
+            is_wide = pull.tasks == everyone or len(range(*pull.tasks)) > 1
+            return pull.buckets if is_wide and pull.stage == source.name and not pull.in_pieces else None
 
         for task in stage.tasks:
-            for buckets in filter(None, map(buckets_of, task.pulls)):
-                readers[buckets].append(task.memory)
-        wanted = {buckets: max(each) for buckets, each in readers.items() if len(each) <= _MOST_READERS}
+            for pull in task.pulls:
+                if buckets := buckets_of(pull):
+                    wanted[buckets] = max(wanted.get(buckets, 0), task.memory)
+                    reads[buckets] += len(range(*pull.tasks))
+        most = max(_MOST_READERS, grid.height) * source.size
+        wanted = {buckets: memory for buckets, memory in wanted.items() if reads[buckets] <= most}
         if not (wanted and (self._is_spread or len(wanted) * len(source.tasks) >= _MANY_SLICES)):
             return None
         cuts = 1 if self._is_spread else -(-math.isqrt(min(len(wanted), len(source.tasks))) // grid.height)
@@ -104,13 +110,28 @@ class Hops:
             for some in parts(own, cuts)
             if some
         ]
-        count = -(-len(wanted) // len(rows))
+        firsts = [
+            min(own)
+            for task in stage.tasks
+            if (own := [each for each in map(buckets_of, task.pulls) if each and each in wanted])
+        ]
+        count = -(-len(firsts) // len(rows))
         if self._is_spread:  # twice the machines that the pullers need, so that slow ones can be left out
-            count = (
-                min(2 * count, grid.width) if count <= grid.width else grid.width * round(count / grid.width)
-            )
+            count = min(2 * count, grid.width)
+        pulls = (pull for task in stage.tasks for pull in task.pulls if pull.stage == source.name)
+        left = {pull.buckets for pull in pulls if pull.buckets} - wanted.keys()
+
+        def may_span(first: int, stop: int) -> bool:
+            """Among hundreds of buckets, those that nobody reads are empty regions."""
+            return len(firsts) > count and not any(a < stop and first < b for a, b in left)
+
+        columns = (
+            (column, ranges)
+            for column, own in enumerate(_columns(sorted(firsts), sorted(wanted), count))
+            for ranges in _unbroken(own, may_span)
+        )
         name, tasks, moved = self._name(number), list[Task](), dict[_Buckets | None, tuple[Pull, int]]()
-        for column, ranges in enumerate(_columns(sorted(wanted), count)):
+        for column, ranges in columns:
             first, stop = ranges[0][0], max(stop for _, stop in ranges)
             cells, needs = (len(tasks), len(tasks) + len(rows)), [wanted[buckets] for buckets in ranges]
             memory = min(2 * sum(needs) // len(rows), max(needs))
@@ -118,13 +139,14 @@ class Hops:
                 pull = Pull(source.name, everyone, (first, stop), among=sources, labelled=True)
                 tasks.append(self._cell(len(tasks), row, column, (pull,), len(sources), memory))
             for a, b in ranges:
-                moved[a, b] = Pull(name, cells, (a - first, b - first), regrouped=True), column
+                moved[a, b] = Pull(name, cells, (a - first, b - first)), column
 
         def redirected(task: Task) -> Task:
             pulls, near = list(task.pulls), task.near
             for place, pull in enumerate(pulls):
                 if new := moved.get(buckets_of(pull)):
-                    pulls[place], near = new[0].named(pull.name), near or self._column(new[1])
+                    pulls[place] = replace(new[0], name=pull.name, regrouped=pull.tasks)
+                    near = near or self._column(new[1])
             return replace(task, pulls=tuple(pulls), near=near)
 
         return Hop(self._stage(number, tasks), replace(stage, tasks=tuple(map(redirected, stage.tasks))))
@@ -187,14 +209,19 @@ class Hops:
         return Stage(name=self._name(number), round=self._source.round, tasks=tuple(tasks), reason=reason)
 
 
-def _columns(ranges: list[_Buckets], count: int) -> Iterator[list[_Buckets]]:
-    """More than `count` if need be, since none may take in a bucket that nobody wants."""
-    for first, *others in filter(None, parts(ranges, count)):
-        column, stop = [first], first[1]
-        for buckets in others:
-            if buckets[0] > stop:
-                yield column
-                column = []
-            column.append(buckets)
-            stop = max(stop, buckets[1])
-        yield column
+def _columns(firsts: list[_Buckets], ranges: list[_Buckets], count: int) -> list[list[_Buckets]]:
+    """The ranges in so many parts, with equally many readers. `firsts` has each reader's first."""
+    starts = sorted({each[0] for each in parts(firsts, count) if each})
+    return [list(each) for _, each in itertools.groupby(ranges, partial(bisect.bisect, starts))]
+
+
+def _unbroken(ranges: list[_Buckets], may_span: Callable[[int, int], bool]) -> Iterator[list[_Buckets]]:
+    """Parted at those gaps that a hop may not take in."""
+    part, stop = list[_Buckets](), ranges[0][1]
+    for buckets in ranges:
+        if buckets[0] > stop and not may_span(stop, buckets[0]):
+            yield part
+            part = []
+        part.append(buckets)
+        stop = max(stop, buckets[1])
+    yield part

@@ -322,7 +322,9 @@ def slices_of(order: Order, pull: Pull, source: Source) -> list[Slice]:
     def one(holder: str, bundle: tuple[int, int]) -> Slice:
         index, count = bundle
         key, members = output_key(order.digest, pull.stage, index), None
-        if count > 1 or pull.labelled:
+        if pull.regrouped:
+            members = Members(*pull.regrouped, is_regrouped=True)
+        elif count > 1 or pull.labelled:
             members = Members(
                 max(first - index, 0), min(stop - index, count), index if pull.labelled else None
             )

@@ -20,7 +20,7 @@ class Several:
 
     def slice(self, buckets: tuple[int, int] | None, members: Members | None = None) -> pa.Table:
         assert members
-        (first, stop, label), tables = members, []
+        (first, stop, label, _), tables = members, []
         for part, count in self._parts:
             if first < count and stop > 0:
                 tables.append(part.slice(buckets, Members(max(first, 0), min(stop, count), label)))
