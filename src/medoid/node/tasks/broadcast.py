@@ -21,7 +21,7 @@ from medoid.net.wire import Bytes, WithBulk
 from medoid.node.files import Files
 from medoid.node.tasks.cache import COPY, KEEP_SECONDS, Cache
 from medoid.node.tasks.encoded import Encoded
-from medoid.protocol.grid import Grid
+from medoid.protocol.grid import WIDE, Grid
 from medoid.protocol.outputs import KEEP, PIECE, Loan, Piece, Shared
 from medoid.rows.ipc import encode_table
 
@@ -111,6 +111,8 @@ class Broadcast:
         wanted = piece.table
         size = wanted.file.size if wanted.file else wanted.encoded.size if wanted.encoded else 0
         wait = _PATIENCE + size / _SLOW_RATE * (1 if piece.span else math.sqrt(boxes))
+        if boxes >= WIDE:  # it takes three hops, and hundreds that lost patience would swamp the origin
+            wait *= 3
         return await self._hedges.first_answer([*asks, partial(self._piece, piece)], wait, wanted.key)
 
     async def _ask(self, url: str, piece: Piece) -> Bytes:
