@@ -453,7 +453,7 @@ class Driver:
 
     def _forget(self, slot: Slot, attempt: Attempt) -> None:
         slot.attempts.remove(attempt)
-        self._queues.in_flight[attempt.node.box] -= 1
+        self._queues.ended_on(attempt.node.box)
 
     def _note_trouble(self, slot: Slot, reason: str, now: float) -> tuple[float, str]:
         task = slot.task

@@ -106,13 +106,7 @@ class Placement:
             self._relieve_slow_boxes(tasks, holders)
 
     def _level(self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]) -> None:
-        @cache
-        def by_box(names: tuple[str, ...]) -> dict[str, NodeInfo]:
-            nodes: dict[str, NodeInfo] = {}
-            for node in self.well(names):
-                nodes.setdefault(node.box, node)
-            return nodes
-
+        by_box = cache(self.well_by_box)
         able = [by_box(tuple(holders(task.partition or 0))) for task in tasks]
         speeds = {box: crews[0][0].cores / self.paces[box] for box, crews in self._crews.items()}
         boxes = level(list(map(tuple, able)), {box: speeds[box] for nodes in able for box in nodes})
@@ -233,6 +227,13 @@ class Placement:
 
     def well(self, names: Sequence[str]) -> list[NodeInfo]:
         return [node for name in names if (node := self._nodes.get(name)) and self._is_well(node)]
+
+    def well_by_box(self, names: Sequence[str]) -> dict[str, NodeInfo]:
+        """The first on each."""
+        nodes: dict[str, NodeInfo] = {}
+        for node in self.well(names):
+            nodes.setdefault(node.box, node)
+        return nodes
 
     def assign(self, task: Task, node: NodeInfo) -> None:
         self._loads[node.box] += _seconds(task) / node.cores

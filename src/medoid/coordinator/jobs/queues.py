@@ -1,19 +1,27 @@
 """Tasks that wait for room on a box. A box gets only a little more than it can run, so that the rest can
 still go elsewhere."""
 
+import heapq
 import itertools
+import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cache
 
-from medoid.coordinator.jobs.state import Slot, StageRun, State
+from medoid.coordinator.data.levelling import level
+from medoid.coordinator.jobs.state import Slot, State
 from medoid.protocol.nodes import NodeInfo
 
 _STEALING_DEPTH = 16  # of each queue's last tasks
 _LEVEL_EVERY = 0.25  # seconds
 _MANY_QUEUES = 100  # more are looked through only that often
-_MARGIN = 1.2  # tasks; with no more than one, a task could go back and forth
+_REST_FOR_A_TASK = 1e-4  # seconds more, as each takes some microseconds
+_SLACK = 0.05  # tasks for each box. With none, a few boxes could not fill their places
 _LONG = 0.25  # seconds of a task, for which a few spare ones hide the time that messages take
+
+Holders = Callable[[int], Sequence[str]]
+_Move = tuple[Slot, NodeInfo, NodeInfo]
+"""From the one to the other."""
 
 
 class Queues:
@@ -21,15 +29,24 @@ class Queues:
         self._queues = defaultdict[str, deque[tuple[Slot, NodeInfo]]](deque)
         self.in_flight = Counter[str]()
         """The job's attempts on each box."""
+        self._changed: dict[str, None] = {}
+        """The boxes that may have a task to start."""
         self._next_levelling = 0.0
 
     def add(self, slot: Slot, node: NodeInfo) -> None:
         queue = self._queues[node.box]
         queue.insert(0 if slot.tries else len(queue), (slot, node))
+        self._changed[node.box] = None
+
+    def ended_on(self, box: str) -> None:
+        self.in_flight[box] -= 1
+        self._changed[box] = None
 
     def take(self) -> Iterator[tuple[Slot, NodeInfo]]:
         """Tasks for as long as their boxes have room. Those that the caller starts take room."""
-        for box, queue in list(self._queues.items()):
+        changed, self._changed = self._changed, {}
+        for box in changed:
+            queue = self._queues[box]
             while queue:
                 slot, node = queue[0]
                 if not slot.moved and self.in_flight[box] >= _room(slot, node):
@@ -40,49 +57,70 @@ class Queues:
             if not queue:
                 del self._queues[box]
 
-    def steal(self, holders: Callable[[int], Sequence[str]], now: float) -> Iterator[Slot]:
-        """Give tasks to other holders of their partitions, on boxes that have run out of work.
+    def steal(self, holders: Holders, now: float) -> Iterator[Slot]:
+        """Give tasks to other holders of their partitions."""
+        moves: list[_Move] = []
+        if now >= self._next_levelling:
+            queued = sum(map(len, self._queues.values()))
+            self._next_levelling = now + _LEVEL_EVERY + queued * _REST_FOR_A_TASK
+            moves = list(self._levelled(holders, now)) or list(self._to_idle_boxes(holders))
+        elif len(self._queues) <= _MANY_QUEUES:
+            moves = list(self._to_idle_boxes(holders))
+        for slot, node, thief in moves:
+            self._queues[node.box].remove((slot, node))
+            self._changed[node.box] = None
+            slot.stage.placement.assign(slot.task, thief)
+            slot.node = thief
+            yield slot
 
-        Among many boxes a slow one's neighbours may never do so. There it goes to whichever ends sooner.
-        """
-        taken, paces = Counter[str](), cache(StageRun.pace_of)
-        levels = now >= self._next_levelling
-        self._next_levelling = now + _LEVEL_EVERY if levels else self._next_levelling
+    def _to_idle_boxes(self, holders: Holders) -> Iterator[_Move]:
+        taken = Counter[str]()
 
         def is_idle(node: NodeInfo) -> bool:
             return node.box not in self._queues and self.in_flight[node.box] + taken[node.box] < node.cores
 
-        def end(stage: StageRun, node: NodeInfo, more: float = 0) -> float:
-            tasks = len(self._queues.get(node.box, ())) + self.in_flight[node.box] + taken[node.box] + more
-            return (tasks / node.cores - 0.5) * paces(stage)(node.box)  # those that run are half done
-
-        def thief_of(slot: Slot, own: NodeInfo, names: Sequence[str]) -> NodeInfo | None:
-            stage, others = slot.stage, slot.stage.placement.well(names)
-            if idle := next(filter(is_idle, others), None):
-                return idle
-            if not (levels and others and stage.placement.is_levelled):
-                return None
-            best = min(others, key=lambda node: end(stage, node, _MARGIN))
-            return best if end(stage, best, _MARGIN) < end(stage, own) else None
-
-        if not levels and len(self._queues) > _MANY_QUEUES:
-            return
         for queue in self._queues.values():
             refused = set[tuple[str, ...]]()
-            for slot, node in list(itertools.islice(reversed(queue), _STEALING_DEPTH)):
-                if slot.state is not State.QUEUED or slot.node is not node:
-                    queue.remove((slot, node))
-                elif slot.tries or slot.task.partition is None:
-                    continue
-                elif (names := tuple(holders(slot.task.partition))) not in refused:
-                    if thief := thief_of(slot, node, names):
-                        queue.remove((slot, node))
-                        slot.stage.placement.assign(slot.task, thief)
+            for slot, node in _movable(itertools.islice(reversed(queue), _STEALING_DEPTH)):
+                if (names := tuple(holders(slot.task.partition or 0))) not in refused:
+                    if thief := next(filter(is_idle, slot.stage.placement.well(names)), None):
                         taken[thief.box] += 1
-                        slot.node = thief
-                        yield slot
+                        yield slot, node, thief
                     else:
                         refused.add(names)
+
+    def _levelled(self, holders: Holders, now: float) -> Iterator[_Move]:
+        """Among many boxes, a slow one's neighbours have room only if they pass their own tasks on."""
+        queued = _movable(itertools.chain.from_iterable(self._queues.values()))
+        if not (queued and (stage := queued[0][0].stage).placement.is_levelled):
+            return
+
+        @cache
+        def by_box(own: str, names: tuple[str, ...]) -> dict[str, NodeInfo]:
+            return stage.placement.well_by_box((own, *names))
+
+        able = [by_box(node.name, tuple(holders(slot.task.partition or 0))) for slot, node in queued]
+        nodes, end = {box: node for each in able for box, node in each.items()}, stage.forecast(now)
+        # Each box is due as many as it would get if any could run any.
+        due, ends = Counter[str](), sorted((end(n, self.in_flight[box] + 1), box) for box, n in nodes.items())
+        for _ in range(math.ceil(len(queued) + _SLACK * len(nodes)) if nodes else 0):
+            due[box := ends[0][1]] += 1
+            heapq.heapreplace(ends, (end(nodes[box], self.in_flight[box] + due[box] + 1), box))
+        boxes = level([tuple(each) for each in able], due)
+        for (slot, node), others, chosen in zip(queued, able, boxes, strict=True):
+            if chosen and chosen != node.box:
+                yield slot, node, others[chosen]
+
+
+def _movable(entries: Iterable[tuple[Slot, NodeInfo]]) -> list[tuple[Slot, NodeInfo]]:
+    return list(
+        {
+            slot: node
+            for slot, node in entries
+            if slot.state is State.QUEUED and slot.node is node
+            if not slot.tries and slot.task.partition is not None
+        }.items()
+    )
 
 
 def _room(slot: Slot, node: NodeInfo) -> int:

@@ -156,16 +156,24 @@ class StageRun:
         )
 
     def paces(self) -> dict[str, float]:
-        """How many times slower than the usual box each slow one was. CPU time leaves out other jobs."""
+        """How many times slower than the usual box each one was. CPU time leaves out other jobs."""
         means = {box: statistics.fmean(each) for box, each in self.cpu_seconds.items()}
         usual = statistics.median(means.values() or [0])
-        return {box: mean / usual for box, mean in means.items() if mean > usual >= _TELLING}
+        return {box: mean / usual for box, mean in means.items() if mean and usual >= _TELLING}
 
-    def pace_of(self) -> Callable[[str], float]:
-        """The same for any box, fast ones too, as far as is known while the stage runs."""
+    def forecast(self, now: float) -> Callable[[NodeInfo, float], float]:
+        """When a node's box would end so many tasks, counting those that run. A usual task takes 1."""
         means = {box: sum(each) / len(each) for box, each in self.cpu_seconds.items()}
         usual, before = statistics.median(means.values() or [0]), self.placement.paces
-        return lambda box: means[box] / usual if box in means and usual >= _TELLING else before[box]
+
+        def end(node: NodeInfo, tasks: float) -> float:
+            if usual < _TELLING or not (mean := means.get(node.box)):
+                return (tasks / node.cores - 0.5) * before[node.box]
+            # One of those that run began at its last answer, and the others are half done.
+            done = min((now - self.last_answers.get(node.box, now)) * node.cores / mean, 1)
+            return (tasks - done - (node.cores - 1) / 2) / node.cores * mean / usual
+
+        return end
 
     def usual_duration(self) -> float | None:
         """How long its tasks take, once half of them have shown it."""
