@@ -19,6 +19,7 @@ from medoid.net.server import serve
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
+from medoid.node.lots import Lots
 from medoid.node.recounts import Recounts
 from medoid.node.segments import Segments, can_hold
 from medoid.node.shares import Shares
@@ -53,12 +54,15 @@ class Files:
         self._inventories: dict[str, frozenset[str]] = {}
 
     def add_routes(self, app: web.Application) -> None:
-        segments = Segments(self._shelf, self._board)
+        segments, lots = Segments(self._shelf, self._board), Lots(self._shelf, self._board)
         serve(app, calls.PUT, self._shelf.put, if_large=self._shelf.receive)
         serve(app, calls.SPREAD, self._shelf.spread)
         serve(app, calls.TAKE_IN, self._take_in)
         serve(app, calls.READ, self._read)
         serve(app, calls.SLICES, self._slices)
+        serve(app, calls.GATHER, lots.gather)
+        serve(app, calls.READ_LOT, lots.read)
+        serve(app, calls.DROP_LOT, lots.drop)
         serve(app, calls.LOOK_UP, segments.look_up)
         serve(app, calls.READ_PART, self._read_part)
         serve(app, calls.COPY, self._copy)

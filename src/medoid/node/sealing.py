@@ -3,14 +3,15 @@
 from collections import Counter
 
 import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 
+from medoid.net.loops import all_of
+from medoid.node.lots import Pieces, pull, pull_lot
 from medoid.node.reading import Reading
 from medoid.node.rewriting import Rewriting
 from medoid.node.shelf import Shelf
-from medoid.protocol.fetching import cut, fetch_many, fetch_slices
-from medoid.protocol.files import Built, FileRef, Piece, Seal
+from medoid.protocol.fetching import cut, fetch_many
+from medoid.protocol.files import Built, Piece, Seal
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span
@@ -32,16 +33,11 @@ class Sealing:
 
     async def versions(self, span: Span) -> Ragged | None:
         """Of a part of the order's span. Each is asked for once."""
-        order, pulled = self._order, await self._pull(span)
+        order, (pulled, relayed) = self._order, await self._pull(span)
         older = Piece(tuple(order.segments), span)
 
         def apply() -> writes.Applied | None:
-            own = [
-                (span.cut(rows), each.order, each.origin)
-                for each in order.batches
-                if (rows := pulled[each.file])
-            ]
-            tables = writes.label([piece for piece in own if piece[0].num_rows], bool(order.schema.dim))
+            tables = writes.label(pulled, bool(order.schema.dim)) + relayed
             inline = (Ragged.unfolded(decode_table(each)) for each in self._inline)
             if not (tables := tables + [rows for each in inline if (rows := each[span.rows_of(each.full)])]):
                 return None
@@ -55,6 +51,7 @@ class Sealing:
             self._count(applied)
             new += [applied.versions] if applied.versions else []
         pulled.clear()
+        relayed.clear()
         versions = new[0] if new else None
         if order.fold and (new or span != order.span):  # with no writes at all, nothing need be folded
             folded = order.segments[-order.fold :]
@@ -73,18 +70,18 @@ class Sealing:
             **{name: getattr(old, name) + getattr(more, name) for name in _SUMMED},
         )
 
-    async def _pull(self, span: Span) -> dict[FileRef, pa.Table | None]:
-        """At least the span's rows of each bulk batch."""
-        order, peers = self._order, self._shelf.peers
-        ranged: dict[FileRef, tuple[Span, ...]] = {
-            each.file: (span,) for each in order.batches if each.is_ranged
-        }
-        slices = await fetch_slices(peers, ranged, None, order.size, are_batches=True)
-        found = {file: rows.lent(slice(None)).full for file, rows in zip(ranged, slices, strict=True)}
+    async def _pull(self, span: Span) -> tuple[Pieces, list[Ragged]]:
+        """The span's rows of the bulk batches: from their holders, and from the lots."""
+        order, shelf = self._order, self._shelf
+        has_vectors = bool(order.schema.dim)
+        lots = await all_of(pull_lot(shelf, lot, span, order.size, has_vectors) for lot in order.lots)
+        pieces = await pull(shelf, [each for each in order.batches if each.is_ranged], span, order.size)
         others = [each for each in order.batches if not each.is_ranged]
         for splits in {each.splits_since for each in others}:
-            files = [each.file for each in others if each.splits_since == splits]
+            alike = [each for each in others if each.splits_since == splits]
             sections = batch.sections_for(order.span.first >> splits, order.span.stop - 1 >> splits)
-            pieces = await fetch_many(peers, files, sections, order.size)
-            found.update(zip(files, map(batch.read_piece, pieces), strict=True))
-        return found
+            found = await fetch_many(shelf.peers, [each.file for each in alike], sections, order.size)
+            for each, rows in zip(alike, map(batch.read_piece, found), strict=True):
+                if rows and (own := span.cut(rows)):
+                    pieces.append((own, each.order, each.origin))
+        return pieces, [rows for lot in lots for rows in lot]

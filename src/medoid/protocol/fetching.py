@@ -72,16 +72,20 @@ async def by_holder(
     ask: Callable[[str, list[int]], Awaitable[dict[int, T]]],
     size: float,
     what: Callable[[int], str],
+    turn: int | None = None,
 ) -> dict[int, T]:
-    """Ask about numbered things, about `size` bytes in all, with one `ask(url, numbers)` for each node."""
+    """Ask about numbered things, about `size` bytes in all, with one `ask(url, numbers)` for each node.
+
+    `turn` says which of the holders that work is asked first. By default it is drawn.
+    """
     groups: defaultdict[str, list[int]] = defaultdict(list)
-    turn = random.randrange(6)  # things with the same holders go to the same one of them
+    drawn = random.randrange(6)  # things with the same holders go to the same one of them
 
     @cache
     def chosen(urls: tuple[str, ...]) -> str:
         best = min(map(peers.rank, urls), default=None)
-        up = sorted(url for url in urls if peers.rank(url) == best)
-        return up[turn % len(up)]
+        up = [url for url in urls if peers.rank(url) == best]
+        return sorted(up)[drawn % len(up)] if turn is None else up[turn % len(up)]
 
     for number, urls in holders.items():
         if not urls:
@@ -105,12 +109,13 @@ async def _from_each(
     files: Sequence[FileRef],
     ask: Callable[[str, list[FileRef]], Awaitable[list[T]]],
     size: float,
+    turn: int | None = None,
 ) -> list[T]:
     async def ask_for(url: str, numbers: list[int]) -> dict[int, T]:
         return dict(zip(numbers, await ask(url, [files[at] for at in numbers]), strict=True))
 
     holders = {at: file.urls for at, file in enumerate(files)}
-    found = await by_holder(peers, holders, ask_for, size, lambda at: f"file {files[at].name}")
+    found = await by_holder(peers, holders, ask_for, size, lambda at: f"file {files[at].name}", turn)
     return [found[at] for at in holders]
 
 
@@ -127,6 +132,7 @@ async def fetch_slices(
     columns: list[str] | None,
     size: float,
     are_batches: bool = False,
+    turn: int | None = None,
 ) -> list[SortedRows]:
     """Likewise, at least the given spans of each file."""
 
@@ -144,7 +150,7 @@ async def fetch_slices(
             ]
         return [SortedRows(Ragged.unfolded(decode_table(each))) for each in cut(bulk, sizes)]
 
-    return await _from_each(peers, list(wanted), ask, size)
+    return await _from_each(peers, list(wanted), ask, size, turn)
 
 
 async def ask_holders(

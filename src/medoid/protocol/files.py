@@ -197,6 +197,24 @@ class BulkBatch(msgspec.Struct, frozen=True, array_like=True):
     """It is one table. Otherwise it has a section for each partition."""
 
 
+class Gather(msgspec.Struct, frozen=True):
+    """Pull a span of some ranged batches, about `size` bytes, and keep it in memory as a lot."""
+
+    name: str
+    batches: list[BulkBatch]
+    span: Span
+    size: int
+
+
+class Lot(msgspec.Struct, frozen=True, array_like=True):
+    """Rows that a node has gathered."""
+
+    url: str
+    name: str
+    batches: list[BulkBatch] = []
+    """In case that node fails. A first attempt is not told, or every order would list every batch."""
+
+
 class Seal(msgspec.Struct, frozen=True, kw_only=True):
     """Make one tablet's segment for an epoch. The bulk holds its writes from the small batches."""
 
@@ -206,6 +224,8 @@ class Seal(msgspec.Struct, frozen=True, kw_only=True):
     epoch: int
     schema: Schema
     batches: list[BulkBatch]
+    lots: list[Lot] = []
+    """They have the tablet's rows of further bulk batches."""
     size: int
     """About how many bytes of the bulk batches are this tablet's."""
     rows: int = 0
@@ -318,6 +338,10 @@ SPREAD = Rpc("spread", Spread, list[str])
 TAKE_IN: Rpc[TakeIn, Taken | None] = Rpc("take-in", TakeIn, Taken | None)  # type: ignore[arg-type]
 READ = Rpc("read", Read, list[list[int]])
 SLICES = Rpc("slices", Slices, list[int])
+GATHER = Rpc("gather-lot", Gather, type(None))
+READ_LOT = Rpc("read-lot", tuple[str, Span, bool], list[int])
+"""`writes.label` of a span of the lot with this name. The reply has the sizes of the tables in its bulk."""
+DROP_LOT = Rpc("drop-lot", str, type(None))
 LOOK_UP = Rpc("look-up", LookUp, type(None))
 READ_PART = Rpc("read-part", ReadPart, type(None))
 COPY = Rpc("copy", Copy, type(None))

@@ -1,6 +1,8 @@
 """The second step of a write: the waiting batches become a segment of each tablet, or of the tail."""
 
 import asyncio
+import logging
+import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cache, partial
@@ -17,6 +19,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data import tail
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.relays import Pulls, Relays, bands_of
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.search import by_tablet
 from medoid.coordinator.data.splits import Splits
@@ -26,7 +29,7 @@ from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of, breathing
 from medoid.protocol.fetching import fetch_many, lay_out
-from medoid.protocol.files import SEAL_SPAN, Built, BulkBatch, Seal, Target
+from medoid.protocol.files import SEAL_SPAN, Built, BulkBatch, Lot, Seal, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span
@@ -36,7 +39,11 @@ from medoid.storage import writes
 from medoid.storage.batch import read_piece
 from medoid.storage.container import Bytes
 
+log = logging.getLogger(__name__)
+
 _LEAST_KEY_BYTES = 16  # of a row in a batch
+_RESTS = 1, 3  # seconds, before one of many tablets is tried again
+_WORTH_LOGGING = 1 << 30
 
 
 class _Sealed(NamedTuple):
@@ -56,6 +63,7 @@ class Epochs:
         self._context = context
         self._peers = context.peers
         self._splits = Splits(context, replicas)
+        self._relays = Relays(context)
         self._clock = clock
         self._replicas = replicas
         self._layouts = layouts
@@ -83,7 +91,11 @@ class Epochs:
             tablets = first_tablets(collection.partitions, is_known_finished(self._context))
             start = await homed(self._replicas, collection.uid, tablets)
         async with self._clock.stamp() as stamp:
+            began, size = time.monotonic(), sum(batch.record.file.size for batch in batches)
             sealed = await self._build(collection, head, start, batches, stamp, is_purge)
+            if size > _WORTH_LOGGING:
+                figures = len(batches), size / 1e9, time.monotonic() - began
+                log.info("%s: %d batches, %.1f GB, were sealed in %.1f s", collection.name, *figures)
             built = sealed.apply(start)
             split = built and await self._splits.plan(collection, built, head.epoch + 1)
 
@@ -139,7 +151,11 @@ class Epochs:
         bulk_size = sum(each.file.size << (0 if each.is_ranged else each.splits_since) for each in bulk)
         bulk_rows = sum(_most_rows(batch.record, collection.schema) for batch in pulled)
 
-        async def build(tablet: Tablet, rows: list[Ragged], known: Bytes | None = None) -> _Sealed:
+        ordered = set[Span]()
+
+        async def build(
+            tablet: Tablet, rows: list[Ragged], known: Bytes | None = None, pulls: Pulls | None = None
+        ) -> _Sealed:
             """The tail has `known` keys, and folds all the segments that it is given."""
             tables, share = (
                 [encode_table(each.folded()) for each in rows],
@@ -150,12 +166,16 @@ class Epochs:
             folded = tablet.segments[len(tablet.segments) - fold :]
 
             def order(name: str, targets: list[Target]) -> Seal:
+                direct, lots = pulls or (bulk, [])
+                lots = lots if tablet.span in ordered else [Lot(lot.url, lot.name) for lot in lots]
+                ordered.add(tablet.span)
                 return Seal(
                     partition=tablet.span.first,
                     span=tablet.span,
                     epoch=epoch,
                     schema=collection.schema,
-                    batches=bulk,
+                    batches=direct,
+                    lots=lots,
                     size=int(share * bulk_size),
                     rows=int(share * bulk_rows) + sum(map(len, rows)),
                     inline=[len(table) for table in tables],
@@ -189,12 +209,32 @@ class Epochs:
         for rows, own in zip(inline, hashes, strict=True):
             async for at, part in breathing(by_tablet(layout, own).items()):
                 parts.setdefault(at, []).append(rows[part])
-        # The tablet that failed last time goes first, or every attempt would fill the disks in vain.
         sealed: dict[Span, _Sealed] = {}
-        for is_first in True, False:
-            turn = [at for at in parts if (layout.tablets[at].span == failed) == is_first]
-            done = await all_of(build(layout.tablets[at], parts[at]) for at in turn)
-            sealed.update(zip((layout.tablets[at].span for at in turn), done, strict=True))
+
+        async def seal_tablet(at: int, pulls: Pulls | None = None) -> None:
+            sealed[layout.tablets[at].span] = await build(layout.tablets[at], parts[at], pulls=pulls)
+
+        async def seal_patiently(at: int, pulls: Pulls) -> None:
+            """Its failure would waste the work of hundreds."""
+            for rest in _RESTS:
+                try:
+                    return await seal_tablet(at, pulls)
+                except Unavailable as error:
+                    log.warning("%s: %s", collection.name, error)
+                    await asyncio.sleep(rest)
+            await seal_tablet(at, pulls)
+
+        async def seal_band(band: list[int]) -> None:
+            async with self._relays.gathered(layout, band, bulk) as pulls:
+                await all_of(seal_patiently(at, pulls) for at in band if at not in first)
+
+        # The tablet that failed last time goes first, or every attempt would fill the disks in vain.
+        await all_of(map(seal_tablet, first := [at for at in parts if layout.tablets[at].span == failed]))
+        if any(each.is_ranged for each in bulk) and len(bands := bands_of(layout)) > 1:
+            await all_of(map(seal_band, bands))
+        else:
+            await all_of(seal_tablet(at) for at in parts if at not in first)
+        self._failed.pop(collection.uid, None)
         return _Outcome([each.built for each in sealed.values()], partial(_with_segments, sealed, epoch))
 
     async def _read(self, collection: Collection, batches: Sequence[Stored[Batch]]) -> list[Ragged]:
