@@ -20,10 +20,17 @@ _SMALL_BYTES = 64 << 20  # of small batches in one epoch, which pass through the
 _EPOCH_BATCHES = 2000
 _PARTS_IN_MEMORY = 16  # a seal holds its part six times, and leaves most of the memory to others
 _EPOCHS_BEHIND = 3
+MOST_UNSEALED = (_EPOCHS_BEHIND - 1) * _EPOCH_BATCHES
+"""Batches of one import, which leaves room for other writes."""
 _SEAL_AFTER = 5
 _ALWAYS_ROOM = 1 << 20  # a write this small is not held up by an import's bytes
 _LONGEST_WAIT = 3.0
 _ALWAYS_NOTED = 4 << 10
+
+
+def stored_twice(total: int, nodes: int, least: int = _LEAST_EPOCH) -> float:
+    """How many of a collection's bytes may be on the disks both as batches and as segments."""
+    return max(_STORED_TWICE * total, least, _BYTES_A_PARTITION * nodes)
 
 
 def _fullness(partitions: int, nodes: int, count: int, small: int, bulk: int) -> float:
@@ -42,9 +49,7 @@ def next_epoch(
     """
     sizes, part = {False: 0, True: 0}, 0
     largest = min(memory / _PARTS_IN_MEMORY or USUAL_SIZE, USUAL_SIZE)
-    twice_at_most = max(
-        _STORED_TWICE * (stored + sum(each.record.file.size for each in waiting)), _LEAST_EPOCH
-    )
+    twice_at_most = stored_twice(stored + sum(each.record.file.size for each in waiting), nodes)
     for count, batch in enumerate(waiting, 1):
         partitions = collection.partitions_of(batch.record)
         part += batch.record.file.size // max(min(partitions, nodes), 1)  # about a tablet's

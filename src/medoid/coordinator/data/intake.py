@@ -234,7 +234,7 @@ class Intake:
         raise Unavailable(f"the write was not made: {self._mismatch(expected, stored, stamp)}")
 
     async def _from_node(self, rows: ByNode, shape: Shape, stamp: int) -> tuple[Taken | None, str]:
-        targets = self._replicas.targets([rows.node])
+        targets = await self._replicas.targets_beside(rows.node)
         taken, name = await rows.ask(BatchOrder(shape, self._clock.new_name("batch"), stamp, targets))
         if taken:
             file = File(taken.name, taken.size, taken.digest, taken.holders)

@@ -123,12 +123,19 @@ class Quota:
 
     async def _reserve(self, team: str, sizes: dict[str, int]) -> None:
         asked = self._checked(team, sizes)
-        if any(self._untold[key] + size > self._part * self._bound(*key) for key, size in asked.items()):
+
+        def must_tell() -> bool:
+            return any(
+                self._untold[key] + size > self._part * self._bound(*key) for key, size in asked.items()
+            )
+
+        if is_told := must_tell():
             async with self._telling:
-                # In a task of its own, since it is no write of the request that may be fenced.
-                await asyncio.create_task(self._exchange(self._checked(team, sizes)))
+                if is_told := must_tell():  # or a thousand parts would each make a trip, one after another
+                    # In a task of its own, since it is no write of the request that may be fenced.
+                    await asyncio.create_task(self._exchange(self._checked(team, sizes)))
                 self._checked(team, sizes)
-        else:
+        if not is_told:
             self._untold += asked
         self._under_way += asked
         self._held.update(asked)

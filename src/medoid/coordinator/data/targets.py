@@ -82,6 +82,14 @@ class Chooser:
                 break
         return working + others + _by_turns(failing)[:count]
 
+    async def targets_beside(self, name: str) -> list[Target]:
+        """For a file that this node writes: any of its machine's triples, which keeps all disks even."""
+        await self._await_triples()
+        placed = self._placed
+        if not placed.triples_of.get(placed.machine_of.get(name, "")):
+            return self.targets([name])
+        return self.targets(list(dict.fromkeys([name, *placed.homes_near([name], random.getrandbits(32))])))
+
     async def _await_triples(self) -> None:
         """Mending takes a moment on many machines, and for a write the last triples will do meanwhile."""
         if len(self._placed.triples) <= _TRIPLES_TRIED:

@@ -50,9 +50,9 @@ class Feeds:
         self._run, self._data, self._info = run, run.data, run.info
         self._stored, self._files, self._part_bytes, self._reach = stored, files, part_bytes, reach
         total = sum(_size(files, shard) for shard in files.shards)
-        self._waves = Waves(partial(run.data.sealer.seal, stored.record), total, part_bytes)
         self._landed = defaultdict[int, dict[int, Receipt]](dict)
         self._names = {node.url: node.name for node in run.data.context.members.nodes.values()}
+        self._waves = Waves(partial(run.data.sealer.seal, stored.record), total, part_bytes, len(self._names))
 
     async def write_all(self) -> None:
         info, under = self._info, f"{self._stored.record.uid}/{self._info.import_id}/"

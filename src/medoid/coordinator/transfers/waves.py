@@ -4,18 +4,21 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
 
+from medoid.coordinator.data.backlog import MOST_UNSEALED, stored_twice
 from medoid.errors import Unavailable
 
-_SHARE = 0.3
 _LEAST = 128 << 20
 _LEAST_PARTS = 4
 _SEALS = 10
 
 
 class Waves:
-    def __init__(self, seal: Callable[[], Awaitable[object]], total_bytes: int, part_bytes: int) -> None:
+    def __init__(
+        self, seal: Callable[[], Awaitable[object]], total_bytes: int, part_bytes: int, nodes: int
+    ) -> None:
         self._seal = seal
-        parts = max(int(max(_SHARE * total_bytes, _LEAST) / part_bytes), _LEAST_PARTS)
+        parts = int(stored_twice(total_bytes, nodes, _LEAST) / part_bytes)
+        parts = min(max(parts, _LEAST_PARTS), MOST_UNSEALED)
         self._room = asyncio.Semaphore(parts)
         self._wave = parts // 2  # so that one is read while the last is sealed
         self._written = 0

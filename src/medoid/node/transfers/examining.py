@@ -23,7 +23,7 @@ from medoid.readers.reader import Reader
 from medoid.readers.source import AllKnown, examine
 from medoid.rows.vector_columns import NoVectors
 
-_THREADS = 16
+_THREADS = 64  # they mostly wait for servers, each of which may be slow to answer at first
 _MOST_A_CALL = 32
 _CALLS_A_PLACE = 2
 _MEMORY = 64 << 20
