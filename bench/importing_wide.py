@@ -29,20 +29,21 @@ from medoid.cli.status import look
 from medoid.net.loops import all_of, running
 from medoid.net.peers import Peers
 from medoid.net.security import load_security
-from medoid.net.server import make_app, run_until_signalled, serve
+from medoid.net.server import make_app, run_until_signalled, serve, serve_line
 from medoid.net.wire import WithBulk
+from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.crew import Crew
 from medoid.node.joining import _join
-from medoid.node.transfers.examining import _examine
-from medoid.pool import Pool
+from medoid.node.transfers.examining import Examiner
+from medoid.node.transfers.worker import Worker
 from medoid.protocol import files as calls
 from medoid.protocol.copies import copies_of
 from medoid.protocol.crews import ASK_CREW
 from medoid.protocol.fetching import lay_out
 from medoid.protocol.release import WHICH_RELEASE, tell_release
+from medoid.protocol.tasks import LINE
 from medoid.readers import orders
-from medoid.readers.confinement import Confinement
 from medoid.rows.digest import Tally
 from medoid.storage.container import Container
 from medoid.storage.preparing import Prepared
@@ -71,10 +72,19 @@ class StandIn:
         handlers |= {orders.EXAMINE: self.examine, orders.READ_PART: self.read_part}
         if hasattr(calls, "GATHER"):
             handlers |= {calls.GATHER: self.gather, calls.DROP_LOT: self.drop}
+        if self.config.name == "m0":
+            board = Board(self.config.box_dir, self.config.cores, self.config.memory)
+            StandIn.examiner = Examiner(peers, Worker(self.config, board))
+            handlers[orders.ASK] = self.examiner.answer
         for rpc, handler in handlers.items():
             serve(app, rpc, handler)
+        serve_line(app, LINE, self.listen)
         app.on_response_prepare.append(self.count)
         await run_until_signalled(app, listener)
+
+    async def listen(self, line) -> None:
+        async for _ in line:
+            pass
 
     async def count(self, request, _) -> None:
         totals[f"calls of {request.path.rpartition('/')[2]}"] += 1
@@ -114,7 +124,7 @@ class StandIn:
             self.files.pop(name, None)
 
     async def examine(self, order: orders.Examine, _) -> orders.Examined:
-        files = (await asyncio.to_thread(_examine, order, Pool(1), Confinement(order.reach, 1 << 30))).new
+        files = (await self.examiner.examine(replace(order, helpers={fleet["m0"].config.url: 1}), _)).new
         files.shards[0].vectors.facts.rows = ROWS_A_FILE
         shards = files.shards * (self.options.points // ROWS_A_FILE)
         recipe = replace(files.recipe, rows=len(shards) * ROWS_A_FILE)

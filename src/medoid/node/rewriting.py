@@ -1,8 +1,10 @@
 """Making a segment that is too large for the box: a range of hashes at a time."""
 
 import contextlib
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
+from medoid.node.box.board import Board
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Built, FileRef, Piece
@@ -16,6 +18,23 @@ Make = Callable[[Span], Awaitable[Ragged | None]]
 """Gives a new segment's versions in a span."""
 Rewrite = Callable[[list[Ragged]], Ragged]
 """From the inputs' versions of some IDs, oldest first, a copy of those to keep."""
+
+_BESIDE_JOBS = 40e6  # bytes of drafts a second, which takes about a tenth of a core
+_BETWEEN_STAGES = 5.0  # seconds for which a job may leave a box idle
+
+
+def yielding_to_jobs(board: Board) -> Callable[[int], None]:
+    """A pace for drafts. A job waits for its slowest box, so a merge must not take half of one."""
+    slow_until = 0.0
+
+    def pace(size: int) -> None:
+        nonlocal slow_until
+        if board.is_full():
+            slow_until = time.monotonic() + _BETWEEN_STAGES
+        if time.monotonic() < slow_until:
+            time.sleep(size / _BESIDE_JOBS)
+
+    return pace
 
 
 class Rewriting:
@@ -42,11 +61,17 @@ class Rewriting:
 
 @contextlib.asynccontextmanager
 async def in_pieces(
-    shelf: Shelf, spans: Sequence[Span], make: Make
+    shelf: Shelf, spans: Sequence[Span], make: Make, pace: Callable[[int], None] | None = None
 ) -> AsyncIterator[tuple[Built, memoryview | Draft]]:
     """The new file, for the length of the block."""
-    with await shelf.work(shelf.disk.draft) as output:
-        with contextlib.closing(await shelf.work(SegmentWriter, shelf.disk.draft)) as writer:
+
+    def new_draft() -> Draft:
+        draft = shelf.disk.draft()
+        draft.pace = pace or draft.pace
+        return draft
+
+    with await shelf.work(new_draft) as output:
+        with contextlib.closing(await shelf.work(SegmentWriter, new_draft)) as writer:
             for span in spans:
                 if versions := await make(span):
                     await shelf.work(writer.add, versions)

@@ -97,9 +97,10 @@ class Segments:
             async with self._board.room(_COPIES_IN_MEMORY * size + more_memory, quick):
                 return await self._write(order, *await self._shelf.work(_pack, await make(span)))
         piece = max(self._board.most_for_files() // _PIECES_IN_MEMORY, _LEAST_PIECE)
+        pace = yielding_to_jobs(self._board) if isinstance(order, Compact) else None
         async with (
             self._board.room(_COPIES_IN_MEMORY * piece, quick),
-            in_pieces(self._shelf, span.in_parts(1 + size // piece), make) as made,
+            in_pieces(self._shelf, span.in_parts(1 + size // piece), make, pace) as made,
         ):
             return await self._write(order, *made)
 

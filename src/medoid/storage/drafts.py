@@ -43,6 +43,8 @@ class Draft:
         self._writing = writing
         self._size = 0
         self._written = xxh3_64()
+        self.pace: Callable[[int], None] = lambda _: None
+        """It hears of the bytes of each read and write, and may rest."""
 
     def __enter__(self) -> Self:
         return self
@@ -59,6 +61,7 @@ class Draft:
 
     def append(self, data: Bytes) -> None:
         rest = memoryview(data).cast("B")
+        self.pace(len(rest))
         self._written.update(rest)
         with self._writing(self._size + len(rest)):
             while rest:
@@ -66,6 +69,7 @@ class Draft:
                 rest, self._size = rest[count:], self._size + count
 
     def read(self, offset: int, size: int) -> memoryview:
+        self.pace(size)
         try:
             return memoryview(os.pread(self.descriptor, size, offset))
         except OSError as error:
