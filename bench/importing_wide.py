@@ -65,13 +65,15 @@ class StandIn:
         self.sources, self.most_stored = set[str](), 0
 
     async def run(self, peers: Peers, listener: socket.socket) -> None:
-        app, crew = make_app(self.config.security, self.config.name), Crew(self.config.url, peers, self.list)
-        handlers = {ASK_CREW: crew.answer, WHICH_RELEASE: tell_release, calls.INVENTORY: self.list}
+        app, crew = (
+            make_app(self.config.security, self.config.name),
+            Crew(self.config.url, peers, self.inventory),
+        )
+        handlers = {ASK_CREW: crew.answer, WHICH_RELEASE: tell_release, calls.INVENTORY: self.inventory}
         handlers |= {calls.PUT: self.put, calls.SPREAD: self.spread, calls.READ: self.read}
         handlers |= {calls.REMOVE: self.remove, calls.SEAL_SPAN: self.seal, calls.COMPACT_SPAN: self.merge}
         handlers |= {orders.EXAMINE: self.examine, orders.READ_PART: self.read_part}
-        if hasattr(calls, "GATHER"):
-            handlers |= {calls.GATHER: self.gather, calls.DROP_LOT: self.drop}
+        handlers |= {calls.GATHER: self.gather, calls.DROP_LOT: self.drop}
         if self.config.name == "m0":
             board = Board(self.config.box_dir, self.config.cores, self.config.memory)
             StandIn.examiner = Examiner(peers, Worker(self.config, board))
@@ -95,7 +97,7 @@ class StandIn:
             await asyncio.sleep(seconds / self.options.speed)
         totals["seconds of work"] += seconds / self.options.speed
 
-    async def list(self, *_) -> calls.Inventory:
+    async def inventory(self, *_) -> calls.Inventory:
         space = calls.Space(0, int(self.options.disk * 1e9) - sum(map(len, self.files.values())))
         nothing = {"removed": [], "damaged": [], "full": False}
         return calls.Inventory(version="", whole=True, added=list(self.files), space=space, **nothing)
@@ -143,7 +145,7 @@ class StandIn:
             part, taken=calls.Taken(made, batch.name, size, "0" * 32, await self.write(batch, size))
         )
 
-    def pull(self, batches: "list[calls.BulkBatch]") -> float:
+    def pull(self, batches: list[calls.BulkBatch]) -> float:
         self.sources.update(each.file.urls[0] for each in batches)
         totals["slices"] += len(batches)
         return SLICE * len(batches)
@@ -155,7 +157,7 @@ class StandIn:
         pass
 
     async def seal(self, order: calls.Seal, _) -> calls.Built:
-        self.sources.update(lot.url for lot in getattr(order, "lots", ()))
+        self.sources.update(lot.url for lot in order.lots)
         await self.work(SEAL * order.size + self.pull(order.batches))
         totals["epochs"] = max(totals["epochs"], order.epoch)
         each, width = order.size // (self.vector + IN_BATCH) // order.span.width, order.span.width
@@ -229,10 +231,7 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, local_cluster(3, "--tls", "--coordinators", "3"):
         write_file(Path(folder), Corpus(1000, options.dim, dtype="float16"), 0, 1000)
-        try:
-            uvloop.run(simulate(folder, options))
-        finally:
-            os.system("cat $MEDOID_DIR/logs/coord* | cut -c1-220 | tail -20")
+        uvloop.run(simulate(folder, options))
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ from medoid.net.server import HELD_WHOLE
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
 from medoid.node.reading import Reading, from_keys
-from medoid.node.rewriting import Make, Rewrite, Rewriting, in_pieces
+from medoid.node.rewriting import Make, Rewrite, Rewriting, in_pieces, yielding_to_jobs
 from medoid.node.sealing import Sealing
 from medoid.node.shelf import Shelf
 from medoid.protocol.copies import COPIES

@@ -1,6 +1,7 @@
 """Having the nodes write every part of an import. A *feed* is a run of shards, which one node reads."""
 
 import asyncio
+import contextlib
 import secrets
 from collections import defaultdict
 from collections.abc import Iterator
@@ -27,6 +28,7 @@ from medoid.readers.orders import READ_PART, Input, Part, ReadPart
 _LEAST_PART, _MOST_PART = 16 << 20, 128 << 20
 _PARTS_IN_MEMORY = 24
 _LONGEST = 3600.0
+_COMMITS_AT_ONCE = 16  # each more would need connections of its own to etcd
 
 
 def part_bytes_for(files: Input, memory: int) -> int:
@@ -50,6 +52,7 @@ class Feeds:
         self._run, self._data, self._info = run, run.data, run.info
         self._stored, self._files, self._part_bytes, self._reach = stored, files, part_bytes, reach
         total = sum(_size(files, shard) for shard in files.shards)
+        self._commits, self._gate = asyncio.Semaphore(_COMMITS_AT_ONCE), asyncio.Lock()
         self._landed = defaultdict[int, dict[int, Receipt]](dict)
         self._names = {node.url: node.name for node in run.data.context.members.nodes.values()}
         self._waves = Waves(partial(run.data.sealer.seal, stored.record), total, part_bytes, len(self._names))
@@ -111,12 +114,16 @@ class Feeds:
             return part
 
         async def ask(batch: BatchOrder) -> tuple[Taken | None, str]:
+            await committing.aclose()
+            async with self._gate:  # one start for each turn of the event loop, which also keeps the lease
+                await asyncio.sleep(0)
             parts.append(part := await call(replace(order, batch=batch)))
+            await committing.enter_async_context(self._commits)
             return part.taken, part.name
 
         write = Write(import_id=self._info.import_id, part=feed * PARTS_A_FEED + order.number)
         size = min(order.part_bytes, sum(_size(self._files, shard) for shard in order.shards))
-        async with self._waves.part():
+        async with self._waves.part(), contextlib.AsyncExitStack() as committing:
             recent = self._data.collections.recent.get(self._stored.key, self._stored)
             stored = recent if recent.record.uid == self._stored.record.uid else self._stored
             with self._run.fenced():
