@@ -6,6 +6,7 @@ import logging
 import random
 import secrets
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import numpy.ma
@@ -51,6 +52,8 @@ class Files:
         self._disk = self._shelf.disk
         self._folder = config.data_dir
         self._next_rescan = 0.0
+        # A survey that queued behind seals and merges would take a busy node for a dead one.
+        self._lookers = ThreadPoolExecutor(_REMEMBERED, "inventory")
         self._inventories: dict[str, frozenset[str]] = {}
 
     def add_routes(self, app: web.Application) -> None:
@@ -197,7 +200,7 @@ class Files:
             )
 
         try:
-            names, inventory = await self._shelf.work(look)
+            names, inventory = await asyncio.get_running_loop().run_in_executor(self._lookers, look)
         except OSError as error:
             raise Unavailable(f"its files cannot be listed: {error.strerror}") from None
         self._inventories[inventory.version] = names
