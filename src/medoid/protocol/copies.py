@@ -17,7 +17,7 @@ QUORUM = 2
 MOST_COPIES = 5
 """Of the small files that a whole collection or snapshot hangs on."""
 _VITAL_KINDS = "layout", "manifest"
-_SMALL = 1 << 20
+_SMALL, _LARGE = 1 << 20, 4 << 20
 _SPARE_AFTER = 0.2  # seconds beyond a copy's usual time
 _HUNG_AFTER = 4  # times the patience, beyond the same
 _LOOK_AGAIN = 0.1
@@ -95,7 +95,9 @@ class Copier:
     async def _finish(self, writing: "_Writing", size: int, began: float, usual: float) -> tuple[str, ...]:
         # A node that seems out of reach may be back, so even that gets the usual time.
         until = began + usual + (0 if size <= _SMALL else patience(0))
-        while writing.start_more(late_after=usual + _SPARE_AFTER, spares=math.inf):
+        # A spare for a large file adds to the load that has made its copy late, and repair must then move it.
+        late_after = usual + _SPARE_AFTER + max(patience(size) - patience(_LARGE), 0)
+        while writing.start_more(late_after, spares=math.inf):
             if any(map(self._works, writing.hopes(usual + _HUNG_AFTER * patience(size)))):
                 await writing.wait(_LOOK_AGAIN)
             elif (rest := until - time.monotonic()) > 0:
