@@ -59,8 +59,8 @@ class Remnants:
         stored: Stored[Purge],
         listing: Listing,
         holds: list[Held],
-        others: Sequence[str],
-        is_needed: bool,
+        others: Sequence[str] = (),
+        is_needed: bool = False,
     ) -> None:
         """`listing` was read after the purge's record, and `holds` after that.
 
