@@ -24,7 +24,7 @@ if TYPE_CHECKING:
     from medoid.client.client import Client
     from medoid.client.collection import Collection
     from medoid.client.job import Job
-    from medoid.client.local import Points, dedup, match, select
+    from medoid.client.local import Points, dedup, downsample, match, select
     from medoid.client.result import Result
     from medoid.client.verdicts import Verdicts
 
@@ -46,6 +46,7 @@ __all__ = [
     "Unavailable",
     "Verdicts",
     "dedup",
+    "downsample",
     "match",
     "select",
 ]
@@ -59,6 +60,7 @@ _LAZY = {
     "Result": "result",
     "Verdicts": "verdicts",
     "dedup": "local",
+    "downsample": "local",
     "match": "local",
     "select": "local",
 }

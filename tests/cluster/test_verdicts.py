@@ -1,4 +1,4 @@
-"""`dedup` and `match` on a cluster, through the command line, Python and HTTP."""
+"""`dedup`, `downsample` and `match` on a cluster, through the command line, Python and HTTP."""
 
 import json
 import pickle
@@ -12,7 +12,7 @@ from medoid.catalog.data import BLOBS, PINS
 from medoid.client import streams
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support.cluster import team_client
-from tests.support.copies import assert_covers, with_copies
+from tests.support.copies import assert_assigns, assert_covers, with_copies
 from tests.support.purging import Crowd, scan
 
 VECTORS, OTHERS = np.split(with_copies(40_300, 16)[0], [40_000])
@@ -42,6 +42,20 @@ def test_dedup_gives_the_same_bits_as_in_process(rows, options):
     assert found.to_arrow().equals(here.to_arrow())
     assert (found.kept, found.copies_left_estimate) == (here.kept, here.copies_left_estimate)
     assert pickle.loads(pickle.dumps(found)).ids == here.ids
+
+
+def test_downsample_gives_the_same_bits_through_every_interface(rows, cluster, tmp_path):
+    here = medoid.downsample(VECTORS, 0.3)
+    told = cli_json("downsample", "rows", "--keep", "30%", "--out", "all.parquet", "--save-as", "third")
+    assert len(assert_assigns(table := pq.read_table("all.parquet"), VECTORS)) == told["kept"] == 12_000
+    assert table.equals(here.to_arrow()) and table.equals(rows.downsample(12_000).to_arrow())
+    assert (told["assigned_value"], told["value_estimate"]) == (here.assigned_value, here.value_estimate)
+    job = cluster.transport().call("POST", "/v1/jobs/downsample", message={"collection": "rows", "keep": 0.3})
+    assert cluster.client().job(job["job"]).wait().ids == here.ids
+    said = cli("downsample", "--from", write_parquet(tmp_path / "rows.parquet", VECTORS), "--keep", 12_000)
+    assert said.out.split() == list(map(str, here.ids))
+    assert set(rows.downsample("50%", with_="third", where="kept").ids) < set(here.ids)
+    assert "use select" in refusal("downsample", "rows", "--keep", 3)
 
 
 def test_dedup_from_the_command_line(rows, tmp_path):

@@ -5,6 +5,7 @@ from functools import partial
 from types import SimpleNamespace
 
 import msgspec
+import pyarrow as pa
 import pytest
 
 from medoid.coordinator.jobs import bundling, hops
@@ -12,7 +13,6 @@ from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.jobs import bundles, local, plan
-from medoid.jobs.dedup import plan as dedup
 from medoid.jobs.kinds import KINDS
 from medoid.net.loops import running
 from medoid.node.box.board import Board
@@ -20,6 +20,7 @@ from medoid.node.tasks import cache, runner
 from medoid.protocol import grid
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.tasks import Order, Start, output_key, pack_relays, pack_rows
+from tests.support.copies import with_small_regions
 from tests.support.room import with_little_room
 from tests.support.simulation import make_nodes
 from tests.support.snapshot import Snapshot
@@ -42,10 +43,11 @@ JOBS = {
     "score": ("score", {"where": "row > 900", "columns": ("row",)}, {"ids": range(20)}),
     "describe": ("describe", {}, {}),
     "dedup": ("dedup", {"where": "row > 90"}, {}),
+    "downsample": ("downsample", {"where": "row > 90"}, {}),
     "match": ("match", {"where": "row > 90"}, {}),
     "ids": ("ids", {"where": "row > 900"}, {}),
 }
-OPTIONS = {"dedup": {"threshold": 0.9, "prefer": "w"}, "match": {"above": 0.8}}
+OPTIONS = {"dedup": {"threshold": 0.9, "prefer": "w"}, "downsample": {"keep": 0.2}, "match": {"above": 0.8}}
 
 
 async def on_one_node(job, tables, runs, folder, draw):
@@ -89,11 +91,12 @@ async def on_one_node(job, tables, runs, folder, draw):
                     start = Start(node.url, each.task, share, each.sources, 1, False)
                     start = msgspec.msgpack.decode(msgspec.msgpack.encode(start), type=Start)
                     driver.ended(each, await tasks.run(order(stage=each.stage), start, id), now / 10)
-                    if not each.stage.endswith((".end", "root")) and draw.random() < 0.05:
+                    if not each.stage.endswith((".end", "root", "settle", "gather")) and draw.random() < 0.05:
                         tasks._cache._entries.pop(output_key("j", each.stage, each.task.index), None)
             if driver.finished:
-                stage, _, report = driver.result(0)
-                return tasks._cache.rows(output_key("j", stage, 0), "j"), report, driver.trace
+                stages, _, reports = zip(*map(driver.result, range(driver.trace[-1].tasks)), strict=True)
+                keys = (output_key("j", stage, index) for index, stage in enumerate(stages))
+                return pa.concat_tables(tasks._cache.rows(key, "j") for key in keys), reports, driver.trace
 
 
 @pytest.mark.parametrize("large", [False, True])
@@ -112,7 +115,7 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     (kind, request, lists), draw = JOBS[name], random.Random(f"{name} {large}")
     job = DATA.job(kind, **request)
     tables = {each: DATA.id_list([DATA.ids[row] for row in rows]) for each, rows in lists.items()}
-    monkeypatch.setattr(dedup, "REGION_ROWS", 100)
+    with_small_regions(monkeypatch.setattr)
     if name == "match":
         tables["against-0"] = DATA.table[:50].select(["$id", "$vector"])
     job = msgspec.structs.replace(
@@ -122,9 +125,9 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     right = local.run(job, DATA.share, tables, 1)
 
     runs = bundling.Runs(draw.sample([1, 2, 3, 5, 7, 11, 19], 7), 16 if large else 1)
-    table, report, trace = await on_one_node(job, tables, runs, tmp_path, draw)
-    if figures := KINDS[kind].figures:
-        report = msgspec.msgpack.encode(figures(job, [report]))
+    table, reports, trace = await on_one_node(job, tables, runs, tmp_path, draw)
+    figures = KINDS[kind].figures
+    report = msgspec.msgpack.encode(figures(job, reports)) if figures else reports[0]
     assert (table, report) == (right.table, right.report)
     assert all(stage.done == stage.tasks for stage in trace)
     assert max(stage.tasks for stage in trace) >= PARTITIONS

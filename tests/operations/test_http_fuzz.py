@@ -72,6 +72,7 @@ ODDITIES = [
 ]
 GOOD_BODIES = {
     "/v1/jobs": {"collection": "fuzzed", "snapshot": "v1", "k": 3},
+    "/v1/jobs/downsample": {"collection": "fuzzed", "snapshot": "v1", "keep": "30%"},
     "/v1/jobs/dedup": {"collection": "fuzzed", "snapshot": "v1", "threshold": 0.9},
     "/v1/jobs/match": {"collection": "fuzzed", "snapshot": "v1", "against": "fuzzed@v1", "top": 3},
     "/v1/jobs/{job}/against": {"rows": [{"id": 1, "vector": [1.0] * DIM}]},

@@ -2,6 +2,11 @@
 
 import numpy as np
 
+from medoid.jobs.dedup import plan as dedup
+from medoid.jobs.downsample import linking
+from medoid.jobs.downsample import plan as downsample
+from medoid.jobs.regions import atlas, numbering
+
 
 def unit(vectors):
     vectors = np.asarray(vectors, np.float64)
@@ -35,3 +40,19 @@ def greedy_cover_size(vectors, threshold):
         covered = near[gains.argmax()] & is_open
         gains, is_open, size = gains - near[covered].sum(0), is_open & ~covered, size + 1
     return size + is_open.sum()
+
+
+def with_small_regions(set_value):
+    """So that a few thousand rows meet many borders, of regions, tasks, districts and parts."""
+    for plan in dedup, downsample:
+        set_value(plan, "REGION_ROWS", 100)
+    set_value(downsample, "_REGION_NUMBERS", 0)
+    set_value(atlas, "_LEAST_LOAD", 1_000)
+    set_value(linking, "ONE_DISTRICT", 4_000)
+    set_value(linking, "DISTRICT", 4_000)
+    set_value(numbering, "_RANGE_ROWS", 700)
+
+
+def assert_assigns(table, vectors, rows=None):
+    """Every row has a kept representative, and its cosine to that. Returns the kept IDs."""
+    return assert_covers(table, vectors, -1, rows)

@@ -1,6 +1,7 @@
 """Messages about the jobs that give a *verdict* on each of any number of rows.
 
 POST /v1/jobs/dedup                 SubmitDedup -> JobInfo
+POST /v1/jobs/downsample            SubmitDownsample -> JobInfo
 POST /v1/jobs/match                 SubmitMatch -> JobInfo
 POST /v1/jobs/{job}/against?piece=  rows, as for an insert -> null
 GET  /v1/jobs/{job}/result          -> Verdicts
@@ -44,6 +45,14 @@ class SubmitDedup(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fiel
     """A column. Among near copies, the row with the highest value is kept."""
 
 
+class SubmitDownsample(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Keep a large share of the rows, so that every row has a kept one with a high cosine."""
+
+    kind: ClassVar[str] = "downsample"
+    keep: int | float | str
+    """A share, as "30%" or 0.3, or a whole number of rows."""
+
+
 class SubmitMatch(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Find each row's nearest among other rows. Give one of `above`, `below` and `top`."""
 
@@ -83,6 +92,12 @@ class Verdicts(msgspec.Struct, kw_only=True, omit_defaults=True):
     copies_left_estimate: int | None = None
     """From a sample: the kept rows that have a kept near copy."""
     copies_left_error: int | None = None
+    """Its standard error."""
+    assigned_value: float | None = None
+    """The exact sum of the similarities, with those below 0 as 0. The kept rows' value is at least this."""
+    value_estimate: float | None = None
+    """From a sample: that sum if every row had its nearest kept row, as in the value of a `select`."""
+    value_error: float | None = None
     """Its standard error."""
     parts: int
     """In how many the rows can be fetched."""

@@ -22,6 +22,7 @@ USER_COMMANDS = {
     "select": ("selecting:select", "Pick the k most representative points."),
     "score": ("selecting:score", "Compute the exact value of any subset."),
     "dedup": ("verdicts:dedup", "Drop near copies."),
+    "downsample": ("verdicts:downsample", "Keep a large share of the points."),
     "match": ("verdicts:match", "Find the rows that are, or are not, near some others."),
     "report": ("jobs:report", "Write a job's result as one HTML page."),
     "jobs": ("jobs:jobs", "List, show or cancel jobs, or fetch a result."),

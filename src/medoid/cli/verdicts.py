@@ -1,4 +1,4 @@
-"""`medoid dedup` and `medoid match`."""
+"""`medoid dedup`, `downsample` and `match`."""
 
 import contextlib
 import sys
@@ -39,6 +39,19 @@ def dedup(**values: Any) -> None:
     with it.
     """
     _run("dedup", values)
+
+
+@click.command(cls=TakesPaths)
+@TARGET
+@click.option("--keep", required=True, metavar="N|P%", help="How many rows, or a share such as 30%.")
+@_COMMON
+def downsample(**values: Any) -> None:
+    """Keep a large share of the rows, so that every row has a kept one with a high cosine.
+
+    Prints the IDs of the kept rows, unless the verdicts go to --out. The options after --from apply only
+    with it.
+    """
+    _run("downsample", values)
 
 
 @click.command(cls=TakesPaths)
@@ -107,6 +120,11 @@ def deliver(verdicts: Verdicts, out: str | None, as_json: bool, is_saved: bool =
     if verdicts.copies_left_estimate is not None:
         left = f"{verdicts.copies_left_estimate:,} ± {verdicts.copies_left_error:,}"
         summary += f"\nby a sample, {left} of the kept rows still have a kept near copy"
+    if verdicts.value_estimate is not None:
+        summary += (
+            f"\ntheir value is at least {verdicts.assigned_value:,.1f}, by the representatives given, and by "
+            f"a sample about {verdicts.value_estimate:,.1f} ± {verdicts.value_error:,.1f}"
+        )
     if out:
         verdicts.write(out)
     if as_json:

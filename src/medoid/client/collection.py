@@ -35,7 +35,7 @@ from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
 from medoid.api.transfers import KnownFiles
-from medoid.api.verdicts import SubmitDedup, SubmitMatch, SubmitVerdicts
+from medoid.api.verdicts import SubmitDedup, SubmitDownsample, SubmitMatch, SubmitVerdicts
 from medoid.client.job import Job
 from medoid.client.options import (
     IdList,
@@ -388,6 +388,10 @@ class Collection:
         """Drop near copies: every row is kept, or has a kept row with a cosine of at least `threshold`."""
         return self.submit_dedup(threshold, prefer=prefer, **options).wait()
 
+    def downsample(self, keep: float | str, **options: Unpack[VerdictJobOptions]) -> Verdicts:
+        """Keep so many rows, or a share such as "30%" or 0.3, that represent all rows well."""
+        return self.submit_downsample(keep, **options).wait()
+
     def match(
         self,
         against: Any,
@@ -403,6 +407,10 @@ class Collection:
     def submit_dedup(self, threshold: float, **options: Any) -> Job:
         """Start `dedup` without waiting for it."""
         return self._submit_verdicts(SubmitDedup, threshold=threshold, **options)
+
+    def submit_downsample(self, keep: float | str, **options: Any) -> Job:
+        """Start `downsample` without waiting for it."""
+        return self._submit_verdicts(SubmitDownsample, keep=keep, **options)
 
     def submit_match(self, against: Any, **options: Any) -> Job:
         """Start `match`, and wait only until the cluster has the rows to match against."""
@@ -515,7 +523,7 @@ def _take_annotating(options: dict[str, Any]) -> dict[str, Any]:
 
 
 def _check_finite(options: Mapping[str, Any]) -> None:
-    for name in ("gamma", "threshold", "min_gain", "timeout", "above", "below"):
+    for name in ("gamma", "threshold", "min_gain", "timeout", "above", "below", "keep"):
         # JSON would carry these as null, which stands for the default.
         if isinstance(value := plain(options.get(name)), float) and not math.isfinite(value):
             raise BadRequest(f"{name} must be a finite number, not {value}")

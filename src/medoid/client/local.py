@@ -171,6 +171,10 @@ class Points:
         """
         return self._verdicts("dedup", {"threshold": threshold, "prefer": prefer}, {}, options)
 
+    def downsample(self, keep: float | str, **options: Any) -> Verdicts:
+        """Keep so many rows, or a share such as "30%" or 0.3, that represent all rows well."""
+        return self._verdicts("downsample", {"keep": keep}, {}, options)
+
     def match(
         self,
         against: Any,
@@ -391,6 +395,11 @@ def select(
 def dedup(vectors: Any, threshold: float, **options: Any) -> Verdicts:
     """`Points(vectors).dedup(threshold)`, with the options of both."""
     return _points_of(vectors, options).dedup(threshold, **options)
+
+
+def downsample(vectors: Any, keep: float | str, **options: Any) -> Verdicts:
+    """`Points(vectors).downsample(keep)`, with the options of both."""
+    return _points_of(vectors, options).downsample(keep, **options)
 
 
 def match(vectors: Any, against: Any, **options: Any) -> Verdicts:

@@ -1,4 +1,4 @@
-"""What `dedup` and `match` return, and the rows that `match` takes."""
+"""What `dedup`, `downsample` and `match` return, and the rows that `match` takes."""
 
 import os
 from collections.abc import Callable, Iterable, Iterator

@@ -8,6 +8,7 @@ import msgspec
 from medoid.errors import BadRequest
 from medoid.jobs import describe, framing, id_filter, on_ids, spacing
 from medoid.jobs.dedup import plan as dedup
+from medoid.jobs.downsample import plan as downsample
 from medoid.jobs.kind import Kind
 from medoid.jobs.match import against
 from medoid.jobs.match import plan as match
@@ -26,6 +27,7 @@ KINDS: dict[str, Kind] = {
     "frame": framing.KIND,
     "frame-input": framing.INPUT,
     "dedup": dedup.KIND,
+    "downsample": downsample.KIND,
     "match": match.KIND,
     "vectors": against.KIND,
 }

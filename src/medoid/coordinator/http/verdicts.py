@@ -10,7 +10,7 @@ from aiohttp import web
 
 from medoid.api.collections import Rows
 from medoid.api.jobs import ARROW, JobInfo
-from medoid.api.verdicts import SubmitDedup, SubmitMatch
+from medoid.api.verdicts import SubmitDedup, SubmitDownsample, SubmitMatch
 from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import ROWS, JobRecord, job_blob, part_name, still_running
 from medoid.coordinator.data.plane import Data
@@ -49,7 +49,7 @@ class VerdictRoutes:
         self._own = own
 
     def routes(self, submit: Callable[[Call], Awaitable[JobInfo]]) -> list[Route]:
-        one, kinds = "/v1/jobs/{job}", (SubmitDedup, SubmitMatch)
+        one, kinds = "/v1/jobs/{job}", (SubmitDedup, SubmitDownsample, SubmitMatch)
         return [
             *(Route("POST", f"/v1/jobs/{each.kind}", submit, "read", JobInfo, body=each) for each in kinds),
             Route("POST", f"{one}/against", self._take_piece, "read", query=Sending, body=Rows, bulk=True),
@@ -93,7 +93,7 @@ class VerdictRoutes:
                 raise Conflict(f"piece {call.query.piece} has come before, with other rows")
 
     async def _rows(self, call: Call) -> web.StreamResponse:
-        """The verdicts of a finished dedup or match, as JSON lines or Arrow."""
+        """The verdicts of a finished dedup, downsample or match, as JSON lines or Arrow."""
         record, part = await self._own(call), call.query.part
         await self._jobs.require_done(info := record.info)
         if not info.options:

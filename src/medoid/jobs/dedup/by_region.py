@@ -13,19 +13,18 @@ from medoid.jobs.parts import pack, unpack
 from medoid.jobs.regions import atlas, numbering, sampling
 from medoid.jobs.regions.atlas import Atlas
 from medoid.jobs.regions.numbering import ROW
-from medoid.jobs.sweep import share_bytes
+from medoid.jobs.regions.stages import rows_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Task
 from medoid.kernels.codes import Space
 from medoid.rows.schema import VECTOR, to_matrix
 
 _PAIR_BYTES = 64
+_LARGE_REGION = 150_000
 
 
-def memory_for(job: Job, arrivals: int) -> int:
-    """Of a task of regions: its rows as they came, joined and by region, their codes, and their pairs."""
-    return (
-        3 * share_bytes(job, arrivals) + arrivals * (3 * job.schema.dim + PAIRS_A_ROW * _PAIR_BYTES) + 2**25
-    )
+def memory_for(job: Job, arrivals: int, largest: int = _LARGE_REGION) -> int:
+    """Of a task of regions: its rows, and the pairs of its `largest` region."""
+    return rows_bytes(job, arrivals) + min(arrivals, largest) * PAIRS_A_ROW * _PAIR_BYTES
 
 
 def draw_map(job: Job, task: Task, inputs: Inputs) -> Output:
@@ -34,9 +33,9 @@ def draw_map(job: Job, task: Task, inputs: Inputs) -> Output:
     sample, heads = sampling.shuffled(job, inputs), inputs.table("heads")
     free = np.delete(to_matrix(sample[VECTOR]), piles.members(job, sample, heads, inputs.threads)[0], axis=0)
     share, reach = (len(free) + 1) / (len(sample) + 1), finder_of(job, 1).reach
-    drawn, loads = atlas.draw(free, round(share * regions), share * points, reach, inputs.threads)
+    drawn = atlas.draw(free, round(share * regions), share * points, reach, inputs.threads)
     parts = drawn.parts() | {"heads": heads, "probes": sample[-piles.PROBES :]}
-    return Output(pack(parts), msgspec.msgpack.encode(loads))
+    return Output(pack(parts), msgspec.msgpack.encode(drawn.loads.tolist()))
 
 
 def route(job: Job, task: Task, inputs: Inputs) -> Output:
@@ -51,7 +50,7 @@ def route(job: Job, task: Task, inputs: Inputs) -> Output:
 def cover_regions(job: Job, task: Task, inputs: Inputs) -> Output:
     """A bucket for each range, with the offers to its rows."""
     ranges, rows = msgspec.msgpack.decode(task.params), inputs.joined("rows")
-    inputs.require(memory_for(job, len(rows)))
+    inputs.require(memory_for(job, len(rows), atlas.most_at_home(rows)))
     rows, nobody = rows.combine_chunks(), np.empty(0, np.int64)
     found = [(nobody, nobody, np.empty(0), nobody)]
     for own, visitors in atlas.arrivals(rows):

@@ -18,6 +18,7 @@ from medoid.jobs.dedup.options import Options, own_rows, prefers
 from medoid.jobs.kind import Kind
 from medoid.jobs.regions import atlas, numbering, sampling
 from medoid.jobs.regions.sampling import on_shares
+from medoid.jobs.regions.stages import in_small_pieces, of_regions, on_sample, routing, seconds_for, with_map
 from medoid.jobs.request import columns_read, with_seed
 from medoid.jobs.sweep import FAN_IN, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -25,9 +26,6 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 REGION_ROWS = 4_096
 """At least. Smaller regions would be quicker, but more copies would lie across their borders."""
 _LEAST_REGIONS = 8  # with fewer, nearly every row would visit nearly all
-_SMALL_PIECE = 8 << 10
-_PRODUCTS = 3e11  # a second
-_MAP = Pull("map", (0, 1), name="map")
 _encode = msgspec.msgpack.encode
 
 
@@ -49,14 +47,15 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 def _preparing(job: Job, reports: Reports, points: int) -> Stage:
     regions, sampled = _regions_for(points), min(_sample_size(points), points)
-    memory, seconds = by_region.memory_for(job, sampled), 6 * sampled * _seconds(job, regions)
-    task = Task(index=0, pulls=(sampling.pull(job),), params=_encode(regions), memory=memory, seconds=seconds)
+    task = on_sample(job, sampled, regions, regions)
     if "piles" not in reports:
         return Stage(name="piles", round=0, tasks=(task,))
     heads, count = Pull("piles", (0, 1), name="heads"), numbering.total(reports["piles"])
     if count and prefers(job):
         size = share_bytes(job, count)
-        scans = on_shares(job, "", 0, Task(index=0, pulls=(heads,), memory=4 * size), 4, _seconds(job, count))
+        scans = on_shares(
+            job, "", 0, Task(index=0, pulls=(heads,), memory=4 * size), 4, seconds_for(job, count)
+        )
         last = Task(index=0, memory=3 * FAN_IN * size + 2**24)
         if stage := piles.PREFERRED.next_stage(job, reports, 0, scans.tasks.__getitem__, last):
             return stage
@@ -68,17 +67,6 @@ def _preparing(job: Job, reports: Reports, points: int) -> Stage:
 def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
     regions, ranges, partitions = _regions_for(points), numbering.ranges_for(points), (0, len(job.rows))
     loads = msgspec.msgpack.decode(reports["map"][0], type=list[int])
-    map_bytes = 16 * job.schema.dim * (regions + piles.PROBES)
-    scan = Task(index=0, pulls=(_MAP,), params=_encode(ranges), memory=map_bytes)
-
-    def of_regions(index: int, load: int) -> Task:
-        return Task(
-            index=index,
-            pulls=(Pull("route", partitions, (index, index + 1), name="rows"),),
-            params=_encode(ranges),
-            memory=by_region.memory_for(job, load + load // 2),
-            seconds=load * _seconds(job, points // regions),
-        )
 
     def of_range(index: int, *pulls: Pull) -> Task:
         rows = points // ranges
@@ -98,13 +86,16 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
         )
 
     if "route" not in reports:
-        # Outputs that join may take a second hop, which pays only if the pieces are small.
-        joins = share_bytes(job, sum(loads)) < _SMALL_PIECE * len(loads) * len(job.rows)
-        return on_shares(job, "route", 1, scan, 4 + 2 * atlas.VISITS, _seconds(job, regions), joins)
+        return routing(job, regions, loads)
     if "probe" not in reports:
-        return on_shares(job, "probe", 2, scan, 4, _seconds(job, piles.PROBES))
+        scan = msgspec.structs.replace(with_map(job, regions), params=_encode(ranges))
+        return on_shares(job, "probe", 2, scan, 4, seconds_for(job, piles.PROBES))
     if "cover" not in reports:
-        return Stage(name="cover", round=2, tasks=tuple(map(of_regions, range(len(loads)), loads)))
+        task = Task(index=0, params=_encode(ranges))
+        tasks = of_regions(job, task, loads, by_region.memory_for, points // regions)
+        return Stage(
+            name="cover", round=2, tasks=tasks, joins=in_small_pieces(64 * points, len(loads), ranges)
+        )
     if "choose" not in reports:
         return Stage(name="choose", round=3, tasks=tuple(map(choosing, range(ranges))))
     if (chosen := numbering.total(reports["choose"])) != points:
@@ -112,11 +103,6 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
     if "settle" not in reports:
         return Stage(name="settle", round=3, tasks=tuple(map(settling, range(ranges))))
     return None
-
-
-def _seconds(job: Job, others: int) -> float:
-    """To encode a row, and compare it with so many."""
-    return job.schema.dim * (others + 1_000) / _PRODUCTS
 
 
 _TASKS = {

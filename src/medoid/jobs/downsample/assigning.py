@@ -1,0 +1,94 @@
+"""The third round: each region hears which of its arrivals are kept, and gives its own rows the nearest.
+
+A nearer kept row may be elsewhere. A few random rows, the *probes*, meet all kept rows, and show by how much.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.jobs.downsample.linking import memory_for
+from medoid.jobs.parts import pack, unpack
+from medoid.jobs.regions import atlas
+from medoid.jobs.regions.numbering import ROW
+from medoid.jobs.tasks import Inputs, Job, Output, Task
+from medoid.kernels import exact, search
+from medoid.kernels.codes import Space, total
+from medoid.rows.schema import ID, VECTOR, to_matrix
+
+ROUNDS = 3
+
+
+class Tally(msgspec.Struct, frozen=True, array_like=True):
+    points: int
+    kept: int
+    value: float
+    best: bytes
+    """Each probe's score by the nearest of these kept rows, in float64."""
+    assigned: dict[int, float]
+    """By their places, the scores of the probes that are among these rows."""
+
+
+def assign(job: Job, task: Task, inputs: Inputs) -> Output:
+    """It reports how many rows it has, and how many are kept."""
+    rows, probes, threads = inputs.joined("rows"), unpack(inputs.table("map"))["probes"], inputs.threads
+    inputs.require(memory_for(job, len(rows)))
+    rows = rows.combine_chunks()
+    vectors, numbers, pick = to_matrix(rows[VECTOR]), rows[ROW].to_numpy(), np.arange(len(rows))
+    is_kept = np.isin(numbers, inputs.joined("kept")[ROW].to_numpy())
+    for own, visitors in atlas.arrivals(rows):
+        sites, dropped = np.append(own[is_kept[own]], visitors[is_kept[visitors]]), own[~is_kept[own]]
+        space = Space.around(points := vectors[dropped], True)
+        codes = (space.encode(each, threads) for each in (points, vectors[sites]))
+        pick[dropped] = sites[search.nearest(next(codes), next(codes), threads)[0]]
+    own = np.flatnonzero(rows[atlas.SLOT].to_numpy() % 2 == 0)
+    kept, similarity = is_kept[own], np.ones(len(own))
+    similarity[~kept] = exact.cosines(vectors, own[~kept], vectors, pick[own[~kept]], threads)
+    answer = {"id": rows[ID].take(own), "kept": kept, "representative": rows[ID].take(pick[own])}
+
+    best, assigned = np.zeros(len(probes)), np.full(len(probes), np.nan)
+    if kept.any():
+        best = exact.nearest_above(to_matrix(probes[VECTOR]), vectors[own[kept]], best, threads).similarity
+    _, row, probe = np.intersect1d(numbers[own], probes[ROW].to_numpy(), True, True)
+    assigned[probe] = similarity[row].clip(0)
+    parts = {
+        "rows": pa.table(answer | {"similarity": similarity, ROW: numbers[own]}),
+        "probes": pa.table({"best": best, "assigned": assigned}),
+    }
+    return Output(pack(parts), msgspec.msgpack.encode((len(own), int(kept.sum()))), np.arange(2))
+
+
+def gather(job: Job, task: Task, inputs: Inputs) -> Output:
+    """Joins some tasks' rows into one part of the answer."""
+    parts = [unpack(table) for table in inputs.tables("parts")]
+    rows = pa.concat_tables(each["rows"] for each in parts).sort_by(ROW).drop_columns(ROW)
+    best, assigned = (
+        np.fmax.reduce([each["probes"][name].to_numpy() for each in parts]) for name in ("best", "assigned")
+    )
+    own = {place: score for place, score in enumerate(assigned.tolist()) if not math.isnan(score)}
+    value = total(rows["similarity"].to_numpy().clip(0))
+    tally = Tally(len(rows), int(rows["kept"].to_numpy().sum()), value, best.tobytes(), own)
+    return Output(rows, msgspec.msgpack.encode(tally))
+
+
+def figures(job: Job, reports: Sequence[bytes]) -> dict[str, Any]:
+    tallies = [msgspec.msgpack.decode(report, type=Tally) for report in reports]
+    points, value = sum(each.points for each in tallies), math.fsum(each.value for each in tallies)
+    best = np.max([np.frombuffer(each.best) for each in tallies], axis=0).clip(max=1).tolist()
+    missed = [max(best[place] - score, 0) for each in tallies for place, score in each.assigned.items()]
+    tried = max(len(missed), 1)
+    mean = math.fsum(missed) / tried
+    variance = math.fsum((each - mean) * (each - mean) for each in missed) / max(tried - 1, 1)
+    return {
+        "rounds": ROUNDS,
+        "points": points,
+        "rows": points,
+        "kept": sum(each.kept for each in tallies),
+        "assigned_value": value,
+        "value_estimate": value + points * mean,
+        "value_error": math.sqrt(variance * points * (points - len(missed)) / tried),
+    }
