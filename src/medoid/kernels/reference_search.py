@@ -1,11 +1,14 @@
 """The native searches on a sparse graph (lazy.cpp and swaps.cpp) in plain NumPy, bit for bit."""
 
 import heapq
+from typing import Any
 
 import numpy as np
 from numpy import ndarray
 
 _KNOWN = 3
+DROPPED_BITS = 19
+"""Of a packed edge's float32 gain, which leaves sixteen levels for each power of two."""
 
 
 def lazy_greedy(
@@ -53,6 +56,35 @@ def lazy_greedy(
             picks[done], gains[done] = now[1], -now[0]
             done += 1
     return done
+
+
+def widened(
+    starts: ndarray, steps: ndarray, wide_steps: ndarray, levels: ndarray, wide_levels: ndarray, bases: ndarray
+) -> tuple[ndarray, ndarray, ndarray, ndarray]:
+    """The edges of `tree.edge_wire` as a graph, whose losses are minus their gains."""
+    begin, end = starts[:-1, 0].copy(), starts[1:, 0].copy()
+    rows, bits = np.empty((2, len(steps)), np.uint32)
+
+    def widen(narrow: ndarray, wide: ndarray) -> None:
+        bits[:] = narrow
+        bits[np.flatnonzero(narrow == np.iinfo(narrow.dtype).max)] = wide
+
+    widen(steps, wide_steps)
+    firsts = begin[begin < end]
+    bits[firsts[1:]] -= np.add.reduceat(bits, firsts, dtype=np.uint32)[:-1]
+    np.cumsum(bits, out=rows)
+    widen(levels, wide_levels)
+    runs = np.flatnonzero(np.diff(bases, prepend=-1))
+    for base, part in zip(bases[runs], np.split(bits, begin[runs])[1:], strict=True):
+        part += base + np.uint32(1 << 31 - DROPPED_BITS)
+    bits <<= DROPPED_BITS
+    return begin, end, rows.view(np.int32), bits.view(np.float32)
+
+
+def packed_greedy(*arguments: Any) -> int:
+    *edges, fineness, best, picks, gains, threads = arguments
+    opening, state = np.zeros(len(best), np.float32), np.tile(np.array([0, 1], np.float32), (len(best), 1))
+    return lazy_greedy(*widened(*edges), opening, 0.0, 1.0, fineness, state, picks, gains, threads)
 
 
 class _Swaps:

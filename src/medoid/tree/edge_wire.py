@@ -1,61 +1,73 @@
 """Edges as columns beside their offers, in about three bytes each. All of them pass through one machine.
 
-An edge is the step from the last edge's row, and a gain to within 3%. Each is sent as a narrow number or, if
-it does not fit, as a mark, with the wide number in a column of its own. Any prefix of the offers can be read.
+An edge is the step from the row of its offer's last edge, and a gain to within 3%. Each is sent as a narrow
+number or, if it does not fit, as a mark, with the wide number in a column of its own. An offer's first step
+is always wide. Greedy runs on that form, and any of the offers can be read without the others.
 """
 
-from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from medoid.kernels.threads import map_in_threads
+from medoid.greedy.graph import CLOSE, Graph, Picks
+from medoid.kernels import reference_search
+from medoid.kernels._native import loops
+from medoid.kernels.reference_search import DROPPED_BITS
 from medoid.tree.wire import blobs, unblob
 
-_DROPPED_BITS = 19  # of a float32, which leaves sixteen levels for each power of two
 _LEVELS_BELOW = 160  # the median gain, of the 255 that a byte holds
 
 
 def columns(counts: np.ndarray, rows: np.ndarray, gains: np.ndarray) -> dict[str, pa.Array]:
     """Offer i has the next counts[i] of the rows, which are uint32, and of the gains, which are float32."""
-    levels = (gains.view(np.uint32) + np.uint32(1 << _DROPPED_BITS - 1)) >> _DROPPED_BITS
+    levels = (gains.view(np.uint32) + np.uint32(1 << DROPPED_BITS - 1)) >> DROPPED_BITS
     median = int(np.bincount(levels, minlength=1).cumsum().searchsorted(len(levels) // 2))
     base = np.uint32(max(median - _LEVELS_BELOW, 0))
+    steps, firsts = np.diff(rows, prepend=np.uint32(0)), (counts.cumsum() - counts)[counts > 0]
+    steps[firsts] = rows[firsts]
     return {
-        **_narrowed("steps", np.diff(rows, prepend=np.uint32(0)), np.uint16, counts),
-        **_narrowed("levels", levels - base, np.uint8, counts),
+        **_narrowed("steps", steps, np.uint16, counts, firsts),
+        **_narrowed("levels", levels - base, np.uint8, counts, firsts[:0]),
         "base": pa.array(np.full(len(counts), base)),
     }
 
 
-def edges_in(tables: Sequence[pa.Table], threads: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """The counts, the rows, and minus the gains, of all the tables' offers."""
-    counts = [unblob(table["levels"], "u1")[1] for table in tables]
-    ends = np.cumsum([0, *(each.sum() for each in counts)])
-    rows, losses = np.empty((2, ends[-1]), np.uint32)
+class Edges(NamedTuple):
+    starts: np.ndarray
+    """For each offer and one more: where its edges start, its wide steps and its wide levels."""
+    steps: np.ndarray
+    wide_steps: np.ndarray
+    levels: np.ndarray
+    wide_levels: np.ndarray
+    bases: np.ndarray
 
-    def read(place: int) -> None:
-        table, part = tables[place], slice(ends[place], ends[place + 1])
-        # In place, NumPy would copy them first, and it holds the interpreter's lock meanwhile.
-        np.cumsum(_widened(table, "steps", np.uint16, losses[part]), out=rows[part])
-        levels = _widened(table, "levels", np.uint8, losses[part])
-        levels += np.uint32(table["base"][0].as_py() + (1 << 31 - _DROPPED_BITS))
-        levels <<= _DROPPED_BITS
+    @staticmethod
+    def of(offers: pa.Table) -> "Edges":
+        kinds = {"steps": "<u2", "wide steps": "<u4", "levels": "u1", "wide levels": "<u4"}
+        values, counts = zip(*(unblob(offers[name], kind) for name, kind in kinds.items()), strict=True)
+        starts = np.stack([np.append(0, counts[each]).cumsum() for each in (0, 1, 3)], axis=1)
+        return Edges._make((starts, *values, offers["base"].to_numpy()))
 
-    map_in_threads(read, range(len(tables)), threads)
-    return np.concatenate(counts), rows, losses.view(np.float32)
+    def graph(self) -> Graph:
+        """Its losses are minus the gains."""
+        return Graph(*reference_search.widened(*self))
+
+    def greedy(self, rows: int, k: int, threads: int) -> Picks:
+        """As that graph's, if all rows are numbered below `rows`. It gives no losses."""
+        best, index, gain = np.zeros(rows, np.uint16), np.empty(k, np.int32), np.empty(k)
+        count = loops(reference_search).packed_greedy(*self, CLOSE, best, index, gain, threads)
+        return Picks(index[:count], gain[:count], np.empty(0, np.float32))
 
 
-def _narrowed(name: str, values: np.ndarray, narrow: type, counts: np.ndarray) -> dict[str, pa.Array]:
+def _narrowed(
+    name: str, values: np.ndarray, narrow: type, counts: np.ndarray, always_wide: np.ndarray
+) -> dict[str, pa.Array]:
     mark = np.iinfo(narrow).max
-    wide = np.flatnonzero(values >= mark)
+    short = np.minimum(values, mark).astype(narrow)
+    short[always_wide] = mark
+    wide = np.flatnonzero(short == mark)
     return {
-        name: blobs(np.minimum(values, mark).astype(narrow), counts),
+        name: blobs(short, counts),
         f"wide {name}": blobs(values[wide], np.diff(wide.searchsorted(counts.cumsum()), prepend=0)),
     }
-
-
-def _widened(table: pa.Table, name: str, narrow: type, out: np.ndarray) -> np.ndarray:
-    out[:] = values = unblob(table[name], np.dtype(narrow))[0]
-    out[np.flatnonzero(values == np.iinfo(narrow).max)] = unblob(table[f"wide {name}"], "<u4")[0]
-    return out

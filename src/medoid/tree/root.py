@@ -1,15 +1,17 @@
 """The root's choice, from whatever it has been sent: every row, core-sets, or offers with their edges."""
 
+import math
 from dataclasses import dataclass, replace
 
 import numpy as np
 
 from medoid.greedy.demand import Demand
-from medoid.greedy.graph import Graph
+from medoid.greedy.graph import Picks
 from medoid.greedy.greedy import greedy, is_small
 from medoid.greedy.settle import checked, swapped
 from medoid.kernels.codes import Space
 from medoid.tree.coreset import Candidates, Role, Sample
+from medoid.tree.edge_wire import Edges
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
 
@@ -63,26 +65,11 @@ def of_coresets(
 
 
 def of_edges(
-    problem: Problem,
-    offers: Candidates,
-    facts: np.ndarray,
-    counts: np.ndarray,
-    rows: np.ndarray,
-    losses: np.ndarray,
-    space: Space,
+    problem: Problem, offers: Candidates, facts: np.ndarray, edges: Edges, rows: int, space: Space
 ) -> Candidates:
-    """`losses` are minus the edges' gains, at most 1 each, in the unit of the facts."""
-    k, threads, ends = problem.k, problem.threads, counts.cumsum()
-    if (size := int(rows.max(initial=0)) + 1) > _SPARSE * len(rows):
-        numbers, places = np.unique(rows, return_inverse=True)
-        rows, size = places.astype(np.uint32), len(numbers)
-    graph = Graph(ends - counts, ends, rows.view(np.int32), losses)
-    state = np.ones(size, np.float32), np.zeros(size, np.float32)
-    # With more rows swaps take as long as all the rest, and gain 0.002 of the gap.
-    if size <= 1.25 * TUNING.small_rows:
-        picks = swapped(graph, *state, graph.greedy(*state, k, threads).index, k, threads)
-    else:
-        picks = graph.greedy(*state, k, threads)
+    """The edges' gains are in the unit of the facts, and their rows are numbered below `rows`."""
+    k, threads = problem.k, problem.threads
+    picks = _by_edges(edges, rows, k, threads)
 
     # The rows that an offer stands for are served about as well as the offer itself is.
     codes = space.encode(offers.vectors, threads)
@@ -96,3 +83,22 @@ def of_edges(
     )
     by_worth = np.argsort(-facts["worth"], kind="stable")
     return offers[np.append(index, by_worth[~np.isin(by_worth, index, kind="table")])[:k]]
+
+
+def _by_edges(edges: Edges, rows: int, k: int, threads: int) -> Picks:
+    # With more rows swaps take as long as all the rest, and gain 0.002 of the gap.
+    most, is_sparse = 1.25 * TUNING.small_rows, rows > _SPARSE * len(edges.steps)
+    if rows > most and not is_sparse:
+        return edges.greedy(rows, k, threads)
+    graph = edges.graph()
+    if is_sparse:
+        numbers, places = np.unique(graph.row.view(np.uint32), return_inverse=True)
+        graph, rows = replace(graph, row=places.astype(np.int32)), len(numbers)
+    # Swaps need gains of at most 2, and a row of a sifted sample may stand for many.
+    heaviest = -float(graph.loss.min(initial=0))
+    if (scale := math.ldexp(1.0, -math.frexp(heaviest)[1] * (heaviest > 2))) < 1:
+        graph = replace(graph, loss=graph.loss * np.float32(scale))
+    state = np.ones(rows, np.float32), np.zeros(rows, np.float32)
+    picks = graph.greedy(*state, k, threads)
+    picks = picks if rows > most else swapped(graph, *state, picks.index, k, threads)
+    return replace(picks, gain=picks.gain / scale)

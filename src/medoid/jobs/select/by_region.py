@@ -1,7 +1,6 @@
 """The default tree: a merger for each region, and a root that takes their best offers with their edges."""
 
 import bisect
-import math
 from statistics import median_low
 
 import msgspec
@@ -31,23 +30,21 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="region"):
     intake: tuple[int, int]
     """The offers and the edges that it must receive."""
     candidates: int
+    numbers: int
+    """Those of the sampled rows lie below this."""
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, space = problem_of(job, inputs), frame_of(job, inputs).space
         tables = [pull[0] for pull in inputs.pulls("offers")]
         table = pa.concat_tables(tables)
         offers, facts = Candidates.of(table), wire.unblob(table["facts"], merge.OFFER)[0]
-        counts, rows, losses = edge_wire.edges_in(tables, problem.threads)
-        check_intake(self.intake, len(offers), len(rows))
-        if (heaviest := -float(losses.min(initial=0))) > 2:  # a row of a sifted sample may stand for many
-            scale = math.ldexp(1.0, -math.frexp(heaviest)[1])
-            losses, facts = losses * np.float32(scale), facts.copy()
-            facts["weight"] *= scale
+        edges = edge_wire.Edges.of(table)
+        check_intake(self.intake, len(offers), len(edges.steps))
         packed = pa.concat_tables(decode_table(each["judges"][0].as_buffer()) for each in tables)
         judges = root.Judges.of(problem, wire.sample_in(packed, space, job.schema.dim))
         by_worth = best_first(facts["worth"].astype(np.float32))
         sets = {
-            "root": root.of_edges(problem, offers, facts, counts, rows, losses, judges.space),
+            "root": root.of_edges(problem, offers, facts, edges, self.numbers, judges.space),
             "merger": offers[by_worth[: problem.k]],
             "leaf": wire.candidates_in(inputs.table("finalist"), job.schema),
         }
@@ -66,7 +63,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     pulls = [
         Pull("merge", (index, index + 1), (0, count), name="offers") for index, count in enumerate(taken)
     ]
-    order = RootOrder((sum(taken), edges), leaves.count("candidates"))
+    order = RootOrder((sum(taken), edges), leaves.count("candidates"), len(leaves.reports) * leaves.numbering.most)
     cost = leaves.costs.root_of_graph(sum(taken), edges, leaves.count("sampled"))
     reason = (
         f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a "
