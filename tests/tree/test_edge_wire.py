@@ -2,9 +2,11 @@
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from medoid.kernels._native import KERNELS
 from medoid.tree import edge_wire
 
 
@@ -25,12 +27,37 @@ def test_prefixes_come_back(seed, numbers, octaves):
         tables.append(pa.table(edge_wire.columns(counts, rows, gains))[:taken])
         wanted.append((counts[:taken], rows[: counts[:taken].sum()], gains[: counts[:taken].sum()]))
     counts, rows, gains = map(np.concatenate, zip(*wanted, strict=True))
-    found = edge_wire.edges_in(tables, 2)
-    np.testing.assert_array_equal(found[0], counts)
-    np.testing.assert_array_equal(found[1], rows)
-    np.testing.assert_allclose(-found[2], gains, rtol=1 / 32, atol=0)
+    found, sent = edge_wire.Edges.of(pa.concat_tables(tables)).graph(), np.flatnonzero(gains)
+    np.testing.assert_array_equal(found.end, sent.searchsorted(counts.cumsum()))
+    np.testing.assert_array_equal(found.row.view(np.uint32), rows[sent])
+    np.testing.assert_allclose(-found.loss, gains[sent], rtol=1 / 32, atol=0)
 
 
-def test_an_ordinary_edge_takes_under_four_bytes():
+def test_an_ordinary_edge_takes_about_four_bytes():
     counts, rows, gains = edges(np.random.default_rng(0), 200, 4_000_000, 10)
-    assert pa.table(edge_wire.columns(counts, rows, gains)).nbytes < 4 * len(rows)
+    assert pa.table(edge_wire.columns(counts, rows, gains)).nbytes < 4.1 * len(rows)
+
+
+@pytest.mark.parametrize("stride, octaves, k", [(1, 3, 40), (9000, 100, 300)])
+def test_each_pick_is_nearly_the_best_on_every_kernel(stride, octaves, k, monkeypatch):
+    rng = np.random.default_rng(k)
+    matrix = (2 ** -rng.uniform(0, octaves, (300, 1000))).astype(np.float32)
+    matrix *= rng.random(matrix.shape) < rng.random((300, 1)) ** 4 / 5
+    offer, row = matrix.nonzero()
+    sent = edge_wire.columns(
+        np.bincount(offer, None, 300), (row * stride).astype(np.uint32), matrix[offer, row]
+    )
+    packed, found = edge_wire.Edges.of(pa.table(sent)), set()
+    for kernel in KERNELS:
+        monkeypatch.setenv("MEDOID_KERNEL", kernel)
+        picks = packed.greedy(1000 * stride, k)
+        found.add((picks.index.tobytes(), picks.gain.tobytes()))
+    assert len(found) == 1
+
+    matrix[offer, row] = -packed.graph().loss
+    served = np.zeros(1000)
+    for pick, gain in zip(picks.index, picks.gain, strict=True):
+        gains = np.maximum(matrix - served, 0).sum(axis=1)
+        assert gain == pytest.approx(gains[pick], rel=1e-5, abs=0) and gain > 0.937 * gains.max()
+        served = np.maximum(served, matrix[pick])
+    assert len(picks.index) == k or (matrix <= served).all()

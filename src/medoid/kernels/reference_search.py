@@ -1,7 +1,6 @@
-"""The native searches on a sparse graph (lazy.cpp and swaps.cpp) in plain NumPy, bit for bit."""
+"""The native searches on a sparse graph (lazy.cpp, packed.cpp and swaps.cpp) in plain NumPy, bit for bit."""
 
 import heapq
-from typing import Any
 
 import numpy as np
 from numpy import ndarray
@@ -9,6 +8,9 @@ from numpy import ndarray
 _KNOWN = 3
 DROPPED_BITS = 19
 """Of a packed edge's float32 gain, which leaves sixteen levels for each power of two."""
+LEVEL_BITS = 12
+LEVEL = np.uint32((1 << LEVEL_BITS) - 1)
+_SUMS = 8
 
 
 def lazy_greedy(
@@ -58,33 +60,27 @@ def lazy_greedy(
     return done
 
 
-def widened(
-    starts: ndarray, steps: ndarray, wide_steps: ndarray, levels: ndarray, wide_levels: ndarray, bases: ndarray
-) -> tuple[ndarray, ndarray, ndarray, ndarray]:
-    """The edges of `tree.edge_wire` as a graph, whose losses are minus their gains."""
-    begin, end = starts[:-1, 0].copy(), starts[1:, 0].copy()
-    rows, bits = np.empty((2, len(steps)), np.uint32)
-
-    def widen(narrow: ndarray, wide: ndarray) -> None:
-        bits[:] = narrow
-        bits[np.flatnonzero(narrow == np.iinfo(narrow.dtype).max)] = wide
-
-    widen(steps, wide_steps)
-    firsts = begin[begin < end]
-    bits[firsts[1:]] -= np.add.reduceat(bits, firsts, dtype=np.uint32)[:-1]
-    np.cumsum(bits, out=rows)
-    widen(levels, wide_levels)
-    runs = np.flatnonzero(np.diff(bases, prepend=-1))
-    for base, part in zip(bases[runs], np.split(bits, begin[runs])[1:], strict=True):
-        part += base + np.uint32(1 << 31 - DROPPED_BITS)
-    bits <<= DROPPED_BITS
-    return begin, end, rows.view(np.int32), bits.view(np.float32)
+def steps_of(words: ndarray) -> ndarray:
+    steps, jumps = words >> LEVEL_BITS, np.flatnonzero(words & LEVEL == 0)
+    steps[jumps] = words[jumps]
+    return steps
 
 
-def packed_greedy(*arguments: Any) -> int:
-    *edges, fineness, best, picks, gains, threads = arguments
-    opening, state = np.zeros(len(best), np.float32), np.tile(np.array([0, 1], np.float32), (len(best), 1))
-    return lazy_greedy(*widened(*edges), opening, 0.0, 1.0, fineness, state, picks, gains, threads)
+def gains_at(levels: ndarray) -> ndarray:
+    return np.left_shift(levels, DROPPED_BITS, dtype=np.uint32).view(np.float32)
+
+
+def take_packed(
+    starts: ndarray, words: ndarray, offers: ndarray, bar: float, served: ndarray, gains: ndarray
+) -> None:
+    for place, offer in enumerate(offers):
+        own = words[starts[offer] : starts[offer + 1]]
+        rows = np.minimum(steps_of(own).cumsum(dtype=np.uint32), len(served) - 1)
+        levels = np.maximum(own & LEVEL, served[rows])
+        terms = np.pad(gains_at(levels) - gains_at(served[rows]), (0, _SUMS - len(own) % _SUMS))
+        gains[place] = terms.reshape(-1, _SUMS).cumsum(axis=0)[-1].cumsum()[-1]
+        if gains[place] >= bar:
+            np.maximum.at(served, rows, levels.astype(np.uint16))
 
 
 class _Swaps:

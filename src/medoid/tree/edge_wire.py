@@ -1,73 +1,74 @@
-"""Edges as columns beside their offers, in about three bytes each. All of them pass through one machine.
+"""Edges as columns beside their offers, in four bytes each, and greedy on them. All pass through one machine.
 
-An edge is the step from the row of its offer's last edge, and a gain to within 3%. Each is sent as a narrow
-number or, if it does not fit, as a mark, with the wide number in a column of its own. An offer's first step
-is always wide. Greedy runs on that form, and any of the offers can be read without the others.
+A word has the step from the last edge's row, and below that a level: the gain to within 3%. A step that is
+too long for that is led by a word with no level, which is all step. Each offer starts from row 0.
 """
 
-from typing import NamedTuple
+from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
 
-from medoid.greedy.graph import CLOSE, Graph, Picks
+from medoid.greedy.graph import Graph, Picks
 from medoid.kernels import reference_search
 from medoid.kernels._native import loops
-from medoid.kernels.reference_search import DROPPED_BITS
+from medoid.kernels.reference_search import DROPPED_BITS, LEVEL, LEVEL_BITS, gains_at, steps_of
+from medoid.tree.packing import best_first
 from medoid.tree.wire import blobs, unblob
 
-_LEVELS_BELOW = 160  # the median gain, of the 255 that a byte holds
+_CLOSE = np.float32(15 / 16)  # each pick gains at least so much of what the best would
 
 
 def columns(counts: np.ndarray, rows: np.ndarray, gains: np.ndarray) -> dict[str, pa.Array]:
     """Offer i has the next counts[i] of the rows, which are uint32, and of the gains, which are float32."""
-    levels = (gains.view(np.uint32) + np.uint32(1 << DROPPED_BITS - 1)) >> DROPPED_BITS
-    median = int(np.bincount(levels, minlength=1).cumsum().searchsorted(len(levels) // 2))
-    base = np.uint32(max(median - _LEVELS_BELOW, 0))
-    steps, firsts = np.diff(rows, prepend=np.uint32(0)), (counts.cumsum() - counts)[counts > 0]
-    steps[firsts] = rows[firsts]
-    return {
-        **_narrowed("steps", steps, np.uint16, counts, firsts),
-        **_narrowed("levels", levels - base, np.uint8, counts, firsts[:0]),
-        "base": pa.array(np.full(len(counts), base)),
-    }
+    levels = (gains.view(np.uint32) + np.uint32(1 << DROPPED_BITS - 1)) >> DROPPED_BITS & LEVEL
+    sent = np.flatnonzero(levels)
+    starts, rows, levels = sent.searchsorted(np.append(0, counts).cumsum()), rows[sent], levels[sent]
+    steps, firsts = np.diff(rows, prepend=np.uint32(0)), starts[np.flatnonzero(np.diff(starts))]
+    steps[firsts], offers = rows[firsts], np.arange(len(counts))
+    alone = np.bincount(offers.repeat(np.diff(starts)), gains_at(levels), len(offers)).astype(np.float32)
+    long = np.flatnonzero(steps >> 32 - LEVEL_BITS)
+    jumps = steps[long] & ~LEVEL
+    steps[long] &= LEVEL
+    words = np.insert(steps << LEVEL_BITS | levels, long, jumps)
+    return {"edges": blobs(words, np.diff(starts + long.searchsorted(starts))), "alone": pa.array(alone)}
 
 
-class Edges(NamedTuple):
-    starts: np.ndarray
-    """For each offer and one more: where its edges start, its wide steps and its wide levels."""
-    steps: np.ndarray
-    wide_steps: np.ndarray
-    levels: np.ndarray
-    wide_levels: np.ndarray
-    bases: np.ndarray
+@dataclass(frozen=True)
+class Edges:
+    words: np.ndarray
+    counts: np.ndarray
+    """Each offer's words."""
+    alone: np.ndarray
+    """And what it gains as the first pick."""
 
     @staticmethod
     def of(offers: pa.Table) -> "Edges":
-        kinds = {"steps": "<u2", "wide steps": "<u4", "levels": "u1", "wide levels": "<u4"}
-        values, counts = zip(*(unblob(offers[name], kind) for name, kind in kinds.items()), strict=True)
-        starts = np.stack([np.append(0, counts[each]).cumsum() for each in (0, 1, 3)], axis=1)
-        return Edges._make((starts, *values, offers["base"].to_numpy()))
+        return Edges(*unblob(offers["edges"], "<u4"), offers["alone"].to_numpy())
 
     def graph(self) -> Graph:
         """Its losses are minus the gains."""
-        return Graph(*reference_search.widened(*self))
+        starts, steps = np.append(0, self.counts).cumsum(), steps_of(self.words)
+        firsts = starts[np.flatnonzero(self.counts)]
+        steps[firsts[1:]] -= np.add.reduceat(steps, firsts, dtype=np.uint32)[:-1]
+        rows = steps.cumsum(dtype=np.uint32).view(np.int32)
+        bits = np.bitwise_and(self.words, LEVEL, out=steps)
+        if len(jumps := np.flatnonzero(bits == 0)):
+            starts, rows = starts - jumps.searchsorted(starts), np.delete(rows, jumps)
+            bits = np.delete(bits, jumps)
+        bits <<= DROPPED_BITS
+        bits |= np.uint32(1 << 31)
+        return Graph(starts[:-1], starts[1:], rows, bits.view(np.float32))
 
-    def greedy(self, rows: int, k: int, threads: int) -> Picks:
-        """As that graph's, if all rows are numbered below `rows`. It gives no losses."""
-        best, index, gain = np.zeros(rows, np.uint16), np.empty(k, np.int32), np.empty(k)
-        count = loops(reference_search).packed_greedy(*self, CLOSE, best, index, gain, threads)
-        return Picks(index[:count], gain[:count], np.empty(0, np.float32))
-
-
-def _narrowed(
-    name: str, values: np.ndarray, narrow: type, counts: np.ndarray, always_wide: np.ndarray
-) -> dict[str, pa.Array]:
-    mark = np.iinfo(narrow).max
-    short = np.minimum(values, mark).astype(narrow)
-    short[always_wide] = mark
-    wide = np.flatnonzero(short == mark)
-    return {
-        name: blobs(short, counts),
-        f"wide {name}": blobs(values[wide], np.diff(wide.searchsorted(counts.cumsum()), prepend=0)),
-    }
+    def greedy(self, rows: int, k: int) -> Picks:
+        """Up to k picks, with no losses. All rows are numbered below `rows`."""
+        starts, served = np.append(0, self.counts).cumsum(), np.zeros(rows, np.uint16)
+        bounds, index, gains = self.alone.copy(), [starts[:0]], [np.empty(0)]
+        while sum(map(len, index)) < k and (bar := bounds.max(initial=0) * _CLOSE) > 0:
+            tried = np.flatnonzero(bounds >= bar)
+            tried, fresh = tried[best_first(bounds[tried])], np.empty(len(tried), np.float32)
+            loops(reference_search).take_packed(starts, self.words, tried, float(bar), served, fresh)
+            bounds[tried] = fresh * (fresh < bar)
+            index.append(tried[fresh >= bar])
+            gains.append(fresh[fresh >= bar])
+        return Picks(np.concatenate(index)[:k], np.concatenate(gains)[:k], np.empty(0, np.float32))

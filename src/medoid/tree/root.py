@@ -87,9 +87,9 @@ def of_edges(
 
 def _by_edges(edges: Edges, rows: int, k: int, threads: int) -> Picks:
     # With more rows swaps take as long as all the rest, and gain 0.002 of the gap.
-    most, is_sparse = 1.25 * TUNING.small_rows, rows > _SPARSE * len(edges.steps)
+    most, is_sparse = 1.25 * TUNING.small_rows, rows > _SPARSE * len(edges.words)
     if rows > most and not is_sparse:
-        return edges.greedy(rows, k, threads)
+        return edges.greedy(rows, k)
     graph = edges.graph()
     if is_sparse:
         numbers, places = np.unique(graph.row.view(np.uint32), return_inverse=True)

@@ -39,7 +39,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="region"):
         table = pa.concat_tables(tables)
         offers, facts = Candidates.of(table), wire.unblob(table["facts"], merge.OFFER)[0]
         edges = edge_wire.Edges.of(table)
-        check_intake(self.intake, len(offers), len(edges.steps))
+        check_intake(self.intake, len(offers), len(edges.words))
         packed = pa.concat_tables(decode_table(each["judges"][0].as_buffer()) for each in tables)
         judges = root.Judges.of(problem, wire.sample_in(packed, space, job.schema.dim))
         by_worth = best_first(facts["worth"].astype(np.float32))
@@ -63,7 +63,9 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     pulls = [
         Pull("merge", (index, index + 1), (0, count), name="offers") for index, count in enumerate(taken)
     ]
-    order = RootOrder((sum(taken), edges), leaves.count("candidates"), len(leaves.reports) * leaves.numbering.most)
+    order = RootOrder(
+        (sum(taken), edges), leaves.count("candidates"), len(leaves.reports) * leaves.numbering.most
+    )
     cost = leaves.costs.root_of_graph(sum(taken), edges, leaves.count("sampled"))
     reason = (
         f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a "

@@ -72,11 +72,12 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
         else:
             candidates, offers, judges = self._at_once(job, inputs, problem, frame)
 
-        table = candidates[offers.index].to_table()
+        table, counts = candidates[offers.index].to_table(), offers.counts
         table = table.append_column("facts", wire.blobs(offers.facts, np.ones(len(table), np.int64)))
         if job.request.routing == "region":
             for name, column in edge_wire.columns(offers.counts, offers.rows, offers.gains).items():
                 table = table.append_column(name, column)
+            counts = edge_wire.Edges.of(table).counts
             # The root always takes the first offer.
             packed = bytes(
                 encode_table(
@@ -86,9 +87,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
             table = table.append_column(
                 "judges", pa.array([packed] + [b""] * (len(table) - 1), pa.large_binary())
             )
-        report = MergeReport(
-            offers.facts["worth"].astype("<f4").tobytes(), offers.counts.astype("<u4").tobytes()
-        )
+        report = MergeReport(offers.facts["worth"].astype("<f4").tobytes(), counts.astype("<u4").tobytes())
         return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
 
     def _at_once(self, job: Job, inputs: Inputs, problem: Problem, frame: Frame) -> _Offered:

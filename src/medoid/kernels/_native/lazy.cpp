@@ -85,15 +85,24 @@ MEDOID_INLINE void take(const Graph& graph, Row* rows, const float* opening, Run
   }
 }
 
-// Picks until `picks` is full or nothing gains, and returns the count. Ties go to the first candidate.
+// Picks until `picks` is full or nothing gains more than `price`, and returns the count. Ties go to the first candidate.
 // Each power of two has 2 ** `fineness` shelves, and with 52 the picks are those of plain greedy.
-// refresh(runs, count, gains, is_first) may run on any thread. try_each(runs, count, is_picked) takes those that are.
-template <class Refresh, class TryEach>
-int64_t by_shelves(std::vector<Run> near, int fineness, Out<int32_t>& picks, Out<double>& gains, int threads, Refresh refresh,
-                   TryEach try_each) {
-  require(gains.size() == picks.size(), "wrong shape");
+// A pick lowers each row's loss toward its offer, by `step` times the way there from the opening loss.
+// `state` has each row's loss and weight.
+int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<float> edge_loss, In<float> loss,
+                    double price, float step, int fineness, Out<float, 2> state,
+                    Out<int32_t> picks, Out<double> gains, int threads) {
+  const Graph graph(begin, end, edge_row, edge_loss, loss.size());
+  require(state.size() == 2 * loss.size() && gains.size() == picks.size(), "wrong shape");
   require(0 <= fineness && fineness <= 52, "wrong fineness");
+  Row* const rows = reinterpret_cast<Row*>(state.data());
+
   Shelves shelves(fineness);
+  Walk walk(graph, state.nbytes());
+  std::vector<Run> near;
+  near.reserve(graph.candidates);
+  for (int32_t i = 0; i < graph.candidates; i++)
+    if (end(i) > begin(i)) near.push_back(graph.run(i));
   std::vector<double> fresh;
   std::vector<int64_t> cuts;
   std::vector<std::pair<double, Run>> tried;
@@ -105,7 +114,14 @@ int64_t by_shelves(std::vector<Run> near, int fineness, Out<int32_t>& picks, Out
       if ((size += near[i].count + 4) >= kEdgesPerTask) cuts.push_back(i + 1), size = 0;
     cuts.push_back(count);
     parallel(cuts.size() - 1, std::min<int64_t>(threads, cuts.size() / kTasksPerThread), [&](Tasks& tasks) {
-      for (int64_t task; tasks.next(task);) refresh(near.data() + cuts[task], cuts[task + 1] - cuts[task], fresh.data() + cuts[task], !done);
+      Walk own(graph, state.nbytes());
+      for (int64_t task; tasks.next(task);) {
+        const Run* const runs = near.data() + cuts[task];
+        double* const out = fresh.data() + cuts[task];
+        own(runs, cuts[task + 1] - cuts[task], [&](int64_t i, const int32_t* later) MEDOID_LAMBDA {
+          return out[i] = gain_of<false>(graph, rows, runs[i], later, price), true;
+        });
+      }
     });
 
     tried.clear();
@@ -114,143 +130,17 @@ int64_t by_shelves(std::vector<Run> near, int fineness, Out<int32_t>& picks, Out
       return a.first != b.first ? a.first > b.first : a.second.candidate < b.second.candidate;
     });
     for (size_t i = 0; i < tried.size(); i++) near[i] = tried[i].second;
-    try_each(near.data(), tried.size(), [&](Run run, double gain) MEDOID_LAMBDA {
-      if (gain < bar || done == picks.size()) return shelves.put(run, gain), false;
-      return picks(done) = run.candidate, gains(done++) = gain, true;
+    walk(near.data(), tried.size(), [&](int64_t i, const int32_t* later) MEDOID_LAMBDA {
+      if (const double gain = gain_of<true>(graph, rows, near[i], later, price); gain < bar)
+        shelves.put(near[i], gain);
+      else
+        take(graph, rows, loss.data(), near[i], step), picks(done) = near[i].candidate, gains(done++) = gain;
+      return done < picks.size();
     });
   }
   return done;
 }
 
-// Nothing is picked that gains no more than `price`.
-// A pick lowers each row's loss toward its offer, by `step` times the way there from the opening loss.
-// `state` has each row's loss and weight.
-int64_t lazy_greedy(In<int64_t> begin, In<int64_t> end, In<int32_t> edge_row, In<float> edge_loss, In<float> loss,
-                    double price, float step, int fineness, Out<float, 2> state,
-                    Out<int32_t> picks, Out<double> gains, int threads) {
-  const Graph graph(begin, end, edge_row, edge_loss, loss.size());
-  require(state.size() == 2 * loss.size(), "wrong shape");
-  Row* const rows = reinterpret_cast<Row*>(state.data());
-  std::vector<Run> all;
-  all.reserve(graph.candidates);
-  for (int32_t i = 0; i < graph.candidates; i++)
-    if (end(i) > begin(i)) all.push_back(graph.run(i));
-
-  Walk walk(graph, state.nbytes());
-  size_t left = picks.size();
-  const auto refresh = [&](const Run* runs, int64_t count, double* out, bool) MEDOID_LAMBDA {
-    Walk(graph, state.nbytes())(runs, count, [&](int64_t i, const int32_t* later) MEDOID_LAMBDA {
-      return out[i] = gain_of<false>(graph, rows, runs[i], later, price), true;
-    });
-  };
-  const auto try_each = [&](const Run* runs, int64_t count, auto is_picked) MEDOID_LAMBDA {
-    walk(runs, count, [&](int64_t i, const int32_t* later) MEDOID_LAMBDA {
-      if (is_picked(runs[i], gain_of<true>(graph, rows, runs[i], later, price))) take(graph, rows, loss.data(), runs[i], step), left--;
-      return left > 0;
-    });
-  };
-  return by_shelves(std::move(all), fineness, picks, gains, threads, refresh, try_each);
-}
-
-// The edges of tree/edge_wire.py, as they travel. A level is the top 13 bits of a float32 gain.
-static int64_t NR,NE; //DBG
-struct Packed {
-  const int64_t* starts;  // for each candidate and one more: of its edges, its wide steps and its wide levels
-  const uint16_t* steps;
-  const uint8_t* levels;
-  const uint32_t *wide_steps, *wide_levels, *bases;
-  uint16_t* best;  // each row's level so far
-  uint32_t last_row;
-
-  MEDOID_INLINE static float gain_at(uint32_t level) {
-    float gain;
-    return level <<= 19, std::memcpy(&gain, &level, 4), gain;
-  }
-
-  // The rows of a run, whose levels so far are fetched meanwhile. Wide steps are too common for a branch.
-  MEDOID_INLINE void list(Run run, std::vector<uint32_t>& rows) const {
-    if (int64_t(rows.size()) < run.count) rows.resize(2 * int64_t(run.count));
-    const int64_t last = starts[3 * run.candidate + 4] - 1;
-    int64_t wide = starts[3 * run.candidate + 1];
-    uint32_t row = 0, *const out = rows.data();
-    for (int64_t i = 0; i < run.count; i++) {
-      const uint32_t step = steps[run.begin + i], is_wide = (step + 1) >> 16;
-      row += step + ((wide_steps[std::min(wide, last)] - step) & -is_wide), wide += is_wide;
-      __builtin_prefetch(best + (out[i] = std::min(row, last_row)), 0, 2);
-    }
-  }
-
-  template <class Visit>
-  MEDOID_INLINE void each_level(Run run, Visit visit) const {
-    const uint32_t base = bases[run.candidate];
-    int64_t wide = starts[3 * run.candidate + 2];
-    for (int64_t i = 0; i < run.count; i++) {
-      uint32_t level = levels[run.begin + i];
-      if (__builtin_expect(level == 255, 0) && wide < starts[3 * run.candidate + 5]) level = wide_levels[wide++];
-      visit(i, level + base);
-    }
-  }
-
-  // Each run is listed one turn ahead.
-  template <class IsPicked>
-  MEDOID_INLINE void try_each(const Run* runs, int64_t count, IsPicked is_picked) const {
-    std::vector<uint32_t> now, next;
-    if (count) list(runs[0], next);
-    for (int64_t place = 0; place < count; place++) {
-      if (place + 8 < count) __builtin_prefetch(starts + 3 * runs[place + 8].candidate + 1), __builtin_prefetch(starts + 3 * runs[place + 8].candidate + 5), __builtin_prefetch(bases + runs[place + 8].candidate);
-      if (place + 4 < count) {
-        const Run later = runs[place + 4];
-        for (int edge = 0; edge < std::min(later.count + 32, 256); edge += 32)
-          __builtin_prefetch(steps + later.begin + edge), __builtin_prefetch(levels + later.begin + edge);
-        MEDOID_UNROLL for (int wide = 0; wide < 48; wide += 16) __builtin_prefetch(wide_steps + starts[3 * later.candidate + 1] + wide);
-        __builtin_prefetch(wide_levels + starts[3 * later.candidate + 2]);
-      }
-      NR++,NE+=runs[place].count; //DBG
-      now.swap(next);
-      if (place + 1 < count) list(runs[place + 1], next);
-      const uint32_t* const rows = now.data();
-      double gain = 0;
-      each_level(runs[place], [&](int64_t i, uint32_t level) MEDOID_LAMBDA {
-        gain += gain_at(level) - gain_at(std::min<uint32_t>(level, best[rows[i]]));
-      });
-      if (is_picked(runs[place], gain))
-        each_level(runs[place], [&](int64_t i, uint32_t level) MEDOID_LAMBDA { best[rows[i]] = std::max<uint32_t>(level, best[rows[i]]); });
-    }
-  }
-};
-
-// As `lazy_greedy` on the widened edges, with a third of the bytes for each edge and a quarter for each row.
-// Every candidate with edges has a wide step.
-int64_t packed_greedy(In<int64_t, 2> starts, In<uint16_t> steps, In<uint32_t> wide_steps, In<uint8_t> levels, In<uint32_t> wide_levels,
-                      In<uint32_t> bases, int fineness, Out<uint16_t> best, Out<int32_t> picks, Out<double> gains, int threads) {
-  const int64_t count = bases.size(), sizes[] = {int64_t(steps.size()), int64_t(wide_steps.size()), int64_t(wide_levels.size())};
-  require(starts.shape(1) == 3 && int64_t(starts.shape(0)) == count + 1 && levels.size() == steps.size(), "wrong shape");
-  require(best.size() && count < 1 << 29, "wrong shape");
-  std::vector<Run> all;
-  for (int32_t i = 0; i < count; i++) {
-    for (int j = 0; j < 3; j++) require(0 <= starts(i, j) && starts(i, j) <= starts(i + 1, j) && starts(i + 1, j) <= sizes[j], "wrong edges");
-    const int64_t edges = starts(i + 1, 0) - starts(i, 0);
-    require(edges < 1 << 30 && (!edges || starts(i, 1) < starts(i + 1, 1)), "wrong edges");
-    if (edges) all.push_back({starts(i, 0), int32_t(edges), i});
-  }
-  printf("%ld %ld\n",NR,NE);NR=NE=0; //DBG
-  const Packed packed{starts.data(),      steps.data(), levels.data(), wide_steps.data(),
-                      wide_levels.data(), bases.data(), best.data(),   uint32_t(best.size() - 1)};
-  const auto refresh = [&](const Run* runs, int64_t count, double* out, bool is_first) MEDOID_LAMBDA {
-    if (!is_first) return packed.try_each(runs, count, [&](Run, double gain) MEDOID_LAMBDA { return *out++ = gain, false; });
-    for (int64_t place = 0; place < count; place++) {
-      double gain = 0;
-      packed.each_level(runs[place], [&](int64_t, uint32_t level) MEDOID_LAMBDA { gain += Packed::gain_at(level); });
-      out[place] = gain;
-    }
-  };
-  const auto try_each = [&](const Run* runs, int64_t count, auto is_picked) MEDOID_LAMBDA { packed.try_each(runs, count, is_picked); };
-  return by_shelves(std::move(all), fineness, picks, gains, threads, refresh, try_each);
-}
-
 MEDOID_END
 
-MEDOID_BIND(module) {
-  module.def("lazy_greedy", lazy_greedy, ReleaseGil());
-  module.def("packed_greedy", packed_greedy, ReleaseGil());
-}
+MEDOID_BIND(module) { module.def("lazy_greedy", lazy_greedy, ReleaseGil()); }
