@@ -64,3 +64,9 @@ One run each, at 3fc8904. The first three had 32 quiet cores, and the last a bus
 The last was a surprise, since 50 labels had met every target. A seal has each tablet pull its slice of every batch, which is 640,000 pairs of machines for each epoch, whatever its size.
 The nodes spent 60% of their time in TLS handshakes and connects, with 170,000 sockets open. One tablet's time-out then failed the whole seal, and the steward took busy nodes for absent and began to copy their batches.
 Stand-in nodes had shown none of this, because they call nobody. 800 real nodes start in 33 s and take about 30 GB, so there was no good reason to have put this run off.
+
+## The question for 52 machines
+
+One box has one disk, which seems to bound its import, and no network. It cannot tell whether a machine of one core and 4 GB carries its share of the full size, which is 2.5M rows:
+how long it needs to import them with its own disk, whether it answers pings while its only core is busy, and whether two hops work over a real network.
+The hops begin at 48 machines, so 52 workers are the fewest that still use them with a rack of four cut off. They get 130M x 64 in 650 partitions.
