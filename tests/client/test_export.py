@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from medoid.client import exporter
+from medoid.exporting import parts
 from medoid.rows.origins import labelled
 from tests.client.helpers import PROGRAM, cli, cli_json, refusal
 
@@ -122,7 +122,7 @@ def test_a_result_says_how_its_filters_read_each_column():
 
 
 def test_a_column_that_is_wrongly_recorded_as_float32_loses_no_digit(client, name, tmp_path, monkeypatch):
-    monkeypatch.setattr(exporter, "_GROUP_ROWS", 8)
+    monkeypatch.setattr(parts, "_GROUP_ROWS", 8)
     scores = np.where(np.arange(ROWS) % 100, 0.5, 0.1)
     table = pa.table({"id": np.arange(ROWS), "emb": list(X.astype("f4")), "score": scores})
     pq.write_table(labelled(table, {"score": "float32"}), tmp_path / "edited.parquet")

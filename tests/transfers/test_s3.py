@@ -1,10 +1,15 @@
 """Against a real S3 server on loopback."""
 
+from functools import partial
+from unittest import mock
+
 import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from medoid.exporting.bucket import Bucket
 from tests.client.helpers import cli_json, refusal
+from tests.support.exports import Steps
 from tests.support.stores import s3_server, write_points
 
 
@@ -53,3 +58,43 @@ def test_the_client_writes_picks_and_assignments_to_urls(client, name, s3, tmp_p
     assert len(s3.ls("bucket/out")) == 2
     said = refusal(*select, "unheard-of://me:hunter2@bucket/picks.txt")
     assert "cannot write" in said and "hunter2" not in said
+
+
+@pytest.mark.parametrize("by", ["nodes", "client"])
+def test_an_export_to_a_bucket_imports_to_the_same_digest(client, name, s3, tmp_path, by):
+    write_points(tmp_path / "a.parquet", range(100), day=range(100))
+    client.import_files(name, tmp_path, partitions=5)
+    client.allow_location(f"s3://bucket/{by}", team="admin", write=True)
+    done = cli_json("export", name, url := f"s3://bucket/{by}/all", "--write-by", by)
+    assert len(s3.ls(url)) == 5 and client.export(name, url, write_by=by).resumed == 100
+    client.import_files(f"{name}-2", url)
+    assert client.collection(f"{name}-2").snapshot().digest == done["digest"]
+    for taken in url, f"s3://bucket/{by}":
+        with pytest.raises(medoid.Conflict, match="no part of this export"):
+            client.export(name, taken, where="day < 7", write_by=by)
+    assert client.export(name, f"{url}-not", where="day < 7", write_by=by).rows == 7
+    for outside in f"{by}-old", f"{by}/../old":
+        with pytest.raises(medoid.Forbidden):
+            client.submit_export(name, f"s3://bucket/{outside}")
+
+
+def test_an_unfinished_export_in_a_bucket_is_neither_read_nor_mixed_with_another(s3):
+    root = "bucket/late"
+    first, again, other = (Steps(partial(Bucket, root, store=s3, root=root), seed) for seed in (0, 0, 1))
+    first.destination.begin()
+    first.write()
+    with pytest.raises(ValueError, match="UNFINISHED"):
+        pq.read_table(root, filesystem=s3)
+    with pytest.raises(medoid.Conflict, match="points@v0 is unfinished"):
+        other.run()
+    first.write(meanwhile=again.run)
+    first.run()
+    assert len(s3.ls(root)) == 3 and first.is_in(pq.read_table(root, filesystem=s3))
+
+    def replaced():
+        s3.rm(root, recursive=True)
+        return other.run()
+
+    with mock.patch.object(first.destination, "_is_marked", replaced), pytest.raises(medoid.Conflict):
+        first.write()  # it was paused just before its upload
+    assert other.is_in(pq.read_table(root, filesystem=s3))

@@ -11,6 +11,7 @@ POST   C/snapshots                    CreateSnapshot -> SnapshotInfo
 GET    C/snapshots                    ?Named -> list[SnapshotInfo], oldest first
 DELETE C/snapshots/{snapshot}         -> null
 GET    C/snapshots/{snapshot}/rows    ?Export -> an Arrow stream with the columns "$id", "$vector", attributes
+POST   C/snapshots/{snapshot}/rows    Export -> the same
 GET    C/snapshots/{snapshot}/export  ?Export -> a Parquet file, as `medoid export` writes
 POST   C/imports                      BeginImport -> ImportInfo
 GET    C/imports                      -> list[ImportInfo], the unfinished ones
@@ -26,6 +27,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from medoid.api.export import Selecting
 from medoid.api.purges import PurgeInfo
 from medoid.errors import HIDDEN, without_credentials
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
@@ -184,9 +186,11 @@ class Named(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Only this snapshot."""
 
 
-class Export(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Export(Selecting, frozen=True, kw_only=True):
     partition: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """Only this partition's rows."""
+    count: Annotated[int, msgspec.Meta(ge=0)] = 1
+    """Or those of so many partitions, from that one on."""
 
 
 class MadeIds(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,15 +1,22 @@
 """An export: a snapshot's rows as Parquet, with what an import needs to give the same digest."""
 
+from collections.abc import Sequence
 from typing import Any, Self
 
 import msgspec
 import pyarrow as pa
+from xxhash import xxh3_128_hexdigest
 
-from medoid.errors import BadRequest
+from medoid.errors import BadRequest, Conflict
+from medoid.rows.digest import MODULUS, rows_digest
 from medoid.rows.origins import labelled
 from medoid.rows.schema import ID, VECTOR, AttributeType, Origin, Schema
+from medoid.rows.selection import Selection
 
 PARQUET = "application/vnd.apache.parquet"
+MARKER = "UNFINISHED-EXPORT.parquet"
+"""It lies beside an export's files until all are there. It is not Parquet, so any reader stops at it."""
+UNFINISHED = "the export is unfinished: run it again to complete it"
 
 _KEY = b"medoid.export"
 _ATTRIBUTES = b"medoid.export.attributes"
@@ -17,8 +24,24 @@ _ATTRIBUTES = b"medoid.export.attributes"
 Kinds = dict[str, tuple[AttributeType, Origin | None]]
 
 
+class Selecting(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    where: str | list[str] | None = None
+    """Only the rows that pass this filter, or all of these."""
+    columns: str | list[str] | None = None
+    """Only the IDs and these attributes, or `vector`: a list, or names with commas between them."""
+    with_: str | list[str] | None = msgspec.field(default=None, name="with")
+    """Likewise annotations, each NAME or NAME@SNAPSHOT, whose columns count as attributes."""
+
+
+def listed(names: str | list[str] | None) -> list[str] | None:
+    return list(filter(None, names.split(","))) if isinstance(names, str) else names
+
+
 class Stamp(msgspec.Struct, frozen=True, kw_only=True):
-    """In the metadata of each file. All but the two names are those of the whole snapshot."""
+    """In the metadata of each file. All but the two names are those of the whole snapshot.
+
+    Some of its rows or columns have a digest of how they were chosen. After a filter, both counts are 0.
+    """
 
     id_column: str
     vector_column: str
@@ -39,6 +62,66 @@ class Stamp(msgspec.Struct, frozen=True, kw_only=True):
             partitions=partitions,
             placement_key=placement_key,
         )
+
+
+class Count(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Of some files' rows."""
+
+    rows: int = 0
+    checksum: int = 0
+    resumed: int = 0
+    """The rows that an earlier run had written."""
+
+    def __add__(self, other: "Count") -> "Count":
+        checksum = (self.checksum + other.checksum) % MODULUS
+        return Count(self.rows + other.rows, checksum, self.resumed + other.resumed)
+
+
+class Contents(msgspec.Struct, frozen=True):
+    """What an export's files hold, one for each partition."""
+
+    source: str
+    """COLLECTION@SNAPSHOT."""
+    schema: Schema
+    stamp: Stamp
+    partitions: int
+    rows_read: int
+    is_whole: bool
+    """It has just the snapshot's rows and columns."""
+
+    @classmethod
+    def of(
+        cls,
+        source: str,
+        schema: Schema,
+        digests: Sequence[str],
+        selection: Selection,
+        rows: int,
+        partitions: int,
+        placement_key: int,
+    ) -> Self:
+        """`schema` and `digests` are those of the snapshot with its annotations."""
+        result = selection.result(schema)
+        is_whole = len(digests) == 1 and result == schema and not selection.where
+        digest = digests[0] if is_whole else _digest([digests, selection, schema])
+        counts = (0, 0) if selection.where else (rows, partitions)
+        return cls(
+            source, result, Stamp.of(result, digest, *counts, placement_key), partitions, rows, is_whole
+        )
+
+    @property
+    def tag(self) -> str:
+        """The same only for exports with the same files."""
+        return _digest(self.stamp)
+
+    def check(self, count: Count, folder: str) -> None:
+        found = rows_digest(self.schema, self.partitions, count.rows, count.checksum)
+        if self.is_whole and found != self.stamp.digest:
+            raise Conflict(f"the rows in {folder} do not have the snapshot's digest; use a new folder")
+
+
+def _digest(value: object) -> str:
+    return xxh3_128_hexdigest(msgspec.json.encode(value, order="sorted"))
 
 
 def stamp_in(columns: pa.Schema) -> Stamp | None:
@@ -106,6 +189,9 @@ class ExportWriter:
                 raise TooFine(name)
             rows = rows.set_column(rows.column_names.index(name), name, narrow)
         return rows
+
+    def note(self, key: bytes, value: bytes) -> None:
+        self._writer.add_key_value_metadata({key: value})
 
     def finish(self) -> None:
         self._writer.close()

@@ -1,6 +1,7 @@
 """Transfers: imports and exports that the nodes carry out. C stands for /v1/collections/{collection}.
 
 POST   C/transfers/import          ImportFiles -> TransferInfo
+POST   C/transfers/export          ExportRows -> TransferInfo
 GET    /v1/transfers               -> list[TransferInfo], without their notes and bad rows
 GET    /v1/transfers/{transfer}    ?Watch -> TransferInfo
 DELETE /v1/transfers/{transfer}    -> TransferInfo; it is cancelled, and what it has written stays
@@ -12,7 +13,9 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from medoid.api.export import Selecting
 from medoid.api.jobs import Failure
+from medoid.errors import BadRequest
 
 MAX_FILES = 100_000
 MAX_LISTED = 100_000
@@ -46,6 +49,22 @@ class ImportFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         return [*self.paths, *(self.metadata or ())]
 
 
+class ExportRows(Selecting, frozen=True, kw_only=True):
+    """The options are those of `medoid export`."""
+
+    folder: Annotated[str, msgspec.Meta(max_length=1024)]
+    """A URL or an absolute path, in a location where the nodes may write for the team."""
+    snapshot: _Text | None = None
+    """By default a fresh one."""
+    partial: bool = False
+
+    def check(self) -> None:
+        if self.partial and self.snapshot is not None and not self.with_:
+            raise BadRequest("partial applies to a fresh snapshot, not to a named one")
+        if not self.folder:  # as an unset variable gives
+            raise BadRequest("an export needs a folder or a URL")
+
+
 class Watch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     wait: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0
     """Seconds for which to wait for its end."""
@@ -68,10 +87,16 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     state: Literal["running", "done", "failed", "cancelled"] = "running"
     import_id: str | None = None
     """Once the import has begun. If the transfer fails after that, the same request resumes it."""
+    folder: str = ""
+    """Where an export goes. The next three say what it is of."""
+    snapshot: str = ""
+    digest: str = ""
+    annotations: list[str] = []
     files: int = 0
     known_files: int = 0
     """Those that were passed over."""
     expected_rows: int = 0
+    """For an export with a filter, an estimate from the partitions so far."""
     rows: int = 0
     """Those that are durable."""
     resumed: int = 0

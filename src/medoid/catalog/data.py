@@ -261,4 +261,5 @@ def in_the_way(pin: Stored[str], what: str) -> Conflict:
         return Conflict(
             f"job {pin.record} is kept, and needs {what}: its team or an admin can delete the job"
         )
-    return Conflict(f"job {pin.record} is running on {what}: wait for it, or cancel it")
+    running = pin.record if pin.record.startswith("transfer ") else f"job {pin.record}"
+    return Conflict(f"{running} is running on {what}: wait for it, or cancel it")

@@ -26,6 +26,16 @@ class Marks(msgspec.Struct, frozen=True):
     """For each file, 8 bytes that stand for its place and 8 for its version."""
 
 
+class Exporting(msgspec.Struct, frozen=True):
+    """What a running export holds."""
+
+    least_format: ClassVar[int] = 5
+
+    transfer: str
+    tag: str
+    pins: list[str]
+
+
 LOCATIONS = Table("locations/", Location, InBackup.SAVED)  # team/digest of the URL
 # team/; its revision stops a late "allow"
 REVOCATIONS = Table("revoked-locations/", bool, InBackup.DROPPED)
@@ -33,6 +43,7 @@ TRANSFERS = Table("transfers/", Transfer, InBackup.DROPPED)  # transfer; leased 
 # transfer; its team. Each write of its driver requires this record.
 RUNNING = Table("running-transfers/", str, InBackup.DROPPED)
 DRIVERS = Table("transfer-drivers/", str, InBackup.DROPPED)  # transfer; leased to a coordinator
+EXPORTING = Table("exporting/", Exporting, InBackup.DROPPED)  # digest of the folder's URL
 # uid/import/number. They count once that import has ended, and go if it is abandoned.
 KNOWN_FILES = Table("known-files/", Marks, InBackup.SAVED, by_uid=True)
 

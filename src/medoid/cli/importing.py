@@ -103,24 +103,35 @@ def abandon(collection: str, import_id: str) -> None:
 
 @click.command()
 @click.argument("target", metavar="COLLECTION[@SNAPSHOT]")
-@click.argument("folder")
+@click.argument("folder", metavar="FOLDER|URL")
+@options.where
+@click.option(
+    "--columns", metavar="A,B", callback=options.names, help="Only the IDs and these attributes, or `vector`."
+)
+@options.with_annotations
 @click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished.")
+@click.option("--write-by", type=_WORKERS, help="By default the nodes, if they are allowed to write there.")
+@_DETACH
 @options.as_json
-def export(target: str, folder: str, partial: bool, as_json: bool) -> None:
+def export(target: str, folder: str, as_json: bool, detach: bool, **values: Any) -> None:
     """Write a snapshot's rows as Parquet files, which `import` reads back to the same digest.
 
     Without a snapshot's name a fresh one is taken. Run a stopped export again to resume.
     """
-    name, snapshot = options.split_target(target)
+    name, values["snapshot"] = options.split_target(target)
+    if detach:
+        _refuse_client(values.pop("write_by"))
+        return _print_detached(Client().submit_export(name, folder, **options.chosen(values)), as_json)
     began = time.monotonic()
     with row_progress() as progress:
-        done = Client().export(name, folder, snapshot=snapshot, partial=partial, progress=progress)
+        done = Client().export(name, folder, progress=progress, **options.chosen(values))
     if as_json:
         return print_json(done)
     earlier = f"; {done.resumed:,} were written by an earlier run" if done.resumed else ""
+    by = "; written by the nodes" if done.transfer else ""
     click.echo(
         f"exported {counted(done.rows, 'row')} of {name}@{done.snapshot} as {counted(done.files, 'file')} "
-        f"in {time.monotonic() - began:.1f} s, digest {done.digest}{earlier}"
+        f"in {time.monotonic() - began:.1f} s, digest {done.digest}{earlier}{by}"
     )
 
 
@@ -130,7 +141,7 @@ def row_progress() -> Iterator[Callable[[Imported | Exported | TransferInfo], No
     with tqdm(unit=" rows", unit_scale=True, mininterval=pause, delay=pause, leave=False) as bar:
 
         def show(state: Imported | Exported | TransferInfo) -> None:
-            bar.total = max(state.expected_rows, state.rows)
+            bar.total = state.expected_rows and max(state.expected_rows, state.rows)
             if isinstance(state, Imported) and not state.transfer:
                 bar.set_postfix_str(f"{state.bytes_sent / 1e6:,.0f} MB sent", refresh=False)
             bar.update(state.rows - bar.n)

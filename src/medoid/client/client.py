@@ -7,8 +7,6 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, Literal, Self, Unpack
 
-import pyarrow as pa
-
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection, Original
 from medoid.api.export import Stamp
 from medoid.api.importing import NOTHING_WRITTEN, check_placing, describe_input, new_placing
@@ -20,7 +18,7 @@ from medoid.api.usage import DAYS, TeamUsage
 from medoid.client.annotating import import_entries
 from medoid.client.collection import Collection, checked_name, new_id
 from medoid.client.discovery import connect
-from medoid.client.exporter import Export, Exported
+from medoid.client.exporter import Exported, ExportOptions, export, export_request
 from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, file_options, path_list, plain
@@ -221,12 +219,7 @@ class Client:
             "skip_known": skip_known,
         }
         asked |= {key: list(map(for_nodes, asked[key])) for key in ("paths", "metadata") if key in asked}
-        if any(shown(path) != path for path in [*asked["paths"], *asked.get("metadata", ())]):
-            raise Forbidden(
-                "a URL with a user or a query is for this client alone: nodes use their own credentials"
-            )
-        path = path_of("collections", checked_name(name), "transfers", "import")
-        return Transfer(self._transport, self._transport.call("POST", path, TransferInfo, asked))
+        return self._submit(name, "import", asked, [*asked["paths"], *asked.get("metadata", ())])
 
     def transfer(self, transfer_id: str) -> Transfer:
         return Transfer(
@@ -255,22 +248,40 @@ class Client:
         name: str,
         folder: PathLike,
         *,
-        snapshot: str | None = None,
-        partial: bool = False,
+        write_by: Literal["nodes", "client"] | None = None,
         progress: Callable[[Exported], None] | None = None,
+        **options: Unpack[ExportOptions],
     ) -> Exported:
-        """Write a snapshot, by default a fresh one, as Parquet files that import to the same digest."""
-        if partial and snapshot is not None:
-            raise BadRequest("partial applies to a fresh snapshot, not to a named one")
-        collection = self.collection(name)
-        info = (
-            collection.snapshot(partial=partial) if snapshot is None else collection.snapshot_info(snapshot)
-        )
+        """Write a `snapshot`, by default a fresh one, as Parquet files that import to the same digest.
 
-        def read(partition: int) -> Iterator[pa.Table]:
-            return collection.read_rows(info.name, partition, self._transport.patience * PATIENCE_FACTOR)
+        `where` and `columns` choose among its rows and columns, and those of the annotations `with_`.
+        The nodes write if the folder or URL lies in one of the team's locations, unless `write_by` says who.
+        """
+        asked, tell = export_request(folder, options), progress or (lambda state: None)
+        if self._is_for_nodes([asked.folder], write_by, write=True):
+            transfer = None
+            try:
+                transfer = self.submit_export(name, folder, **options)
+                ended = transfer.attend(lambda info: tell(Exported.by_nodes(info, asked.folder)))
+                return Exported.by_nodes(ended, asked.folder)
+            except Forbidden as refusal:
+                if write_by or (transfer and transfer.info.rows):
+                    raise
+                _log.warning(f"this client writes the files itself: {str(refusal).splitlines()[0]}")
+        return export(self.collection, name, asked, self._transport.patience * PATIENCE_FACTOR, tell)
 
-        return Export(info, collection.info.placement_key, read, folder).run(progress)
+    def submit_export(self, name: str, folder: PathLike, **options: Unpack[ExportOptions]) -> Transfer:
+        """Start `export` on the nodes, and return at once."""
+        asked = export_request(for_nodes(path_list([folder])[0]), options)
+        return self._submit(name, "export", asked, [asked.folder])
+
+    def _submit(self, name: str, kind: str, asked: object, places: list[str]) -> Transfer:
+        if any(shown(place) != place for place in places):
+            raise Forbidden(
+                "a URL with a user or a query is for this client alone: nodes use their own credentials"
+            )
+        path = path_of("collections", checked_name(name), "transfers", kind)
+        return Transfer(self._transport, self._transport.call("POST", path, TransferInfo, asked))
 
     def copy_collection(
         self,

@@ -26,6 +26,7 @@ from medoid.api.collections import (
     CreateSnapshot,
     Delete,
     Deleted,
+    Export,
     ImportInfo,
     SnapshotInfo,
     Written,
@@ -313,8 +314,17 @@ class Collection:
         self, snapshot: str, partition: int | None = None, patience: float | None = None
     ) -> Iterator[pa.Table]:
         """A snapshot's rows, or one partition's, a piece at a time."""
-        path = path_of("collections", self.name, "snapshots", snapshot, "rows")
-        return download(self._transport, path, {"partition": partition}, patience, self._headers)
+        return self.read_some(snapshot, Export(partition=plain(partition)), patience)
+
+    def read_some(self, snapshot: str, asked: Export, patience: float | None = None) -> Iterator[pa.Table]:
+        path, query = (
+            path_of("collections", self.name, "snapshots", snapshot, "rows"),
+            msgspec.to_builtins(asked),
+        )
+        if query.keys() <= {"partition", "count"}:
+            return download(self._transport, path, query, patience, self._headers)
+        headers = {"Content-Type": "application/json", **self._headers}
+        return download(self._transport, path, None, patience, headers, msgspec.json.encode(asked))
 
     def delete_snapshot(self, name: str) -> None:
         self._call("DELETE", "snapshots", name)

@@ -23,6 +23,7 @@ def download(
     query: Mapping[str, Any] | None = None,
     patience: float | None = None,
     headers: Mapping[str, str] | None = None,
+    body: bytes | None = None,
 ) -> Iterator[pa.Table]:
     """An Arrow stream as tables. The first is empty, so that there is always one.
 
@@ -34,7 +35,15 @@ def download(
     while failures < _TRIES:
         try:
             sent = {"Accept": ARROW, SKIP: str(delivered or 0), **(headers or {})}
-            reply = transport.request("GET", path, query=query, headers=sent, stream=True, patience=patience)
+            reply = transport.request(
+                "POST" if body else "GET",
+                path,
+                query=query,
+                body=body,
+                headers=sent,
+                stream=True,
+                patience=patience,
+            )
             with reply, transport.watching(reply, misses=1 + failures):
                 reply.auto_close = False  # type: ignore[attr-defined]
                 reader, position = pa.ipc.open_stream(reply), int(reply.headers.get(SKIP, 0))

@@ -146,7 +146,8 @@ class Transport:
         target = f"{path}?{urlencode(fields, errors='replace')}" if fields else path
         patience, began = self.patience if patience is None else patience, time.monotonic()
         for turn in itertools.count():
-            name = {} if method == "GET" else {REQUEST: f"{self._now}.{secrets.token_hex(12)}"}
+            only_reads = method == "GET" or stream
+            name = {} if only_reads else {REQUEST: f"{self._now}.{secrets.token_hex(12)}"}
             sent = {**self._headers, **name, **(headers or {})}
             request = _Request(
                 method, target, body, sent, stream, stays, set() if in_doubt is None else in_doubt

@@ -3,13 +3,11 @@
 import contextlib
 import logging
 import os
-import re
-import secrets
 import tempfile
 from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import BinaryIO
 
 import numpy as np
 import pyarrow as pa
@@ -17,8 +15,9 @@ import pyarrow.compute as pc
 
 from medoid.api.results import json_lines, to_json
 from medoid.errors import BadRequest
+from medoid.exporting.stores import draft_name, is_remote, plain_errors, store_at, store_errors, upload
 from medoid.readers.datacomp import to_subset
-from medoid.readers.files import cause_of, shown
+from medoid.readers.files import shown
 from medoid.readers.id_files import refuse_other_text
 from medoid.readers.spreadsheet import escape_text
 from medoid.rows.attributes import is_text
@@ -36,8 +35,9 @@ def check_table_path(path: PathLike) -> None:
 
 
 def check_writable(path: PathLike) -> None:
-    if _is_remote(path):
-        with _store_of(path) as (store, key), contextlib.suppress(FileNotFoundError, PermissionError):
+    if is_remote(path):
+        store, key = store_at(path)
+        with store_errors(path), contextlib.suppress(FileNotFoundError, PermissionError):
             store.info(key)  # a trial file could not always be deleted, and keys may be for writing only
         return
     with plain_errors(path):
@@ -47,25 +47,9 @@ def check_writable(path: PathLike) -> None:
 
 
 def resolved(path: PathLike) -> Path:
-    if _is_remote(path):
+    if is_remote(path):
         return Path(path)
     return Path(os.path.realpath(os.path.expanduser(os.fspath(path).removeprefix("file://"))))
-
-
-def _is_remote(path: PathLike) -> bool:
-    return "://" in (text := os.fspath(path)) and not text.startswith("file://")
-
-
-@contextlib.contextmanager
-def _store_of(url: PathLike) -> Iterator[tuple[Any, str]]:
-    from fsspec import url_to_fs  # slow to import
-
-    if re.match(r"(?i)(https?|memory)://|[^?]*::\w+://", text := os.fspath(url)):
-        raise BadRequest(f"cannot write {shown(url)}: give a file, or a URL such as s3://bucket/name")
-    try:
-        yield url_to_fs(text)
-    except Exception as error:  # each protocol has errors of its own
-        raise BadRequest(f"cannot write {shown(url)}: {cause_of(error, shown(url))}") from None
 
 
 @contextlib.contextmanager
@@ -73,12 +57,9 @@ def _uploaded(url: PathLike) -> Iterator[BinaryIO]:
     with tempfile.NamedTemporaryFile() as draft, open(draft.name, "wb") as file:
         yield file
         file.flush()
-        with _store_of(url) as (store, key):
-            if store.async_impl:  # an object store, which shows an object only once it is whole
-                store.put_file(draft.name, key)
-            else:
-                store.put_file(draft.name, part := str(_draft_of(Path(key))))
-                store.mv(part, key)
+        store, key = store_at(url)
+        with store_errors(url):
+            upload(store, draft.name, key)
 
 
 def refuse_inputs(outputs: Iterable[PathLike], inputs: Iterable[PathLike]) -> None:
@@ -114,7 +95,7 @@ def write_text(path: PathLike, text: str) -> None:
 
 @contextlib.contextmanager
 def whole_file(path: PathLike) -> Iterator[BinaryIO]:
-    if _is_remote(path):
+    if is_remote(path):
         with plain_errors(shown(path)), _uploaded(path) as remote:
             yield remote
         return
@@ -143,15 +124,7 @@ def _target(path: PathLike) -> Path:
 
 
 def _draft_of(target: Path) -> Path:
-    return target.with_name(f".medoid-{secrets.token_hex(8)}.part")
-
-
-@contextlib.contextmanager
-def plain_errors(path: PathLike) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise BadRequest(f"cannot write {path}: {error.strerror or error}") from None
+    return target.with_name(draft_name())
 
 
 def _parquet(file: BinaryIO, tables: Iterator[pa.Table]) -> None:

@@ -10,6 +10,7 @@ from medoid.coordinator.context import Context, CoordinatorConfig
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recovery_watch import RecoveryWatch
 from medoid.coordinator.http.collections import collection_routes
+from medoid.coordinator.http.downloads import DownloadRoutes
 from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.http.standing import Standing
@@ -59,6 +60,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         serve(app, PROGRESS, jobs.progress)
         routes = [
             *collection_routes(data, executor.frame, steward.purger.dry_run, steward.acceptor.accept),
+            *DownloadRoutes(data).routes(),
             *JobRoutes(data, executor, jobs).routes(),
             *TransferRoutes(data, transfers).routes(),
         ]

@@ -247,9 +247,12 @@ def reading(name: str) -> Iterator[None]:
     except Exception as error:
         if "://" not in name and not isinstance(error, _READ_ERRORS):  # each protocol has errors of its own
             raise
-        may_pass = isinstance(error, ConnectionError | TimeoutError) or getattr(error, "errno", 0) in _BUSY
-        kind = Unavailable if may_pass and "://" in name else BadRequest
+        kind = Unavailable if may_pass(error) and "://" in name else BadRequest
         raise kind(f"{name} cannot be read: {cause_of(error, name)}") from None
+
+
+def may_pass(error: BaseException) -> bool:
+    return isinstance(error, ConnectionError | TimeoutError) or getattr(error, "errno", 0) in _BUSY
 
 
 def cause_of(error: BaseException, name: str) -> str:

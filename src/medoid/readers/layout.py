@@ -10,6 +10,7 @@ from functools import partial
 from itertools import compress
 from typing import TYPE_CHECKING, Any
 
+from medoid.api.export import MARKER, UNFINISHED
 from medoid.errors import BadRequest
 from medoid.readers import folders, listing
 from medoid.readers.files import (
@@ -64,6 +65,8 @@ class Layout:
         self.paths = [[file for each in own for file in each.files] for own in by_path]
         found, doubted = [each for own in by_path for each in own], [] if options.as_given else self._doubted
         folders.refuse_logged_table(doubted, _GO_ON, self._one_by_one)
+        for file in (file for each in found for file in each.files if file.place.endswith("/" + MARKER)):
+            raise BadRequest(f"{file.name} says that {UNFINISHED}")
         self._folders = [each for each in found if each.is_folder]
         self._by_name = {each.files[0] for each in found if not each.is_folder}
         tables = [file for each in given for file in _metadata_in(each)]

@@ -143,7 +143,8 @@ class Source:
             shards, {*attributes, self.id_column}, self.ignored_columns, options.attributes is None, numbered
         )
         stamps = {shard.vectors.stamp for shard in shards}
-        self.stamp = stamps.pop() if len(stamps) == 1 else None
+        stamp = stamps.pop() if len(stamps) == 1 else None
+        self.stamp = stamp if stamp and stamp.partitions else None  # filtered rows are placed anew
         if self.stamp and self.stamp.rows != self.expected_rows:
             self.notes.append(
                 f"these are {self.expected_rows:,} rows, of an export that had {self.stamp.rows:,}"

@@ -157,7 +157,9 @@ class Snapshots:
         if not (info := job.info).repeatable:
             raise NotFound(UNREPEATABLE)
         own = await self.cited(info.collection, job.collection_uid, info.snapshot)
-        annotations = [each for each in info.reads or () if each.role == "with"]
+        return await self.with_cited(own, [each for each in info.reads or () if each.role == "with"])
+
+    async def with_cited(self, own: Snapshot, annotations: Sequence[Cited]) -> Snapshot:
         return _joining(
             own, [await self.cited(each.collection, each.uid, each.snapshot) for each in annotations]
         )

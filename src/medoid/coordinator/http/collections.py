@@ -3,17 +3,15 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
 import msgspec
 import pyarrow as pa
-from aiohttp import web
 from xxhash import xxh3_64_hexdigest
 
 from medoid.api import collections as api
-from medoid.api.export import Stamp
 from medoid.api.headers import ID_COLUMNS
 from medoid.api.jobs import ARROW
 from medoid.api.losses import AcceptedLoss
@@ -23,17 +21,14 @@ from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, Hea
 from medoid.catalog.tables import Stored
 from medoid.coordinator import members
 from medoid.coordinator.data.dropped import stand_ins
-from medoid.coordinator.data.export import export_memory, export_rows
 from medoid.coordinator.data.intake import is_handed_over
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.data.purges import Along, CheckOutdated, purge_id
 from medoid.coordinator.data.snapshots import Snapshot
-from medoid.coordinator.http.allowance import DOWNLOADS, UNFOLDING
+from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.meaning import collection_to_change, is_untimed
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.http.tables import Guard, rows_to_skip, stream_parquet, stream_tables
 from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
@@ -102,8 +97,6 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Acc
             "GET", one + "/fresh-snapshot", on.fresh_snapshot, "read", query=api.Fresh, reply=api.SnapshotInfo
         ),
         Route("DELETE", snapshots + "/{snapshot}", on.delete_snapshot, "write"),
-        Route("GET", snapshots + "/{snapshot}/rows", on.stream_rows, "read", query=api.Export),
-        Route("GET", snapshots + "/{snapshot}/export", on.export_snapshot, "read", query=api.Export),
         Route("POST", imports, on.begin_import, "write", body=api.BeginImport, reply=api.ImportInfo),
         Route("GET", imports, on.list_imports, "read", reply=list[api.ImportInfo]),
         Route("POST", imports + "/{import_id}/finish", on.finish_import, "write", reply=api.ImportInfo),
@@ -283,42 +276,6 @@ class _Handlers:
         collection, name = (await self._find_own(call)).record, call.path["snapshot"]
         call.means(f"{SNAPSHOTS.prefix}{collection.uid}/{name}")
         await self._data.snapshots.delete(collection, name)
-
-    async def stream_rows(self, call: Call) -> web.StreamResponse:
-        """Stream a snapshot's rows, or one partition's."""
-        async with self._exporting(call, rows_to_skip(call.request)) as (_, tables, check, passed):
-            return await stream_tables(call.request, tables, check, passed)
-
-    async def export_snapshot(self, call: Call) -> web.StreamResponse:
-        """A snapshot's rows, or one partition's, as a Parquet file. All of them import to the same digest."""
-        async with self._exporting(call) as (snapshot, tables, check, _):
-            rows, schema = snapshot.rows, snapshot.schema
-            stamp = Stamp.of(schema, snapshot.digest, sum(rows), len(rows), snapshot.placement_key)
-            return await stream_parquet(call.request, tables, schema, stamp, check)
-
-    @contextlib.asynccontextmanager
-    async def _exporting(
-        self, call: Call, skip: int = 0
-    ) -> AsyncIterator[tuple[Snapshot, AsyncIterator[pa.Table], Guard, int]]:
-        """Partitions within the first `skip` rows are not read. The last item counts their rows."""
-        snapshot = await self._data.snapshots.take(
-            call.path["collection"], call.path["snapshot"], uid=call.uid
-        )
-        partitions, only = range(len(snapshot.rows)), call.query.partition
-        if only is not None and only not in partitions:
-            raise BadRequest(f"the partitions are numbered 0 to {partitions[-1]}")
-        wanted, passed = partitions if only is None else [only], 0
-        while len(wanted) > 1 and passed + snapshot.rows[wanted[0]] < skip:
-            wanted, passed = wanted[1:], passed + snapshot.rows[wanted[0]]
-        watch = PurgeWatch.of_snapshot(self._data, snapshot.uid, snapshot.name)
-        located = await self._data.snapshots.partitions(snapshot)
-        with DOWNLOADS.hold(call.caller.team, export_memory(located[index] for index in wanted)):
-            yield (
-                snapshot,
-                export_rows(self._data.context.peers, self._data.snapshots, snapshot, wanted),
-                watch.check,
-                passed,
-            )
 
     async def begin_import(self, call: Call) -> api.ImportInfo:
         """Begin an import, or resume the unfinished one with the same fingerprint."""

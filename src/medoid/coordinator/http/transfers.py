@@ -2,6 +2,7 @@
 
 import re
 import secrets
+from functools import partial
 
 from msgspec.structs import asdict
 
@@ -12,12 +13,14 @@ from medoid.catalog.data import DROPPED
 from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, Transfer
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import owned
+from medoid.coordinator.http.downloads import chosen
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.transfers.importing import ImportRequest
-from medoid.coordinator.transfers.service import Request, Transfers
+from medoid.coordinator.transfers.service import Transfers
 from medoid.coordinator.upgrade import is_finished
 from medoid.errors import BadRequest, Forbidden, NotFound
+from medoid.exporting.stores import refuse_unwritable
 from medoid.readers.source import read_options
 
 
@@ -35,6 +38,7 @@ class TransferRoutes:
             Route("GET", "/v1/locations", self.list_locations, "read", query=Whose, reply=places),
             Route("POST", "/v1/locations/revoke", self.revoke_locations, "admin", body=Revoke, reply=places),
             Route("POST", of + "/transfers/import", self.import_files, "write", info, body=api.ImportFiles),
+            Route("POST", of + "/transfers/export", self.export_rows, "read", info, body=api.ExportRows),
             Route("GET", "/v1/transfers", self.list_transfers, "read", reply=list[api.TransferInfo]),
             Route("GET", one, self.get_transfer, "read", query=api.Watch, reply=info),
             Route("DELETE", one, self.cancel_transfer, "read", reply=info),
@@ -69,7 +73,15 @@ class TransferRoutes:
                 raise
             uid = None
             call.means(f"{DROPPED.prefix}{name}/")
-        return await self._submit(call, ImportRequest(call.body, uid, call.caller.role == "admin"))
+        request = ImportRequest(call.body, uid, call.caller.role == "admin")
+        return await self._transfers.submit_import(_name(call), call.caller.team, name, request)
+
+    async def export_rows(self, call: Call) -> api.TransferInfo:
+        """Have the nodes write a snapshot to one of the team's locations. The reply comes at once."""
+        (asked := call.body).check()
+        refuse_unwritable(asked.folder)
+        take = partial(chosen, self._data, call, asked.snapshot, asked, asked.partial)
+        return await self._transfers.submit_export(_name(call), call.caller.team, asked.folder, take)
 
     async def list_transfers(self, call: Call) -> list[Transfer]:
         """List the team's transfers that run, or have ended in the last day; for an admin, every team's."""
@@ -96,14 +108,14 @@ class TransferRoutes:
         if await is_finished(self._data.context):
             await self._data.known_files.note(stored.record, call.path["import_id"], call.body.marks)
 
-    async def _submit(self, call: Call, request: Request) -> api.TransferInfo:
-        name = (call.request_id or secrets.token_hex())[:16]
-        return await self._transfers.submit(name, call.caller.team, call.path["collection"], request)
-
     async def _own(self, call: Call) -> Transfer:
         if not _may_see(call, info := await self._transfers.get(call.path["transfer"])):
             raise Forbidden(f"only team {info.team!r} or an admin may see or cancel this transfer")
         return info
+
+
+def _name(call: Call) -> str:
+    return (call.request_id or secrets.token_hex())[:16]
 
 
 def _may_see(call: Call, info: Transfer) -> bool:

@@ -13,11 +13,20 @@ from msgspec.structs import replace
 from medoid.api.jobs import Failure
 from medoid.api.transfers import SkippedRow
 from medoid.catalog import records
-from medoid.catalog.data import BLOBS
+from medoid.catalog.data import BLOBS, PINS
 from medoid.catalog.etcd import Entry, Op, permitted_by
-from medoid.catalog.transfers import DRIVERS, RUNNING, TRANSFERS, Transfer, report_blob, transfer_blob
+from medoid.catalog.layout import digest_of
+from medoid.catalog.transfers import (
+    DRIVERS,
+    EXPORTING,
+    RUNNING,
+    TRANSFERS,
+    Transfer,
+    report_blob,
+    transfer_blob,
+)
 from medoid.coordinator.data.plane import Data
-from medoid.errors import Unavailable
+from medoid.errors import NotFound, Unavailable
 from medoid.net.dealing import Dealer
 from medoid.protocol.nodes import NodeInfo
 
@@ -59,6 +68,11 @@ class Run:
         ):
             yield
 
+    async def check_running(self) -> None:
+        """Before a step outside the catalog, which a driver that was paused should no longer take."""
+        if not await RUNNING.get(self._etcd, self.info.transfer):
+            raise NotFound(f"transfer {self.info.transfer} has ended")
+
     def places(self) -> dict[str, int]:
         """How many pieces of work each node takes at once."""
         boxes, places = defaultdict[str, list[NodeInfo]](list), {}
@@ -91,6 +105,8 @@ class Run:
         lease, name = int((await self._etcd.call("lease/grant", {"TTL": max(kept, 60)}))["ID"]), info.transfer
         ops = [TRANSFERS.put(name, without_report(info), lease), RUNNING.delete(name), DRIVERS.delete(name)]
         ops.append(BLOBS.delete_under(transfer_blob(name)))
+        if info.folder and (held := await EXPORTING.get(self._etcd, digest_of(info.folder))):
+            ops += [EXPORTING.delete(held.key), *map(PINS.delete, held.record.pins)]
         unreported = BLOBS.delete(report_blob(info.collection, name))
         # Such a cause names no row, and may be that no file can be written.
         if info.state == "cancelled" or (info.failure and info.failure.status == Unavailable.status):

@@ -3,34 +3,44 @@
 import asyncio
 import contextlib
 import logging
+import posixpath
 import time
 from collections.abc import Awaitable, Callable
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 from msgspec.structs import asdict, replace
 
 from medoid.api.jobs import Failure
-from medoid.api.transfers import ImportFiles, TransferInfo
+from medoid.api.locations import plain_url
+from medoid.api.transfers import TransferInfo
 from medoid.catalog.backups import no_restore
+from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.layout import digest_of
 from medoid.catalog.transfers import (
     DRIVERS,
+    EXPORTING,
     REVOCATIONS,
     RUNNING,
     TRANSFERS,
+    Exporting,
     Transfer,
     report_blob,
     transfer_blob,
 )
+from medoid.coordinator.data.export import contents_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
+from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.transfers.exporting import ExportRequest, run_export
 from medoid.coordinator.transfers.importing import ImportRequest, run_import
 from medoid.coordinator.transfers.locations import Locations
 from medoid.coordinator.transfers.run import Report, Run
-from medoid.errors import Error, NotFound, TooLarge, Unavailable
+from medoid.errors import Conflict, Error, NotFound, TooLarge, Unavailable
 from medoid.net.dealing import GivenUp
 from medoid.net.loops import every, first_of
 from medoid.protocol.transfers import Reach
+from medoid.rows.selection import Selection
 
 log = logging.getLogger(__name__)
 
@@ -38,8 +48,8 @@ _MOST_RUNNING = 100  # of one team
 _RECORD_EVERY = 0.5
 _PATIENCE = 600.0  # seconds for which the cluster may be unable to go on
 
-Request = ImportRequest
-_RUNS: dict[str, Callable[[Run, Any, Reach], Awaitable[None]]] = {"import": run_import}
+Request = ImportRequest | ExportRequest
+_RUNS: dict[str, Callable[[Run, Any, Reach], Awaitable[None]]] = {"import": run_import, "export": run_export}
 
 
 class Transfers:
@@ -50,23 +60,81 @@ class Transfers:
         self._driven: dict[str, asyncio.Task[None]] = {}
         self._wanted = asyncio.Event()
 
-    async def submit(self, name: str, team: str, collection: str, request: Request) -> TransferInfo:
+    async def submit_import(
+        self, name: str, team: str, collection: str, request: ImportRequest
+    ) -> TransferInfo:
+        info = Transfer(transfer=name, kind="import", collection=collection, team=team, started=time.time())
+        await self._admit(team, request)
+        while not (recorded := await self._record(info, request, [], [])):
+            pass
+        return recorded
+
+    async def submit_export(
+        self, name: str, team: str, folder: str, take: Callable[[], Awaitable[tuple[Snapshot, Selection]]]
+    ) -> TransferInfo:
+        """If the team is already exporting just that to the folder, the answer is that transfer."""
+        await self.locations.reach(team, [folder], write=True)
+        origin, _, path = (plain_url(folder) or "").partition("://")
+        key = digest_of(folder := f"{origin}://{posixpath.normpath(path)}")
+        while not (stored := await TRANSFERS.get(self._etcd, name)):
+            as_of = self._etcd.revision
+            snapshot, selection = await take()
+            annotations = [each.cited_as("with") for each in snapshot.joined[1:]]
+            request = ExportRequest(
+                folder, snapshot.uid, annotations, selection, contents_of(snapshot, selection)
+            )
+            if held := await EXPORTING.get(self._etcd, key):
+                other = await self.get(held.record.transfer)
+                if other.transfer == name or (held.record.tag, other.team) == (request.contents.tag, team):
+                    return other
+                raise Conflict(
+                    f"another export is writing to {folder}; let transfer {other.transfer} end, or cancel it"
+                )
+            info = Transfer(
+                transfer=name,
+                kind="export",
+                collection=snapshot.collection,
+                team=team,
+                started=time.time(),
+                folder=folder,
+                snapshot=snapshot.name,
+                digest=snapshot.digest,
+                annotations=[f"{each.collection}@{each.snapshot}" for each in annotations],
+                files=len(snapshot.rows),
+                expected_rows=request.contents.stamp.rows,
+            )
+            await self._admit(team, request)
+            read, holder = [snapshot, *snapshot.joined[1:]], f"transfer {name}"
+            exist, pins = self._data.snapshots.pin(read, holder, as_of)
+            hold = Exporting(
+                name, request.contents.tag, [f"{each.uid}/{each.name}/{holder}" for each in read]
+            )
+            await self._record(
+                info, request, [EXPORTING.absent(key), *exist], [EXPORTING.put(key, hold), *pins]
+            )
+        return stored.record
+
+    async def _admit(self, team: str, request: Request) -> None:
         await self._reach(team, request)
         if sum(each.record == team for each in await RUNNING.scan(self._etcd)) >= _MOST_RUNNING:
             raise TooLarge(
                 f"team {team!r} has {_MOST_RUNNING} running transfers: wait for some, or cancel them"
             )
-        kind: Literal["import", "export"] = "import" if isinstance(request.asked, ImportFiles) else "export"
-        info = Transfer(transfer=name, kind=kind, collection=collection, team=team, started=time.time())
-        content = msgspec.json.encode(request)
-        await self._data.quota.reserve(team, catalog=RECORD_BYTES, jobs=len(content))
+        await self._data.quota.reserve(team, catalog=RECORD_BYTES, jobs=len(msgspec.json.encode(request)))
         self._data.quota.tally(team, RECORD_BYTES)
-        while not (stored := await TRANSFERS.get(self._etcd, name)):
-            async with self._data.blobs.staged({transfer_blob(name, "request"): content}) as (in_time, named):
-                when = [TRANSFERS.absent(name), await no_restore(self._etcd), *in_time]
-                await self._etcd.txn(when, [TRANSFERS.put(name, info), RUNNING.put(name, team), *named])
+
+    async def _record(
+        self, info: Transfer, request: Request, when: list[Compare], ops: list[Op]
+    ) -> Transfer | None:
+        """As the catalog then has it, which another copy of the request may have written."""
+        name, blobs = info.transfer, {transfer_blob(info.transfer, "request"): msgspec.json.encode(request)}
+        async with self._data.blobs.staged(blobs) as (in_time, named):
+            when = [TRANSFERS.absent(name), await no_restore(self._etcd), *in_time, *when]
+            await self._etcd.txn(
+                when, [TRANSFERS.put(name, info), RUNNING.put(name, info.team), *named, *ops]
+            )
         self._wanted.set()
-        return stored.record
+        return stored.record if (stored := await TRANSFERS.get(self._etcd, name)) else None
 
     async def get(self, name: str, wait: float = 0) -> Transfer:
         """Without its report."""
@@ -178,5 +246,6 @@ class Transfers:
         return await first_of(carry_out(), until_revoked())
 
     async def _reach(self, team: str, request: Request) -> Reach:
-        is_import = isinstance(request.asked, ImportFiles)
-        return await self.locations.reach(team, request.asked.places, write=not is_import)
+        if isinstance(request, ExportRequest):
+            return await self.locations.reach(team, [request.folder], write=True)
+        return await self.locations.reach(team, request.asked.places)

@@ -7,13 +7,20 @@ from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.shelf import Shelf
 from medoid.node.transfers.examining import Examiner
+from medoid.node.transfers.exporting import Exporter
 from medoid.node.transfers.parts import Parts
 from medoid.node.transfers.worker import Worker
+from medoid.protocol import exports
 from medoid.readers import orders
 
 
 def add_transfer_routes(app: web.Application, config: NodeConfig, shelf: Shelf, board: Board) -> None:
     worker = Worker(config, board)
+    exporter = Exporter(shelf, worker, str(config.data_dir))
+    serve(app, exports.SELECTED, exporter.selected)
+    serve(app, exports.BEGIN, exporter.begin)
+    serve(app, exports.WRITE_PARTS, exporter.write)
+    serve(app, exports.PUBLISH, exporter.publish)
     examiner = Examiner(shelf.peers, worker)
     serve(app, orders.EXAMINE, examiner.examine)
     serve(app, orders.ASK, examiner.answer)

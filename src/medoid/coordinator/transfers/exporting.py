@@ -1,0 +1,116 @@
+"""An export by the nodes. Its files are its only state, so another driver goes on from those."""
+
+import asyncio
+import contextlib
+from typing import TypeVar
+
+import msgspec
+
+from medoid.api.export import UNFINISHED, Contents, Count
+from medoid.api.jobs import Cited
+from medoid.api.locations import origin_of
+from medoid.coordinator.data.export import runs, selected
+from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.transfers.run import Run
+from medoid.errors import Error, Unavailable
+from medoid.net.loops import all_of, first_of
+from medoid.net.wire import Rpc
+from medoid.protocol.exports import BEGIN, PUBLISH, WRITE_PARTS, Target, WriteParts, table_bytes
+from medoid.protocol.fetching import deadline
+from medoid.protocol.files import PartitionRef
+from medoid.protocol.transfers import Reach
+from medoid.rows.selection import Selection
+
+T = TypeVar("T")
+
+_A_FILE = 256 << 10  # bytes of rows that take as long to write as an empty file
+_LEAST_ORDER, _LARGEST_ORDER = 4 << 20, 256 << 20
+_ORDERS_A_PLACE = 3
+_LONGEST_WAIT = 600.0  # seconds, for a node's turn or for the store
+_LOOK_EVERY = 1.0
+
+
+class ExportRequest(msgspec.Struct, frozen=True, tag=True):
+    folder: str
+    """A plain URL."""
+    uid: str
+    annotations: list[Cited]
+    selection: Selection
+    contents: Contents
+
+
+async def run_export(run: Run, request: ExportRequest, reach: Reach) -> None:
+    own = await run.data.snapshots.cited(run.info.collection, request.uid, run.info.snapshot)
+    await _Export(run, request, reach, await run.data.snapshots.with_cited(own, request.annotations)).run()
+
+
+class _Export:
+    def __init__(self, run: Run, request: ExportRequest, reach: Reach, snapshot: Snapshot) -> None:
+        self._run, self._info, self._context = run, run.info, run.data.context
+        self._request, self._snapshot = request, snapshot
+        self._target = Target(reach.at([origin_of(request.folder)]), request.folder, request.contents)
+        self._located: list[PartitionRef] = []
+        self._count, self._rows_read = Count(), 0
+
+    async def run(self) -> None:
+        await self._locate()
+        found = await self._on_any_node(BEGIN)
+
+        async def found_first() -> set[int]:
+            return found
+
+        trusted = found - await self._run.decided("found", set[int], found_first)
+        most = sum(map(_cost, self._located)) / (_ORDERS_A_PLACE * max(sum(self._run.places().values()), 1))
+        orders = runs(self._located, min(max(most, _LEAST_ORDER), _LARGEST_ORDER), _cost)
+        try:
+            await first_of(all_of(self._write(each, found, trusted) for each in orders), self._follow())
+            await self._locate()
+        except Error as error:
+            error.add_note(UNFINISHED)
+            raise
+        self._request.contents.check(self._count, self._request.folder)
+        await self._on_any_node(PUBLISH)
+
+    async def _locate(self) -> None:
+        """It fails once a purge has retired a snapshot."""
+        self._located = await self._run.data.snapshots.partitions(self._snapshot)
+
+    async def _follow(self) -> list[None]:
+        while True:
+            await asyncio.sleep(_LOOK_EVERY)
+            with contextlib.suppress(Unavailable):
+                await self._locate()
+
+    async def _on_any_node(self, step: Rpc[Target, T]) -> T:
+        async def take_on(url: str) -> T:
+            await self._run.check_running()
+            return await self._context.peers.call(url, step, self._target, timeout=_LONGEST_WAIT)
+
+        return await self._run.dealer.run(take_on, self._request.folder)
+
+    async def _write(self, some: slice, found: set[int], trusted: set[int]) -> None:
+        own, nodes = frozenset(range(some.start, some.stop)), self._context.members.nodes
+
+        async def write_on(url: str) -> Count:
+            order = WriteParts(
+                target=self._target,
+                selected=selected(self._located[some], self._request.selection),
+                rows=self._snapshot.rows[some],
+                found=own & found,
+                trusted=own & trusted,
+            )
+            timeout = _LONGEST_WAIT + deadline(sum(map(_cost, self._located[some])))
+            return await self._context.peers.call(url, WRITE_PARTS, order, timeout=timeout)
+
+        holders = [nodes[name].url for name in self._located[some.start].holders if name in nodes]
+        written = await self._run.dealer.run(write_on, f"partition {some.start}", holders=holders)
+        self._count += written
+        self._info.rows = max(self._info.rows, self._count.rows)  # an earlier driver may have got further
+        self._info.resumed = self._count.resumed
+        self._rows_read += sum(self._snapshot.rows[some])
+        if self._rows_read:
+            self._info.expected_rows = self._count.rows * self._request.contents.rows_read // self._rows_read
+
+
+def _cost(partition: PartitionRef) -> int:
+    return table_bytes(partition) + sum(join.size for join in partition.joins) + _A_FILE

@@ -1,0 +1,101 @@
+"""An export to a URL. Stores cannot rename, so files get their names at once, beside a marker.
+
+A late delete could not be fenced. So nothing but the marker is ever deleted, and nothing is overwritten.
+"""
+
+import posixpath
+import tempfile
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any, BinaryIO
+
+from medoid.api.export import MARKER, Contents
+from medoid.errors import Conflict
+from medoid.exporting.destination import Destination
+from medoid.exporting.stores import plain_errors, store_errors, upload
+from medoid.readers.files import shown
+
+_BLOCK = 1 << 16  # a footer is often all that is read
+
+
+class Bucket(Destination):
+    def __init__(self, url: str, contents: Contents, store: Any, root: str, spool: str | None = None) -> None:
+        """Each file is first written without a name in the folder `spool`."""
+        super().__init__(shown(url), contents)
+        self._store, self._root, self._spool = store, root.rstrip("/"), spool or tempfile.gettempdir()
+        self.is_concurrent = bool(store.async_impl)  # others, such as ftp, have one connection
+
+    def begin(self) -> set[int]:
+        with store_errors(self.shown):
+            is_marked = self._is_marked()
+            found = self._own_among(self._names())
+            if is_marked or len(found) == self.contents.partitions:
+                return found
+            if not self._store.async_impl:
+                self._store.makedirs(self._root, exist_ok=True)
+        self._create(MARKER, lambda file: file.write(self._marker), lambda: True)
+        with store_errors(self.shown):
+            # An export may have begun meanwhile, or even been published.
+            if self._is_marked() and self._has_all(names := self._names()):
+                self._unmark()
+                return self._own_among(names)
+        return found
+
+    def add(self, partition: int, write: Callable[[BinaryIO], None]) -> None:
+        if not (self._create(self.name(partition), write, self._is_marked) or self._is_ours(partition)):
+            raise self._lost()
+
+    def open(self, partition: int) -> BinaryIO:
+        return self._store.open(f"{self._root}/{self.name(partition)}", "rb", block_size=_BLOCK)
+
+    def publish(self) -> None:
+        with store_errors(self.shown):
+            if not self._has_all(self._names()):
+                raise self._lost()
+            if self._is_marked():
+                self._unmark()
+
+    def _create(self, name: str, write: Callable[[BinaryIO], object], is_wanted: Callable[[], bool]) -> bool:
+        with plain_errors(self._spool), tempfile.TemporaryFile(dir=self._spool) as file:
+            write(file)
+            file.seek(0)
+            with store_errors(self.shown):
+                if not is_wanted():
+                    return False
+                try:
+                    upload(self._store, f"/dev/fd/{file.fileno()}", f"{self._root}/{name}", exclusive=True)
+                except OSError:  # s3fs does not always say that the name is taken with FileExistsError
+                    if not self._store.exists(f"{self._root}/{name}"):
+                        raise
+                    return False
+        return True
+
+    def _names(self) -> list[str]:
+        self._store.invalidate_cache()
+        try:
+            found = [each.rstrip("/") for each in self._store.ls(self._root, detail=False)]
+        except FileNotFoundError:
+            return []
+        finally:
+            self._store.invalidate_cache()
+        return [posixpath.basename(each) for each in found if each != self._root]
+
+    def _is_marked(self) -> bool:
+        """Refuses another export's marker."""
+        try:
+            text = self._store.cat_file(f"{self._root}/{MARKER}", start=0, end=1024).decode(errors="replace")
+        except FileNotFoundError:
+            return False
+        tag, _, said = text.strip().partition(": ")
+        if tag != self.contents.tag:
+            raise Conflict(
+                f"{self.shown} has another export ({said}): finish that one, or name an empty folder"
+            )
+        return True
+
+    def _unmark(self) -> None:
+        with suppress(FileNotFoundError):
+            self._store.rm_file(f"{self._root}/{MARKER}")
+
+    def _lost(self) -> Conflict:
+        return Conflict(f"this export's files in {self.shown} have been deleted or replaced")

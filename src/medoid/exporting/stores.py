@@ -1,0 +1,71 @@
+"""Writing files under a URL, and saying why that failed."""
+
+import contextlib
+import os
+import posixpath
+import re
+import secrets
+from collections.abc import Iterator
+from typing import Any
+
+from medoid.errors import BadRequest, Error, Unavailable
+from medoid.readers.files import PathLike, cause_of, may_pass, shown
+
+UPLOAD_MEMORY = 128 << 20
+_S3_UPLOAD = {"max_concurrency": 2}  # of parts of 50 MiB
+
+
+def is_remote(path: PathLike) -> bool:
+    return "://" in (text := os.fspath(path)) and not text.startswith("file://")
+
+
+def store_at(url: PathLike) -> tuple[Any, str]:
+    """Its filesystem, and its path there."""
+    from fsspec import url_to_fs  # slow to import
+
+    refuse_unwritable(url)
+    with store_errors(url):
+        return url_to_fs(os.fspath(url))
+
+
+def refuse_unwritable(url: PathLike) -> None:
+    if re.match(r"(?i)(https?|memory)://|[^?]*::\w+://", os.fspath(url)):
+        raise BadRequest(
+            f"cannot write {shown(url)}: give a path on this machine, or a URL such as s3://bucket/name"
+        )
+
+
+def upload(store: Any, file: str, key: str, exclusive: bool = False) -> None:
+    """It appears whole or not at all."""
+    if store.async_impl:  # an object store, which sees to that itself
+        options: dict[str, Any] = {"mode": "create"} if exclusive else {}
+        store.put_file(file, key, **options, **(_S3_UPLOAD if "s3" in store.protocol else {}))
+    else:
+        store.put_file(file, draft := posixpath.join(posixpath.dirname(key), draft_name()))
+        if exclusive and store.exists(key):
+            store.rm_file(draft)
+            raise FileExistsError(key)
+        store.mv(draft, key)
+
+
+def draft_name() -> str:
+    return f".medoid-{secrets.token_hex(8)}.part"
+
+
+@contextlib.contextmanager
+def store_errors(url: PathLike) -> Iterator[None]:
+    try:
+        yield
+    except Error:
+        raise
+    except Exception as error:  # each protocol has errors of its own
+        kind = Unavailable if may_pass(error) else BadRequest
+        raise kind(f"cannot write {shown(url)}: {cause_of(error, shown(url))}") from None
+
+
+@contextlib.contextmanager
+def plain_errors(path: PathLike) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise BadRequest(f"cannot write {path}: {error.strerror or error}") from None

@@ -1,0 +1,43 @@
+"""The calls by which nodes pick out an export's rows, and write its files."""
+
+import msgspec
+
+from medoid.api.export import Contents, Count
+from medoid.net.wire import Rpc
+from medoid.protocol.files import PartitionRef
+from medoid.protocol.transfers import Reach
+from medoid.rows.selection import Selection
+
+
+class Selected(msgspec.Struct, frozen=True):
+    partitions: PartitionRef
+    """Neighbours, as one, with only the columns that are needed."""
+    selection: Selection
+
+
+class Target(msgspec.Struct, frozen=True):
+    reach: Reach
+    folder: str
+    contents: Contents
+
+
+class WriteParts(msgspec.Struct, frozen=True, kw_only=True):
+    target: Target
+    selected: Selected
+    rows: tuple[int, ...]
+    """Of each of those partitions, before any filter."""
+    found: frozenset[int]
+    trusted: frozenset[int]
+    """Those of the found files that this very transfer wrote."""
+
+
+SELECTED = Rpc("export.selected", Selected, type(None))
+"""The reply's bulk is their table."""
+BEGIN = Rpc("export.begin", Target, set[int])
+WRITE_PARTS = Rpc("export.write", WriteParts, Count)
+PUBLISH = Rpc("export.publish", Target, type(None))
+
+
+def table_bytes(partitions: PartitionRef) -> int:
+    """About those of their rows, with a cell for every attribute."""
+    return partitions.size + 8 * partitions.rows * len(partitions.schema.attributes)
