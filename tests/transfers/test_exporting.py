@@ -135,15 +135,15 @@ def test_over_http(client, name, labels, shared):
 
 def test_the_nodes_write_only_where_they_may(cluster, client, name, points, shared, tmp_path):
     team, outside = team_client(cluster, "read", name), tmp_path / "shared-not"
+    own = cluster.data_dir(cluster.slots("node")[0].name) / "out"
     outside.mkdir()
     (shared / "link").symlink_to(outside)
     (shared / "inner").mkdir()
     (shared / "inner/_unfinished").symlink_to(outside)
-    client.allow_location(shared, cluster.folder, team=name)
+    client.allow_location(shared, own.parents[1], team=name)
     with pytest.raises(medoid.Forbidden, match="may write"):
         team.submit_export(name, shared / "out")
-    client.allow_location(shared, cluster.folder, team=name, write=True)
-    own = cluster.data_dir(cluster.slots("node")[0].name) / "out"
+    client.allow_location(shared, own.parents[1], team=name, write=True)
     for folder in outside, f"{shared}/../shared-not", shared / "link", shared / "link/out", own:
         with pytest.raises(medoid.Forbidden):
             team.export(name, folder, write_by="nodes")
