@@ -54,22 +54,31 @@ def segments():
     ]
 
 
+def flagged(rows):
+    return rows["flag"].to_numpy()
+
+
 def answers(files, hashes):
     old, new = Live(files[:1], SPAN, 1), Live(files, SPAN, 2)
     few = np.arange(0, len(old) - 10, 9)
     yield from (live.table(SCHEMA, rows=few) for live in (old, new))
     yield from (each.keys_with(hashes) for each in files)
     yield new.table(SCHEMA, ["rare", "flag"])
+    yield new.where(SCHEMA, ["flag"], flagged).table(SCHEMA, ["rare"])
     yield from (live.table(SCHEMA) for live in (old, new))
 
 
-def test_parts_and_chosen_rows_agree_with_the_share(segments):
+def test_filtered_and_chosen_rows_agree_with_the_share(segments):
     live = Live([SortedRows(each) for each in segments], SPAN, 2)
     share, rows = live.table(SCHEMA), np.arange(0, len(live), 7)
     assert live.table(SCHEMA, [VECTOR, "rare"], rows) == share.select([VECTOR, "rare"]).take(rows)
-    tables, places = zip(*live.parts(SCHEMA), strict=True)
-    places = np.concatenate(places)
-    assert pa.concat_tables(tables).filter(places >= 0) == share.take(places[places >= 0])
+    assert live.where(SCHEMA, ["flag"], flagged).table(SCHEMA) == share.filter(share["flag"])
+
+
+def test_a_filter_sees_no_row_that_is_gone(segments):
+    live, seen = Live([SortedRows(each) for each in segments], SPAN, 2), []
+    live.where(SCHEMA, [ID, "flag"], lambda rows: seen.extend(rows[ID].to_pylist()) or flagged(rows))
+    assert sorted(seen) == sorted(live.table(SCHEMA)[ID].to_pylist())
 
 
 @pytest.mark.parametrize("has_digests", [True, False])

@@ -36,7 +36,12 @@ def keys(segments):
 
 
 def share_of(segments, epoch, schema, span=None):
-    return Live([SortedRows(each) for each in segments], span or Span(), epoch).table(schema)
+    def odd(rows):
+        return np.array([int(each[-1]) % 2 for each in rows[ID].to_pylist()], bool)
+
+    share = (live := Live([SortedRows(each) for each in segments], span or Span(), epoch)).table(schema)
+    assert live.where(schema, [ID], odd).table(schema) == share.filter(odd(share))
+    return share
 
 
 def stored(versions, ragged=True):

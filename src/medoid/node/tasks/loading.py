@@ -55,21 +55,15 @@ class Loader:
         parts = [self._reading.live(piece, self._partitions.epoch) for piece in pieces]
         if sum(map(len, parts)) != sum(self._rows[some.start : some.stop]):
             raise Unavailable(f"partition {some.start} no longer has the rows of that snapshot")
-        tables = []
-        for live in parts:
-            marks = sieve.marks(self._table(live, sieve.columns)) if sieve else None
-            tables.append(
-                self._table(live, rows=None if marks is None or marks.all() else np.flatnonzero(marks))
-            )
+        tables = [self._table(live, sieve) for live in parts]
         return tables[0] if len(tables) == 1 else pa.concat_tables(tables).combine_chunks()
 
-    def _table(
-        self, live: Live, columns: list[str] | None = None, rows: np.ndarray | None = None
-    ) -> pa.Table:
+    def _table(self, live: Live, sieve: Sieve | None) -> pa.Table:
+        schema = self._partitions.schema
         if not self._fill:
-            return live.table(self._partitions.schema, columns, rows)
-        wanted = None if columns is None else [ID, HASH, *columns]
-        return self._fill(live.table(self._partitions.schema, wanted, rows))
+            return (live.where(schema, sieve.columns, sieve.marks) if sieve else live).table(schema)
+        marks = sieve.marks(self._fill(live.table(schema, [ID, HASH, *sieve.columns]))) if sieve else None
+        return self._fill(live.table(schema, rows=None if marks is None else np.flatnonzero(marks)))
 
     def _pieces(self, some: range) -> list[Piece]:
         """Cut down to those partitions. They may have been split since the snapshot."""
