@@ -50,7 +50,7 @@ JOBS = {
 OPTIONS = {"dedup": {"threshold": 0.9, "prefer": "w"}, "downsample": {"keep": 0.2}, "match": {"above": 0.8}}
 
 
-async def on_one_node(job, tables, runs, folder, draw):
+async def on_one_node(job, tables, runs, folder, draw, reads):
     """With the real driver and runner. Now and then an output is lost."""
     (node,) = make_nodes(1, per_box=1).values()
     config = SimpleNamespace(**msgspec.structs.asdict(node) | {"memory": 1 << 34, "data_dir": folder})
@@ -58,6 +58,7 @@ async def on_one_node(job, tables, runs, folder, draw):
     tasks = runner.Runner(config, SimpleNamespace(answers=lambda _: True), SimpleNamespace(shelf=None), board)
 
     def read(some, sieve):
+        reads.extend(some)
         share = DATA.table[DATA.offsets[some.start] : DATA.offsets[some.stop]]
         return share.filter(sieve.marks(share.select(sieve.columns))) if sieve else share
 
@@ -125,11 +126,13 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     right = local.run(job, DATA.share, tables, 1)
 
     runs = bundling.Runs(draw.sample([1, 2, 3, 5, 7, 11, 19], 7), 16 if large else 1)
-    table, reports, trace = await on_one_node(job, tables, runs, tmp_path, draw)
+    table, reports, trace = await on_one_node(job, tables, runs, tmp_path, draw, reads := [])
     figures = KINDS[kind].figures
     report = msgspec.msgpack.encode(figures(job, reports)) if figures else reports[0]
     assert (table, report) == (right.table, right.report)
     assert all(stage.done == stage.tasks for stage in trace)
     assert max(stage.tasks for stage in trace) >= PARTITIONS
+    if name == "direct" and not large:  # its filter is narrow
+        assert sorted(reads) == list(range(PARTITIONS))
     if name in ("direct", "region"):
         assert {"leaf.1", "score.1"} <= {stage.name for stage in trace}

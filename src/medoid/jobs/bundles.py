@@ -37,6 +37,8 @@ class Sieve(NamedTuple):
     columns: list[str]
     marks: Callable[[pa.Table], np.ndarray]
     """From those columns."""
+    lists: tuple[str, ...] = ()
+    """The lists of IDs whose rows it marks too."""
 
 
 Read = Callable[[range, Sieve | None], pa.Table]
@@ -106,13 +108,15 @@ def _loaded(job: Job, task: Task, inputs: Inputs, read: Read) -> Iterator[tuple[
 def _sieve(job: Job, task: Task, inputs: Inputs) -> Sieve | None:
     if not (task.filtered and (where := job.request.where)):
         return None
-    lists = [inputs.attachments[name].column(0) for name in ID_LISTS if name in task.attachments]
+    names = tuple(name for name in ID_LISTS if name in task.attachments)
+    lists = [inputs.attachments[name].column(0) for name in names]
     named = columns_in(where)
     columns = [name for name in job.schema.attributes if name in named]
     passes = partial(filter_mask, where, schema=job.schema)
     return Sieve(
         [ID] * bool(lists or "id" in named or not columns) + columns,
         lambda rows: np.logical_or.reduce([passes(rows), *(eligible.has_id(rows, ids) for ids in lists)]),
+        names,
     )
 
 

@@ -53,6 +53,10 @@ class Cache:
         self._expiry[job] = max(self._expiry.get(job, 0), time.monotonic() + keep)
         return entry.table
 
+    def peek(self, key: str) -> Kept | None:
+        """Any thread may call this."""
+        return entry.table if (entry := self._entries.get(key)) else None
+
     def whole(self, key: str, job: str, keep: float = KEEP_SECONDS) -> Kept | None:
         """The output, or else a copy of it."""
         return self.get(key, job, keep) or self.get(COPY + key, job, keep)
@@ -81,11 +85,15 @@ class Cache:
 
     def copy(self, output: Output) -> Encoded | Spilled:
         """For `put`: in memory if there is room, else on disk. Any thread may call this."""
-        size = output.table.nbytes
-        if self._board.may_keep(size, 1.0 if output.offsets is None else _FOR_BUCKETS):
+        part = 1.0 if output.offsets is None else _FOR_BUCKETS
+        return self.in_memory(output, part) or Spilled(output, self._spill_dir)
+
+    def in_memory(self, output: Output, part: float) -> Encoded | None:
+        """The same, if it fits within that part of the room."""
+        if self._board.may_keep(size := output.table.nbytes, part):
             with contextlib.suppress(OSError):
                 return self.counted(size, lambda: Encoded.of(output))
-        return Spilled(output, self._spill_dir)
+        return None
 
     def counted(self, size: int, make: Callable[[], Encoded]) -> Encoded:
         """It counts from before it is made, as a stage's tasks end together, and for as long as it lives."""

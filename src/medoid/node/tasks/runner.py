@@ -38,6 +38,7 @@ from medoid.node.tasks.inbox import Inbox
 from medoid.node.tasks.loading import Loader
 from medoid.node.tasks.meter import Account, Meter
 from medoid.node.tasks.pieces import Pieces, Unpulled
+from medoid.node.tasks.sifted import Sifted
 from medoid.protocol import outputs
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.memory import fits, never_fits
@@ -298,21 +299,22 @@ class Runner:
     ) -> int:
         job, partition = order.unpack_job(), self._partitions.get(key, start.partition)
 
-        async def compute(read: bundles.Read | None) -> tuple[Kept, int]:
-            made = bundles.outputs(partial(run_task, job), job, order.stage, start.task, inputs, read)
+        async def compute(read: bundles.Read | None) -> tuple[Kept, int, Sifted | None]:
+            sifted = Sifted(self._cache, order.digest, job.rows, read) if read else None
+            made = bundles.outputs(partial(run_task, job), job, order.stage, start.task, inputs, sifted)
             # A copy: the table may point into a share's file, which is checked only while the task runs,
             # or keep alive inputs that are far larger than itself.
-            return await _in_thread(
-                partial(self._cache.copy_all, made), is_quick, lambda: key in self._callers
-            )
+            copy = partial(self._cache.copy_all, made)
+            return *await _in_thread(copy, is_quick, lambda: key in self._callers), sifted
 
         async with turn:
-            output, peak = await (
+            output, peak, sifted = await (
                 self._loader(partition, job.rows).run(compute) if partition else compute(None)
             )
             output.cpu_seconds = self._meter.seconds(account)
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
-            self._cache.put(key, output, order.job, _UNCLAIMED_SECONDS)
+            for name, table in {key: output, **(sifted.new if sifted else {})}.items():
+                self._cache.put(name, table, order.job, _UNCLAIMED_SECONDS)
         return peak
 
 
