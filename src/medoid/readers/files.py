@@ -142,14 +142,14 @@ class File:
         return self.changed != str([None] * len(_VERSION_KEYS))
 
     def first(self, size: int) -> bytes:
-        with reading(self.name), self.open() as source:
+        with reading(self.name), self.open(in_order=False) as source:
             return source.read(size)
 
-    def open(self) -> Any:
+    def open(self, in_order: bool = True) -> Any:
         """The bytes as stored, seekable. Arrow reads a local file without the GIL."""
         if self.is_local and not hasattr(self.filesystem, "check"):  # a confined one opens it itself
             return pa.OSFile(self.path)
-        return pa.PythonFile(_InTurn(self.filesystem, self.path), "r")
+        return pa.PythonFile(_InTurn(self.filesystem, self.path, in_order), "r")
 
     def check_unchanged(self) -> None:
         """Few formats would show that they were rewritten between two reads."""
@@ -196,10 +196,14 @@ def _turn_at(filesystem: Any) -> AbstractContextManager[object]:
 class _InTurn:
     """An open file, each of whose calls has the filesystem to itself."""
 
-    def __init__(self, filesystem: Any, path: str) -> None:
+    def __init__(self, filesystem: Any, path: str, in_order: bool) -> None:
         self._turn = _turn_at(filesystem)
         with self._turn:
             self._file = filesystem.open(path, "rb")
+        if not in_order and (cache := getattr(self._file, "cache", None)) and cache.name == "readahead":
+            from medoid.readers.read_ahead import Windows  # fsspec is slow to import
+
+            self._file.cache = Windows(cache.fetcher, cache.size)
         self._most_read = getattr(filesystem, "most_read", math.inf)
 
     def read(self, size: int = -1) -> bytes:

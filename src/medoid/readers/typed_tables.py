@@ -121,14 +121,14 @@ class _TypedReader(Reader):
 
 class ParquetReader(_TypedReader):
     def _infer_schema(self) -> pa.Schema:
-        with self.file.open() as source:
+        with self.file.open(in_order=False) as source:
             parquet = _open(source)
             refuse_joined(source, parquet.metadata)
         self.rows = parquet.metadata.num_rows
         return parquet.schema_arrow
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
-        with self.file.open() as source:
+        with self.file.open(in_order=False) as source:
             yield from _open(source).iter_batches(rows, columns=columns, use_threads=False)
 
 

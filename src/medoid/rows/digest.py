@@ -16,6 +16,7 @@ from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, VECTOR, Schema, to_matrix
 
 MODULUS = 1 << 64
+_SAMPLE = 1024  # texts, which tell whether a column has few different ones
 
 
 class Tally(NamedTuple):
@@ -61,7 +62,10 @@ def _hash_vectors(vectors: pa.ChunkedArray) -> np.ndarray:
 
 def _hash_values(values: pa.ChunkedArray, key: int) -> np.ndarray:
     if pa.types.is_large_string(values.type):
-        return hash_ids(values, key)
+        if 8 * len(values[:_SAMPLE].unique()) > min(len(values), _SAMPLE):
+            return hash_ids(values, key)
+        labels = values.combine_chunks().dictionary_encode()  # each is hashed once
+        return hash_ids(labels.dictionary, key)[labels.indices.to_numpy()]
     numbers = values.to_numpy()
     return mix(numbers.view(np.uint64) if numbers.itemsize == 8 else numbers, key)
 

@@ -21,6 +21,7 @@ from medoid.storage.segment import ALL_KEYS, places_with, read_segment, with_wid
 Names = Collection[str] | None
 """Some columns, or None for all."""
 
+_MANY, _MERGED_UP_TO = 1024, 8  # hashes that are looked up, and times as many rows
 _MARK = 8  # bytes that start each message of an Arrow stream with its length, and that end the stream
 
 
@@ -61,6 +62,8 @@ class SortedRows:
 
     def keys_with(self, sorted_hashes: np.ndarray) -> pa.Table:
         """A copy of the keys of the versions that have one of the hashes."""
+        if len(sorted_hashes) >= _MANY:
+            sorted_hashes = self._among(sorted_hashes)
         starts, stops = (
             self._hashes.searchsorted(sorted_hashes),
             self._hashes.searchsorted(sorted_hashes, "right"),
@@ -88,6 +91,17 @@ class SortedRows:
 
     def release(self) -> None:
         """Give back the memory of what has been read. It stays readable."""
+
+    def _among(self, sorted_hashes: np.ndarray) -> np.ndarray:
+        """At least those that it has. In an import nearly none are, and a merge costs less than searches."""
+        first = int(self._hashes.searchsorted(sorted_hashes[0]))
+        stop = int(self._hashes.searchsorted(sorted_hashes[-1], "right"))
+        if stop - first > _MERGED_UP_TO * len(sorted_hashes):
+            return sorted_hashes
+        self._prove(np.array([first, stop]))
+        both = np.concatenate([self.lent(slice(first, stop), [HASH]).full[HASH].to_numpy(), sorted_hashes])
+        both.sort(kind="stable")
+        return both[1:][both[1:] == both[:-1]]
 
     def _some(self, names: Names) -> Ragged:
         return self._rows if names is None else self._rows.select(list(dict.fromkeys([*names, HASH])))

@@ -2,13 +2,16 @@
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
+
+import numpy as np
 
 from medoid.api.collections import PART_WAITS
 from medoid.catalog.data import BATCHES, Batch, Collection
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import Stored
+from medoid.catalog.transfers import RUNNING, TRANSFERS
 from medoid.coordinator.data.tablets import USUAL_SIZE
 from medoid.errors import Busy
 
@@ -23,6 +26,7 @@ _EPOCHS_BEHIND = 3
 MOST_UNSEALED = (_EPOCHS_BEHIND - 1) * _EPOCH_BATCHES
 """Batches of one import, which leaves room for other writes."""
 _SEAL_AFTER = 5
+_SEAL_WAVE_AFTER = 20  # a transfer has its parts sealed itself, in as few epochs as the disks allow
 _ALWAYS_ROOM = 1 << 20  # a write this small is not held up by an import's bytes
 _LONGEST_WAIT = 3.0
 _ALWAYS_NOTED = 4 << 10
@@ -41,15 +45,23 @@ def _fullness(partitions: int, nodes: int, count: int, small: int, bulk: int) ->
 
 
 def next_epoch(
-    collection: Collection, waiting: Sequence[Stored[Batch]], memory: int = 0, nodes: int = 1, stored: int = 0
+    collection: Collection,
+    waiting: Sequence[Stored[Batch]],
+    memory: int = 0,
+    nodes: int = 1,
+    stored: int = 0,
+    expected: int = 0,
 ) -> Sequence[Stored[Batch]]:
     """The first of the waiting batches, which are in commit order, up to an epoch's worth.
 
     `memory` is the least of any box, if that is known, and `stored` the bytes of the sealed rows.
+    The collection will soon have at least `expected` bytes.
     """
     sizes, part = {False: 0, True: 0}, 0
     largest = min(memory / _PARTS_IN_MEMORY or USUAL_SIZE, USUAL_SIZE)
-    twice_at_most = stored_twice(stored + sum(each.record.file.size for each in waiting), nodes)
+    twice_at_most = stored_twice(
+        max(stored + sum(each.record.file.size for each in waiting), expected), nodes
+    )
     for count, batch in enumerate(waiting, 1):
         partitions = collection.partitions_of(batch.record)
         part += batch.record.file.size // max(min(partitions, nodes), 1)  # about a tablet's
@@ -70,17 +82,33 @@ class Backlog:
         self.batches: dict[str, list[Batch]] = {}
         self._splits: dict[str, int] = {}
         self._totals: dict[str, tuple[int, int, int]] = {}
+        self._coming = Counter[str]()
+        """The rows of the running imports by the nodes, by their collections' names."""
 
     async def refresh(self, nodes: int = 1) -> None:
         self._nodes, batches = nodes, defaultdict(list)
         for stored in await BATCHES.scan(self._etcd):
             batches[stored.key.partition("/")[0]].append(stored.record)
+        has_parts = any(batch.origin and batch.bulk for of in batches.values() for batch in of)
+        self._coming = await self._rows_of_transfers() if has_parts else Counter()
         self.batches = dict(batches)
         self._splits = {uid: max(batch.splits for batch in of) for uid, of in batches.items()}
         self._totals = {
             uid: (len(of), sum(b.file.size for b in of if not b.bulk), sum(b.file.size for b in of if b.bulk))
             for uid, of in batches.items()
         }
+
+    async def _rows_of_transfers(self) -> Counter[str]:
+        rows = Counter[str]()
+        for each in await TRANSFERS.get_many(
+            self._etcd, [each.key for each in await RUNNING.scan(self._etcd)]
+        ):
+            rows[each.record.collection] += each.record.expected_rows * (each.record.kind == "import")
+        return rows
+
+    def expected_bytes(self, collection: Collection) -> int:
+        schema = collection.schema
+        return self._coming[collection.name] * schema.dim * np.dtype(schema.vector_type).itemsize
 
     def _partitions(self, collection: Collection) -> int:
         return collection.partitions << self._splits.get(collection.uid, 0)
@@ -89,11 +117,11 @@ class Backlog:
         waiting = self.batches.get(collection.uid)
         if not waiting:
             return False
-        oldest = min(batch.stamp for batch in waiting)
-        return (
-            now - oldest >= _SEAL_AFTER
-            or _fullness(self._partitions(collection), self._nodes, *self._totals[collection.uid]) >= 0.5
-        )
+        age = now - min(batch.stamp for batch in waiting)
+        fullness = _fullness(self._partitions(collection), self._nodes, *self._totals[collection.uid])
+        if self._coming[collection.name] and all(batch.origin for batch in waiting):
+            return age >= _SEAL_WAVE_AFTER or fullness >= 1
+        return age >= _SEAL_AFTER or fullness >= 0.5
 
     def may_note(self, collection: Collection, size: int) -> bool:
         """Whether so many bytes about a new batch may go into the catalog, which a backlog must not fill."""

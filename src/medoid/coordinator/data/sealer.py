@@ -140,8 +140,8 @@ class Sealer:
         sealed = [batch for batch in batches if batch.created <= head.record.sealed_through]
         nodes, weights = self._context.members.nodes.values(), head.record.weights
         memory = min((node.memory for node in nodes if node.memory), default=0)
-        stored = weights.live if weights else 0
-        if waiting := next_epoch(collection, batches[len(sealed) :], memory, len(nodes), stored):
+        sizes = weights.live if weights else 0, self._backlog.expected_bytes(collection)
+        if waiting := next_epoch(collection, batches[len(sealed) :], memory, len(nodes), *sizes):
             asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
             (*_, reads), unfinished = await asyncio.gather(
                 self._etcd.txn((), asked), PURGES.scan(self._etcd, uid + "/")

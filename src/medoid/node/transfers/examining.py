@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
+from itertools import groupby
 from typing import Any, get_type_hints
 
 import msgspec
@@ -26,6 +27,7 @@ from medoid.rows.vector_columns import NoVectors
 _THREADS = 64  # they mostly wait for servers, each of which may be slow to answer at first
 _MOST_A_CALL = 32
 _CALLS_A_PLACE = 2
+_AT_ONCE = 256  # calls. Each may need a handshake, and this node must go on answering its pings
 _MEMORY = 64 << 20
 _TEXT_GROWTH = 8  # a JSON file may be decoded whole
 _LONGEST = 3600.0
@@ -116,10 +118,14 @@ class _Helpers(Pool):
             files = [file for each in some for file in each.files]
             asked = Ask(self._order.reach.at(file.origin for file in files), question, some)
             call = partial(self._peers.call, rpc=ASK, message=asked, timeout=_LONGEST)
-            return await self._dealer.run(call, files[0].name, near=files[0].origin)
+            async with turns:
+                return await self._dealer.run(call, files[0].name, near=files[0].origin)
 
-        size = min(len(subjects) // (_CALLS_A_PLACE * sum(self._order.helpers.values())) + 1, _MOST_A_CALL)
-        parts = await all_of(ask(subjects[start : start + size]) for start in range(0, len(subjects), size))
+        helpers, turns = self._order.helpers, asyncio.Semaphore(_AT_ONCE)
+        calls = min(_CALLS_A_PLACE * sum(helpers.values()), max(len(helpers), _AT_ONCE))
+        size = min(-(-len(subjects) // calls), _MOST_A_CALL)
+        by_host = [list(own) for _, own in groupby(subjects, lambda each: each.files[0].origin)]
+        parts = await all_of(ask(own[at : at + size]) for own in by_host for at in range(0, len(own), size))
         return [answer for part in parts for answer in part]
 
     def _unpacked(self, question: Question, answer: Answer) -> Any:
