@@ -42,7 +42,7 @@ def _passing(rows, request, role):
         if request[name] == "@rest":
             marks &= ~_passing(rows, request, "represent")
         elif request[name] != "true":
-            marks &= model.FILTERS[request[name]](rows)
+            marks &= model.passing(request[name], rows)
     return marks & np.isin(rows.numbers, request.get(f"{role}_ids", rows.numbers))
 
 
@@ -275,7 +275,9 @@ def in_process(shape, rows, partitions, release=medoid):
     )
 
     def run(request):
-        options = as_options(shape, request)
+        options = as_options(
+            shape, {name: request[name] for name in request if name not in model.ON_A_CLUSTER}
+        )
         if "ids" in options:
             return points.score(options.pop("ids"), **options)
         return points.select(options.pop("k"), **options)

@@ -20,7 +20,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 import medoid
-from tests.faults import model
+from tests.faults import check_corpus, model
 from tests.faults.check_results import TOLERANCE, check_refusal, check_result, in_process, planted_optimum
 from tests.faults.check_rows import check_rows
 from tests.faults.history import FORMAT, read_history, succeeded
@@ -31,6 +31,7 @@ from tests.faults.user import ending_of
 _CALLS = (
     *("create", "drop", "listing", "import", "insert", "delete"),
     *("snapshot", "delete_snapshot", "export", "select", "score", "refusal", "keep", "purged", "expect"),
+    *("dedup", "match", "saved", "entries", "discard", "cancelled"),
 )
 _NOTES = (
     *("history", "shrunk", "collection", "user", "backup", "fault"),
@@ -38,8 +39,9 @@ _NOTES = (
 )
 _OPTIONS = (
     *("where", "weight", "given", "exclude", "balance", "stratify", "candidates", "represent", "min_gain"),
-    *("merge_capacity", "candidates_ids", "represent_ids", "avoid"),
+    *("merge_capacity", "candidates_ids", "represent_ids", "avoid", "prefer", *model.ON_A_CLUSTER),
 )
+_VERDICTS = "dedup", "match"
 
 
 @dataclass(frozen=True)
@@ -49,7 +51,8 @@ class Violation:
     job that is refused though no rule says so, or answered though one does; "available", for
     one that is refused though only one machine failed; "late", for something that nobody has asked for;
     "purge", for what a purge has left; "splits", for a wrong partition count; "export", for files with
-    another digest; "expect", for a job or a token that is not as its user left it; or "history"."""
+    another digest; "expect", for a job or a token that is not as its user left it; "dedup", "match",
+    "save-as" and "transfer", for those; "shed", for a write that was stored despite its 429; or "history"."""
     op: int
     complaint: str
 
@@ -78,13 +81,16 @@ def check(ops, *, single_faults=False, workers=1, earlier=None):
 
     `earlier` maps an earlier version of the algorithm to the `medoid` package that replays its results.
     """
-    report = Report()
+    report, ops = Report(), [dict(op) for op in ops]  # `_link` adds to them
     shapes = {op["shape"]["name"]: model.Shape(**op["shape"]) for op in ops if op["kind"] == "collection"}
     _check_history(ops, shapes, report)
     _check_errors(ops, single_faults, report)
     work, by_collection = [], defaultdict(list)
     for op in ops:
         by_collection[op.get("collection")].append(_as_of_backup(ops, op))
+    for op in _link(ops, shapes, report):
+        by_collection[op["collection"]].append(op)
+    _check_corpus(ops, report)
     for name, shape in shapes.items():
         work += _check_collection(shape, by_collection[name], report)
         _check_listings(by_collection[name], report)
@@ -98,6 +104,58 @@ def check(ops, *, single_faults=False, workers=1, earlier=None):
     report.violations.sort(key=lambda violation: violation.op)
     report.figures = _figures(ops, shapes)
     return report
+
+
+def _link(ops, shapes, report):
+    """Gives each job the rows of the other snapshots that it read, and yields those readings."""
+    done = list(filter(succeeded, ops))
+    exports = {(op["collection"], op["snapshot"]): op for op in done if op["kind"] == "export"}
+    for op in done:
+        if op["kind"] == "saved":
+            ops[op["of"] - 1]["saved"] = op["saved"]
+        request = op.get("request", {})
+        if "snapshot" not in op or "given_where" in request:  # then `given` has what it must have read
+            continue
+        asked = {"with": request["with_"].partition("@")[::2]} if "with_" in request else {}
+        if isinstance(request.get("against", [None])[0], str):
+            asked["against"] = request["against"]
+        cited = {role: rest for role, *rest in op.get("reads", ())}
+        for role, (name, wanted) in asked.items():
+            collection, snapshot, digest = cited.get(role, [None] * 3)
+            if collection != name or (name, snapshot) not in exports:
+                report.add(
+                    "history", op, f"it does not say which rows of {name} it read, or they are unknown"
+                )
+                op["kind"] = "cancelled"
+                continue
+            op[f"{role} rows"] = (
+                shapes[name],
+                *(exports[name, snapshot][key] for key in ("numbers", "versions")),
+            )
+            reading = {"kind": "reading", "collection": name, "snapshot": snapshot, "snapshot_digest": digest}
+            yield {key: op[key] for key in ("op", "start", "end")} | reading | {"asked": wanted or None}
+
+
+def _check_corpus(ops, report):
+    """What needs no snapshot's rows."""
+    shed = [op["op"] for op in ops if op.get("shed")]
+    for op in filter(succeeded, ops):
+        complaints = {}
+        if "glimpses" in op and "saved" in op:
+            complaints["save-as"] = check_corpus.check_saved_verdicts(op)
+        if "erased" in op:
+            complaints["purge"] = check_corpus.check_erased_entries(
+                op, "before" in op and ops[op["before"] - 1]
+            )
+        if "new_rows" in op:
+            complaints["transfer"] = check_corpus.check_import(op)
+        if shed and op["kind"] == "export":
+            complaints["shed"] = (
+                f"it holds insert {each}" for each in np.intersect1d(op["versions"], shed)[:1]
+            )
+        for promise, found in complaints.items():
+            for complaint in found:
+                report.add(promise, op, complaint)
 
 
 def _as_of_backup(ops, op):
@@ -155,14 +213,16 @@ def _found_nobody(call, outage):
 def _check_collection(shape, ops, report):
     """Checks what ties operations together, and returns each snapshot with its results."""
     done = [op for op in ops if succeeded(op)]
-    exports, digests, answers, results = {}, {}, {}, defaultdict(list)
+    exports, digests, counts, answers, results = {}, {}, {}, {}, defaultdict(list)
     for op in done:
         if op["kind"] == "export":
             first = exports.setdefault(op["snapshot"], op)
             if any(not np.array_equal(op[key], first[key]) for key in ("numbers", "versions", "fingerprint")):
                 report.add("2", op, f"snapshot {op['snapshot']} has changed since operation {first['op']}")
     takings, repeats = [], 0
-    for op in (op for op in done if op["kind"] in ("snapshot", "select", "score", "refusal")):
+    for op in (
+        op for op in done if op["kind"] in ("snapshot", "select", "score", "refusal", "reading", *_VERDICTS)
+    ):
         if "snapshot" not in op:  # it was refused as it was submitted
             for complaint in check_refusal(None, op):
                 report.add("refusal", op, complaint)
@@ -171,12 +231,13 @@ def _check_collection(shape, ops, report):
         if name not in exports:
             report.add("history", op, f"the rows of snapshot {name} were never read")
             continue
-        if digests.setdefault(name, (op["snapshot_digest"], op["partitions"])) != (
-            op["snapshot_digest"],
-            op["partitions"],
+        for key, known in ("snapshot_digest", digests), ("partitions", counts):
+            if key in op and known.setdefault(name, op[key]) != op[key]:
+                report.add("2", op, f"the digest or the partition count of snapshot {name} has changed")
+        if (
+            not (shape.split_at or shape.annotates)
+            and op.get("partitions", shape.partitions) != shape.partitions
         ):
-            report.add("2", op, f"the digest or the partition count of snapshot {name} has changed")
-        if not shape.split_at and op["partitions"] != shape.partitions:
             report.add(
                 "splits", op, f"it has {op['partitions']} partitions, and was given {shape.partitions}"
             )
@@ -188,8 +249,10 @@ def _check_collection(shape, ops, report):
             if op["rows"] != exports[name]["rows"]:
                 report.add("1", op, f"it claims {op['rows']} rows, and holds {exports[name]['rows']}")
             continue
-        results[name].append(op)
-        if op["kind"] == "refusal":
+        if op["kind"] == "reading":
+            continue
+        results[name, _joined(op)].append(op)
+        if op["kind"] in ("refusal", *_VERDICTS):
             continue
         first = answers.setdefault((name, _question(op)), op)
         repeats += first is not op and op["recompute"]
@@ -197,12 +260,12 @@ def _check_collection(shape, ops, report):
             report.add("2", op, f"operation {first['op']} got another answer to the same request")
 
     for op in (op for op in done if op.get("files")):
-        if op["snapshot_digest"] != digests.get(op["snapshot"], [None])[0]:
+        if op["snapshot_digest"] != digests.get(op["snapshot"]):
             report.add("export", op, f"the files of {op['snapshot']} do not import to its digest")
 
     writes = [op for op in ops if op["kind"] in ("insert", "delete")]
     last_write = max((op["end"] for op in writes if succeeded(op)), default=math.inf)
-    if not repeats or not any(op["start"] > last_write for op, _ in takings):
+    if not (repeats or shape.annotates) or not any(op["start"] > last_write for op, _ in takings):
         head = {"op": 0, "start": 0, "collection": shape.name}
         report.add("history", head, "no job was recomputed, or no snapshot follows the last write")
     elif shape.grows_to:
@@ -212,7 +275,13 @@ def _check_collection(shape, ops, report):
     if writes:
         for op, complaint in check_rows(writes, takings):
             report.add("1", op, complaint)
-    return [(shape, export, results[name]) for name, export in exports.items()]
+    keys = dict.fromkeys([*((name, None) for name in exports), *results])
+    return [(shape, exports[name], results[name, joined]) for name, joined in keys]
+
+
+def _joined(op):
+    """The annotation's snapshot whose entries a job's rows have."""
+    return next(each[2] for each in op["reads"] if each[0] == "with") if "with rows" in op else None
 
 
 def _check_listings(ops, report):
@@ -232,7 +301,7 @@ def _check_listings(ops, report):
 
 def _question(op):
     """All that decides a result, besides its snapshot."""
-    return json.dumps([op["request"], op["algorithm"]], sort_keys=True)
+    return json.dumps([op["request"] | {"with_": _joined(op)}, op["algorithm"]], sort_keys=True)
 
 
 def _check_as_run(is_shrunk, work, earlier=None):
@@ -245,12 +314,18 @@ def _check_snapshot(work, earlier):
     report, rows = Report(), shape.make(export["numbers"], export["versions"])
     if model.fingerprint(rows.vectors, rows.attributes()) != export["fingerprint"]:
         report.add("1", export, f"vectors or attributes in {export['snapshot']} are not those that were sent")
+    if results and "with rows" in results[0]:
+        notes, *entries = results[0]["with rows"]
+        rows = rows.joined(notes.make(*entries))
+    for op in (op for op in results if op["kind"] in _VERDICTS):
+        for complaint in check_corpus.check_verdicts(shape, rows, _against(shape, op), op):
+            report.add(op["kind"], op, complaint)
     for op in (op for op in results if op["kind"] == "refusal"):
         for complaint in check_refusal(rows, op):
             report.add("refusal", op, complaint)
         if ending_of(in_process(shape, rows, op["partitions"]), op["request"]) is None:
             report.add("2", op, f"in process, {op['request']} is answered")
-    if not (results := [op for op in results if op["kind"] != "refusal"]):
+    if not (results := [op for op in results if op["kind"] in ("select", "score")]):
         return report.violations
     releases = {op["algorithm"]: (earlier or {}).get(op["algorithm"], medoid) for op in results}
     runs = {key: in_process(shape, rows, results[0]["partitions"], each) for key, each in releases.items()}
@@ -265,6 +340,11 @@ def _check_snapshot(work, earlier):
                 complaints.append(("2", f"in process, {op['request']} gives another answer"))
             elif op["algorithm"] > 4 and op["cut_short"] != result.cut_short:
                 complaints.append(("2", f"in process, {op['request']} has another cut_short"))
+        if not complaints and "save_as" in op["request"]:
+            found = (
+                check_corpus.check_saved_picks(shape, rows, op) if "saved" in op else ["it was never read"]
+            )
+            complaints += [("save-as", complaint) for complaint in found]
         if shape.planted and optimum != model.PLANTED_CLUSTERS * model.PLANTED_SIZE:
             complaints.append(("history", "the planted clusters are not as planted"))
         elif shape.planted and op["value"] < optimum / 2:
@@ -274,6 +354,14 @@ def _check_snapshot(work, earlier):
         for promise, complaint in complaints:
             report.add(promise, op, complaint)
     return report.violations
+
+
+def _against(shape, op):
+    if "against rows" in op:
+        other, numbers, versions = op["against rows"]
+        order = other.stored_order(numbers)
+        return other.make(numbers[order], versions[order])
+    return shape.make(*op["request"]["against"]) if op["kind"] == "match" else None
 
 
 def waits(ops, kind="insert"):
@@ -292,7 +380,11 @@ def tally(ops):
     """How often a run met each thing that it is meant to meet."""
     counts, partitions = Counter(), {}
     for op in filter(succeeded, ops):
-        counts.update(name for name in ("files", "purge", "assigned", "as_of") if name in op)
+        counts.update(
+            name for name in ("files", "purge", "assigned", "as_of", "erased", "meddling") if name in op
+        )
+        counts.update([f"{op['way']} {op['kind']}"] if "way" in op else [])
+        counts.update(name for name in ("resumed", "known_files") if op.get(name))
         counts.update(kind for kind in ("backup", "seat_change") if op["kind"] == kind)
         if "request" in op:
             counts.update(name for name in _OPTIONS if name in op["request"])
@@ -300,6 +392,7 @@ def tally(ops):
             counts.update(name for name in op["request"].get("columns", ()) if name == "vector")
         if "partitions" in op:
             partitions.setdefault(op["collection"], set()).add(op["partitions"])
+    counts["shed"] = sum("shed" in op for op in ops)
     counts["split"] = sum(len(seen) - 1 for seen in partitions.values())
     return counts
 

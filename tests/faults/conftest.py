@@ -9,14 +9,15 @@ from tests.faults.faults import NEED_ISOLATION
 def survive(tmp_path):
     """Run a seeded schedule of faults under load, and require that the history keeps every promise."""
 
-    def run(seed, faults, kinds, overlap=False, hold=0):
-        if NEED_ISOLATION.intersection(kinds) and not network.can_isolate():
+    def run(seed, faults, kinds, overlap=False, hold=0, more=()):
+        if (NEED_ISOLATION.intersection(kinds) or "--racks" in more) and not network.can_isolate():
             pytest.skip("cuts and full disks need root, namespaces, ip and nft")
         options = ["--faults", faults, "--kinds", ",".join(kinds), "--scale", 0.25, "--hold", hold]
         options += ["--quick"] * ("old_disk" not in kinds)  # the search takes a minute, so one test makes it
-        report, ops = run_and_check(tmp_path / "run", seed, options, overlap=overlap)
+        report, ops = run_and_check(tmp_path / "run", seed, [*options, *more], overlap=overlap)
         assert not report.violations, f"see {tmp_path}\n{report}"
         struck = [op["fault"].split()[0] for op in ops if op["kind"] == "fault"]
         assert len(struck) >= faults and set(struck) >= set(kinds)
+        return report
 
     return run

@@ -227,6 +227,11 @@ def overload(rig, seats, rng):
     return rig.workload.rush(rng)
 
 
+def flood(rig, seats, rng):
+    """Through one coordinator, or through all."""
+    return rig.workload.flood(rng.choice([rig.urls, [rng.choice(rig.urls)]]), rig.ca_file, rng)
+
+
 @contextlib.contextmanager
 def slow_disk(rig, seats, rng):
     """Each sync takes 0.2 s more. It needs strace."""
@@ -290,7 +295,7 @@ RENAMINGS = {fault.__name__: fault for fault in (relabel, twin, retire_machine)}
 RECORD_FLIPS = {
     fault.__name__: fault for fault in (flip_records, flip_records_offline, flip_records_blackout)
 }
-STRAINS = {fault.__name__: fault for fault in (overload, slow_disk, power_cut)}
+STRAINS = {fault.__name__: fault for fault in (overload, flood, slow_disk, power_cut)}
 ON_REQUEST = (
     STRAINS | RENAMINGS | RECORD_FLIPS | {"lossy": functools.partial(_cut, out="numgen random mod 10 < 3")}
 )

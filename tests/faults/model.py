@@ -1,7 +1,7 @@
 """The workload's rows. A row follows from its number and version alone, so a history need hold no vectors."""
 
 import hashlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
@@ -25,6 +25,23 @@ FILTERS = {
         (rows.clicks <= 2) & ((rows.day < 10) | (rows.day > 50))
     ),
 }
+NOTE = "note_"
+"""An annotation has the same attributes, with this before their names."""
+NOTE_FILTERS = {
+    "note_day >= 100": lambda rows: rows.note_day >= 100,
+    "note_day is null": lambda rows: np.isnan(rows.note_day),
+    "note_day < 200 and source = 'web'": lambda rows: (rows.note_day < 200) & (rows.source == 0),
+}
+ON_A_CLUSTER = "with_", "save_as", "given_where"
+"""Options that a replay does without."""
+
+
+def passing(where, rows):
+    return (FILTERS | NOTE_FILTERS)[where](rows)
+
+
+def as_notes(attributes):
+    return {NOTE + name: value for name, value in attributes.items()}
 
 
 @dataclass(frozen=True)
@@ -35,6 +52,14 @@ class Rows:
     source: np.ndarray
     day: np.ndarray
     clicks: np.ndarray
+    note_day: np.ndarray | None = None
+    """From an annotation. NaN for a row with no entry."""
+
+    def joined(self, entries):
+        days = dict(zip(entries.numbers.tolist(), entries.day.tolist(), strict=True))
+        return replace(
+            self, note_day=np.array([days.get(each, np.nan) for each in self.numbers.tolist()], float)
+        )
 
     @property
     def rare(self):
@@ -44,6 +69,8 @@ class Rows:
     def attributes(self):
         source = pa.array(SOURCES[self.source], pa.string())
         numbers = {"day": self.day, "clicks": self.clicks, "rare": self.rare}
+        if self.note_day is not None:
+            numbers["note_day"] = pa.array(self.note_day, from_pandas=True).cast(pa.int64())
         return {"version": self.versions, "source": source} | numbers
 
 
@@ -65,6 +92,7 @@ class Shape:
     split_at: int | None = None
     grows_to: int = 0
     """The rows that one user, who only adds new ones, brings it to."""
+    annotates: str | None = None
 
     @property
     def most_partitions(self):
@@ -94,6 +122,9 @@ class Shape:
     def partitions_of(self, numbers):
         """Before any split."""
         return partition_of(hash_ids(pa.array(self.ids(numbers))), self.partitions)
+
+    def stored_order(self, numbers):
+        return np.argsort(hash_ids(pa.array(self.ids(numbers))))
 
     def centres(self):
         return (_uniform(np.arange(_CLUSTERS), self.dim, salt=3) - 0.5).astype(self.vector_type)

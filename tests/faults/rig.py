@@ -62,7 +62,8 @@ class Rig:
     With `wide`, coordinators and nodes act as they would in a large cluster; see `wide`.
     With `shrunk`, all act as they would on large data too; see `shrunk`.
     With `spare`, the fourth machine has an etcd spare, which takes the seat of a member after a few seconds.
-    With `racks`, each of the four is a rack of several machines, and a seat is a machine of two nodes.
+    With `racks`, each of the four is a rack of so many machines. A seat is then a machine, of two nodes
+    or, in a large rack, of one.
     Each start of a node takes the next of the numbers of `cores`, and of the `kernels`.
     """
 
@@ -76,9 +77,10 @@ class Rig:
         shrunk=False,
         cores=(1,),
         kernels=("",),
-        racks=False,
+        racks=0,
     ):
         self._racks, self.dead = racks, []
+        self._nodes_each = NODES_EACH if racks <= IN_A_RACK else 1
         self.folder, self._home, self._postal, self._wide = folder, Home(folder), postal, wide
         self._shrunk, self._serials, self._cores = shrunk, itertools.count(), itertools.cycle(cores)
         self._kernels = itertools.cycle(kernels)
@@ -87,10 +89,7 @@ class Rig:
         (folder / "logs").mkdir(parents=True)
         places = [("etcd", machine, f"etcd-{machine}") for machine in MACHINES[: 3 + spare]]
         places += [("coordinator", machine, f"coordinator-{machine}") for machine in MACHINES[1:]]
-        places += [
-            ("node", machine, self.new_name(machine))
-            for machine in MACHINES * (IN_A_RACK if racks else NODES_EACH)
-        ]
+        places += [("node", machine, self.new_name(machine)) for machine in MACHINES * (racks or NODES_EACH)]
         places += [("node", machine, None) for machine in MACHINES]
         self.all_seats = [Seat(*place, folder / "disks" / str(number)) for number, place in enumerate(places)]
         for seat in self.all_seats:
@@ -153,7 +152,7 @@ class Rig:
         )
         labels = ["--machine", seat.machine + seat.rack, "--name", seat.name]
         if self._racks and seat.role == "node":
-            labels = ["--machine", seat.name, "--rack", seat.machine, "--count", 2]
+            labels = ["--machine", seat.name, "--rack", seat.machine, "--count", self._nodes_each]
         own = {
             "etcd": ["--members", members, "--data-dir", seat.data, "--takeover-after", TAKEOVER_AFTER],
             "coordinator": ["--etcd", members, "--recovery", self.folder / "recovery", *labels],
@@ -235,5 +234,5 @@ class Rig:
         self.spares = [each["url"] for each in status["processes"] if each["spare"]]
         well = up == len(seats) and (only_up or status["healthy"])
         if self._racks:
-            well = up == len(seats) + len(self.seats("node")) and status["safe"]
+            well = up == len(seats) + (self._nodes_each - 1) * len(self.seats("node")) and status["safe"]
         return [] if well else [f"{up} up", *status["problems"]]

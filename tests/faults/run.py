@@ -18,11 +18,12 @@ from pathlib import Path
 from medoid.kernels._native import KERNELS
 from tests.faults import network
 from tests.faults.backups import Backups
+from tests.faults.corpus import Corpus
 from tests.faults.draws import tight_capacity
 from tests.faults.faults import FAULTS, NEED_ISOLATION, ON_REQUEST, RENAMINGS, back_up
 from tests.faults.history import Recorder
 from tests.faults.late import FLUSH, users_post
-from tests.faults.rig import MACHINES, Rig
+from tests.faults.rig import IN_A_RACK, MACHINES, Rig
 from tests.faults.schedule import draw_schedule
 from tests.faults.user import Access
 from tests.faults.workload import Workload
@@ -138,7 +139,7 @@ def run(args, steps):
         "spare": bool({"unseat", "power_cut"} & kinds),
         "wide": args.wide,
         "shrunk": args.shrunk,
-        "racks": args.racks,
+        "racks": args.racks * args.in_a_rack,
     }
     with Rig(folder, args.inside, cores=CORES, kernels=KERNELS[:-1] or KERNELS, **modes) as rig:
         rig.start(rig.seats())
@@ -147,9 +148,13 @@ def run(args, steps):
         if args.shrunk:
             recorder.note("shrunk")
         access = Access(rig.urls, rig.token, rig.ca_file)
-        workload = Workload(
-            recorder, access, seed=seed, scale=args.scale, pace=args.pace, extremes=args.extremes
-        )
+        options = {"seed": seed, "scale": args.scale, "pace": args.pace, "extremes": args.extremes}
+        if args.corpus:
+            workload = Corpus(recorder, access, folder / "disks/location", **options)
+        else:
+            workload = Workload(recorder, access, **options)
+        if "flood" in kinds:
+            workload.add_flooded()
         rig.workload = workload
         workload.prepare()
         back_up(rig, rig.seats())
@@ -158,6 +163,9 @@ def run(args, steps):
         rng, backups = random.Random(f"faults {seed}"), Backups(rig, workload)
         if args.racks:
             rig.kill_for_good([rig.seats("node", rack)[-1] for rack in rng.sample(MACHINES, 2)])
+            rig.wait_healthy()
+        while args.racks and len(rig.dead) < args.dead:
+            rig.kill_for_good([max((rig.seats("node", rack) for rack in MACHINES), key=len)[-1]])
             rig.wait_healthy()
         if args.restore:
             backups.start()
@@ -190,6 +198,9 @@ def main():
     parser.add_argument("--overlap", action="store_true", help="strike several machines at once")
     parser.add_argument("--restore", action="store_true", help="take backups, and end by restoring one")
     parser.add_argument("--racks", action="store_true", help="strike racks, with two machines dead for good")
+    parser.add_argument("--in-a-rack", type=int, default=IN_A_RACK, help="machines; from 13, jobs use a grid")
+    parser.add_argument("--dead", type=int, default=2, help="with --racks; each further one once all is safe")
+    parser.add_argument("--corpus", action="store_true", help="add annotations, verdicts and transfers")
     parser.add_argument("--wide", action="store_true", help="drive jobs as in a large cluster")
     parser.add_argument("--shrunk", action="store_true", help="--wide, and plan jobs as on large data")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")

@@ -28,7 +28,7 @@ class Strike:
         seats = rig.seats(None if self.target == "machine" else self.target, self.machine)
         if self.kind in NEED_A_DISK:
             seats = [seat for seat in seats if seat.role != "coordinator"]
-        return [seats[self.node]] if self.target == "node" else seats
+        return [seats[self.node % len(seats)]] if self.target == "node" else seats
 
 
 @dataclass(frozen=True)

@@ -32,6 +32,8 @@ def shrunk():
             judge_rows=1024,
         ),
         tuned(GREEDY, exact_pairs=1 << 16, least_pairs=1 << 22, least_rows=4096, few_picks=30),
+        mock.patch("medoid.jobs.dedup.plan.REGION_ROWS", 128),
+        mock.patch("medoid.jobs.regions.numbering._RANGE_ROWS", 1000),
         mock.patch.object(settle, "_MOST_EDGES", 100_000),
         mock.patch.object(merge, "_MOST_EDGES", 100_000),
         mock.patch.object(Costs, "room", lambda _, picks: max(1500, 2 * picks)),

@@ -52,6 +52,12 @@ class Access:
     def revoke(self, token_id):
         return self._admin.call("DELETE", path_of("tokens", token_id))["revoked"]
 
+    def allow(self, location, team):
+        self._admin.call("POST", "/v1/locations", message={"urls": [location], "team": team, "write": True})
+
+    def token(self, team):
+        return self._tokens[team]
+
     def each_door(self, token):
         """For each coordinator, an impatient client that knows no other."""
         return [medoid.Client([url], token, self._ca_file, patience=0.3) for url in self._admin.urls]
@@ -122,27 +128,30 @@ class User:
         with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as writes:
             for place, numbers in enumerate(files):
                 version = writes.enter_context(self._operation("insert", numbers=numbers, loading=True))["op"]
-                rows = self.shape.make(numbers, version)
-                vectors = pa.FixedSizeListArray.from_arrays(rows.vectors.ravel(), self.shape.dim)
-                table = pa.table({"id": self.shape.ids(numbers), "vector": vectors, **rows.attributes()})
-                pq.write_table(table, f"{folder}/{place}.parquet")
+                pq.write_table(self.table(self.shape.make(numbers, version)), f"{folder}/{place}.parquet")
             until_done(attempt)
 
     def insert(self, numbers, **labels):
         """The rows' version is the operation's number."""
         with self._operation("insert", numbers=numbers, **labels) as reply:
-            rows = self.shape.make(numbers, reply["op"])
-            reply["rows"] = self.collection.insert(self.shape.ids(numbers), rows.vectors, **rows.attributes())
+            reply["rows"] = self._send(self.shape.make(numbers, reply["op"]))
         return reply
+
+    def _send(self, rows):
+        return self.collection.insert(self.shape.ids(rows.numbers), rows.vectors, **rows.attributes())
+
+    def table(self, rows):
+        vectors = pa.FixedSizeListArray.from_arrays(rows.vectors.ravel(), self.shape.dim)
+        return pa.table({"id": self.shape.ids(rows.numbers), "vector": vectors, **rows.attributes()})
 
     def delete(self, numbers, find_snapshots=False):
         with self._operation("delete", numbers=numbers) as reply:
             self.collection.delete(self.shape.ids(numbers), find_snapshots=find_snapshots)
         return reply
 
-    def snapshot(self, name=None, **labels):
+    def snapshot(self, name=None, partial=False, **labels):
         with self._operation("snapshot", name=name, **labels) as reply:
-            info = self.collection.snapshot(name or f"s{reply['op']}")
+            info = self.collection.snapshot(name or f"s{reply['op']}", **{"partial": True} if partial else {})
             reply |= {"snapshot": info.name, "rows": info.rows, "snapshot_digest": info.digest}
             reply["partitions"] = info.partitions
         return reply
@@ -208,6 +217,7 @@ class User:
                         "snapshot": info.name,
                         "snapshot_digest": info.digest,
                         "partitions": info.partitions,
+                        "reads": reads_of(job.info),
                     }
                 reply |= {"kind": "refusal", "reason": str(error)}
         return reply
@@ -261,7 +271,7 @@ class User:
 
 def _record_result(reply, job, progress=None):
     reply["job"] = job.id
-    result = _outcome(job, progress)
+    result = outcome(job, progress)
     reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
     reply["columns"] = {name: np.asarray(values).tolist() for name, values in result.columns.items()}
     reply["near_copies"] = getattr(result, "near_copies", None)  # earlier releases have none
@@ -270,6 +280,13 @@ def _record_result(reply, job, progress=None):
     reply["used"]["group_parameters"] = getattr(result.request, "group_parameters", ()) or ()
     reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
     reply["routes"] = routes_of(result.trace)
+    reply["reads"] = reads_of(result)
+
+
+def reads_of(result):
+    """The other snapshots that a job has read."""
+    cited = getattr(result, "reads", None) or ()
+    return [[each.role, each.collection, each.snapshot, each.digest] for each in cited]
 
 
 def ending_of(call, *arguments):
@@ -313,7 +330,7 @@ def as_options(shape, request):
     return request | lists | ({"allow_unmatched_exclude": True} if may_miss else {})
 
 
-def _outcome(job, progress):
+def outcome(job, progress):
     """An accepted job must end, so losing touch with the cluster is no reason to stop waiting."""
     deadline = time.monotonic() + JOB_LIMIT
     while time.monotonic() < deadline:

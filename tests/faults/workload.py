@@ -20,6 +20,7 @@ from pathlib import Path
 from tests.faults import model
 from tests.faults.draws import draw_numbers, draw_request
 from tests.faults.eraser import Eraser
+from tests.faults.flood import flooding
 from tests.faults.history import Recorder
 from tests.faults.late import users_post
 from tests.faults.librarian import Librarian
@@ -31,6 +32,8 @@ _GROW_EVERY = 1.0  # seconds; a hundredfold then takes about three minutes
 
 
 class Workload:
+    ERASER = Eraser
+
     def __init__(self, recorder, access, *, seed=0, scale=1.0, pace=1.0, extremes=False):
         self.recorder, self.seed, self.pace = recorder, seed, pace
         self._prefix = f"check-{secrets.token_hex(3)}"
@@ -41,8 +44,8 @@ class Workload:
         self._seen = {shape.name: {} for shape in self.shapes}  # snapshot: whether its rows are recorded
         self._jobs = {shape.name: [] for shape in self.shapes}
 
-    def user(self, shape, team=None, patience=None):
-        return User(self.recorder, shape, self._access, team or shape.team, patience)
+    def user(self, shape, team=None, patience=None, kind=None):
+        return (kind or User)(self.recorder, shape, self._access, team or shape.team, patience)
 
     def tenant(self, number, patience=None):
         return Tenant(self, model.reused_shape(f"{self._prefix}-reused-{number}"), patience)
@@ -64,7 +67,7 @@ class Workload:
         roles = [(self.write, None, None)] * writers + [(self.write, None, 0.3)] * 2
         roles += [(self.read, None, None)] * (readers - 1) + [(self.read, "guests", None)]
         roles += [(self.keep_snapshots, None, None), (self.archive, "guests", None)]
-        self.eraser = Eraser(self, model.reused_shape(f"{self._prefix}-purged"))
+        self.eraser = self.ERASER(self, model.reused_shape(f"{self._prefix}-purged"))
         self.eraser.prepare()
         shelf = dataclasses.replace(
             model.reused_shape(f"{self._prefix}-kept"), team=f"{self._prefix}-library"
@@ -107,6 +110,19 @@ class Workload:
             yield
         finally:
             ended.set()
+
+    def add_flooded(self):
+        """Before `prepare`: a collection for `flood`, whose team has no other user."""
+        self.flooded = model.Shape(f"{self._prefix}-flooded", "crowd", 2 * model.PERMANENT, 8, 4, traffic=0)
+        self.shapes.append(self.flooded)
+        self._seen[self.flooded.name], self._jobs[self.flooded.name] = {}, []
+
+    def flood(self, urls, ca_file, rng):
+        user = self.user(self.flooded, patience=0.3)
+        return flooding(user, urls, self._access.token(self.flooded.team), ca_file, rng)
+
+    def is_stopping(self):
+        return self._stop.is_set()
 
     def stop(self):
         self._stop.set()

@@ -1,0 +1,122 @@
+"""A user whose files the nodes import: attended, detached, or cancelled and resumed; then only the new."""
+
+import contextlib
+import dataclasses
+import itertools
+import shutil
+
+import pyarrow.parquet as pq
+
+import medoid
+from tests.faults.model import PERMANENT
+from tests.faults.user import JOB_LIMIT, ending_of, until_done
+
+_SIZES = 40, 700, 5000  # the last is over 1 MiB, and takes another path
+
+
+class Loader:
+    """In the history each file is one atomic write. Each life has a new collection of the same name."""
+
+    def __init__(self, workload, shape, folder):
+        self._workload, self._shape, self._folder = workload, shape, folder
+        self._lives = itertools.count()
+        self._user = None
+
+    def live(self, rng):
+        if self._user:
+            until_done(self._user.drop)
+        shape = dataclasses.replace(self._shape, name=f"{self._shape.name}#{next(self._lives)}")
+        self._workload.recorder.note("collection", shape=dataclasses.asdict(shape))
+        # An import that was given up could rightly read the next files, so none is.
+        user = self._user = self._workload.user(shape, patience=JOB_LIMIT)
+        until_done(user.create)
+        shutil.rmtree(self._folder, ignore_errors=True)
+        self._folder.mkdir(parents=True)
+        files = {}
+        for turn in range(3):
+            way = rng.choice(["attended", "detached", "resumed"])
+            new = self._draw_files(rng, files, may_overlap=way != "resumed")
+            files |= new
+            self._import(rng, way, new, len(files))
+            for _ in range(2):
+                self._workload.write(rng, user)
+            name = self._snapshot()
+            if turn and self._workload.is_stopping():
+                break
+        request, _ = user.answered(rng, name)
+        until_done(lambda: user.job(request, name, recompute=True))
+
+    def _draw_files(self, rng, files, may_overlap):
+        """Two or three new ones, and at times an old one with other rows."""
+        names = [f"{len(files) + number:02}.parquet" for number in range(rng.choice([2, 3]))]
+        names = rng.sample(list(files), bool(files) and rng.random() < 0.5) + names
+        unused = iter(rng.sample(range(PERMANENT, 2 * self._shape.rows), 2 * self._shape.rows - PERMANENT))
+        shared = list(itertools.islice(unused, 30 * may_overlap))
+        new = {name: shared + list(itertools.islice(unused, rng.choice(_SIZES))) for name in names}
+        return new if files else new | {names[0]: list(range(PERMANENT)) + new[names[0]]}
+
+    def _import(self, rng, way, new, all_files):
+        user, fields = self._user, {"way": way, "new_files": len(new), "all_files": all_files}
+        fields["new_rows"], attempts = sum(map(len, new.values())), itertools.count()
+
+        options = {"skip_known": True, "as_given": way != "resumed"}
+
+        def submit():
+            return user.client.submit_import(user.shape.collection, self._folder, **options)
+
+        def attempt():
+            with user._operation("import", is_repeat=next(attempts) > 0, **fields) as reply:
+                if way == "detached":
+                    transfer = submit().id
+                    done = (
+                        self._workload.user(user.shape, patience=JOB_LIMIT).client.transfer(transfer).wait()
+                    )
+                else:
+                    done = user.client.import_files(user.shape.collection, self._folder, **options)
+                reply |= {
+                    name: getattr(done, name) for name in ("rows", "resumed", "known_files", "transfer")
+                }
+                reply["unfinished"] = [each.import_id for each in user.collection.imports()]
+            return reply
+
+        def begin():
+            with user._operation("cancelled", way=way) as reply:
+                next(attempts)
+                transfer, wanted = submit(), rng.choice([0, 1, 1])
+                while transfer.info.state == "running" and not (
+                    transfer.info.import_id and transfer.info.rows >= wanted
+                ):
+                    transfer.poll(0.05)
+                reply["state"] = transfer.cancel().state
+            return reply
+
+        with contextlib.ExitStack() as writes:
+            versions = []
+            for place, (name, numbers) in enumerate(new.items()):
+                later = set(itertools.chain(*list(new.values())[place + 1 :]))  # which must win
+                winning = [number for number in numbers if number not in later]
+                version = writes.enter_context(user._operation("insert", numbers=winning, loading=True))["op"]
+                pq.write_table(user.table(user.shape.make(numbers, version)), self._folder / name)
+                versions.append(version)
+            if way == "resumed" and until_done(begin)["state"] == "cancelled":
+                self._meddle(rng, versions)
+            until_done(attempt)
+
+    def _meddle(self, rng, versions):
+        """Replace rows that the stopped import has written. Resuming it must not write them again."""
+        user = self._user
+
+        def is_held_off():
+            ending = ending_of(user.collection.snapshot)
+            return ending == medoid.Conflict.__name__ or not user.collection.imports()
+
+        until_done(lambda: user.expect("an unfinished import holds snapshots off", True, is_held_off))
+        self._snapshot(partial=True)
+        arrived = user.recorder.last_numbers(user.shape.name, versions)
+        if arrived:
+            until_done(lambda: user.insert(rng.sample(arrived, min(20, len(arrived))), meddling=True))
+
+    def _snapshot(self, **options):
+        name = until_done(lambda: self._user.snapshot(**options))["snapshot"]
+        until_done(lambda: self._user.export(name))
+        return name
