@@ -14,7 +14,7 @@ from tests.faults import model
 from tests.faults.checker import check
 from tests.faults.history import Recorder, read_history, succeeded
 from tests.faults.tenant import Tenant
-from tests.faults.user import Access, User, until_done
+from tests.faults.user import JOB_LIMIT, Access, User, until_done
 from tests.faults.workload import Workload
 from tests.release.earlier import FIRST, SECOND
 from tests.support.cluster import eventually
@@ -62,6 +62,7 @@ class _User(User):
             # The result has these figures, and an earlier client no field for them.
             if self._is_old and reply.get("algorithm") == ALGORITHM_VERSION:
                 stored = self._load.admin.job(reply["job"]).wait()
+                reply["used"]["group_parameters"] = stored.request.group_parameters or ()
                 reply["cut_short"] = stored.cut_short
                 if self._load.earlier.algorithm <= SECOND.algorithm:
                     reply["near_copies"] = stored.near_copies
@@ -93,7 +94,7 @@ class Load(Workload):
         self.earlier = earlier
         # Many partitions would only make this slow, and the first release cannot split.
         self.shapes = [each for each in self.shapes if each.partitions < 100 and each == self._possible(each)]
-        self._old, self.admin = old, medoid.Client(urls, token, ca_file)
+        self._old, self.admin = old, medoid.Client(urls, token, ca_file, patience=JOB_LIMIT)
         self._own = threading.local()
         self.upgraded = False
 
