@@ -30,6 +30,12 @@ That is a third, where I had hoped for two. What is left is the steward's chains
 
 Writes do not share a trip in general. Nested compares do not see each other's writes, and a purge finds its batch by having the same revision.
 
+## Submitting a job
+
+The job's own records took six trips, one after another: the job, the list of deleted jobs, the count of running jobs, that count again, the commit, and the driver's claim. They now take two.
+The first three are one read. The commit compares against the last count that this coordinator has, and its other branch reads a new one, so a burst no longer reads under the lock. The claim was in the commit already.
+The snapshot's trips are as they were.
+
 ## A slow member
 
 With 200 ms more for the leader's sync, every request took 70 to 300 times as long. Two things were needed.

@@ -81,3 +81,9 @@ The repair for a catalog that 0.3.0 restored after 0.4.0 had restored it is gone
 - After `--skip-lost` or `abandon`, or if it is started again on over two thirds of its machines, a lost catalog that cannot reach the location, and keeps enough untold machines to vouch for it, goes on until it meets two that know. To it, that looks just like an outage.
 - A lost catalog's coordinator of 0.4.0 or earlier does not look at the location.
 - fsspec has an atomic exclusive create for S3 and GCS, and ours for a folder is a hard link. Elsewhere, as over SFTP, it is a check and then a write. Two restores can then both get past it, and the nodes serve the higher token.
+
+## Jobs that need no witness
+
+`line-stalls-after-cut` lost its scene: a coordinator with no location that was cut off from every node refused to accept or cancel a job, where 0.4.0 let the job wait.
+That refused ordinary use for nothing. A named snapshot never changes, so a `select` or `score` on it is right whichever catalog is current, and a cancel loses no data. Both now pass.
+A job that takes a fresh snapshot still needs the word, since a lost catalog lacks the writes that its successor has acknowledged.

@@ -71,6 +71,8 @@ These scripts of 0.3.0's bugs can no longer set their scenes. Each test is in `t
 | `new-nodes-hide-purge` | The same | `test_restore_away.py`: `test_a_purge_goes_on_though_no_disk_has_heard_of_it[away]` |
 | `outliving-coordinator-blocks-steward` | The same | `operations/test_etcd_foundings.py`: `test_a_coordinator_that_outlives_its_catalog_ends_and_writes_nothing` |
 | `upgraded-empty-disks-undo-purge` | It upgrades from 0.2.0 machine by machine, which 0.5.0 does not allow | `test_restore_no_location.py`: `test_an_empty_disk_does_not_pass_for_one_whose_id_is_not_on_record` |
+| `delete-wedges-collection` | It waits for a segment file for each partition, and tablets have replaced those | `test_room.py`: `test_a_delete_takes_room_for_its_keys_only` and `test_a_few_small_tombstones_free_the_large_rows_that_they_hide` |
+| `drain-outruns-seal` | It waits for segments on one triple that it names, and no tablet need lie there | `test_drains.py`: `test_a_node_is_not_drained_while_a_file_for_it_can_be_committed` |
 
 With `--recovery` added, the first (also with two old disks) and the second hold: the restore is refused, as the mended files are only on the late machines.
 A cluster of the real 0.4.0 with a backup, a finished purge and an unfinished one restored without the rows of either, both when its catalog was lost before the upgrade, and after it with one disk empty.

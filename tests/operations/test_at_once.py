@@ -102,7 +102,7 @@ async def test_a_burst_of_jobs_reaches_the_catalog_a_few_at_a_time():
     jobs = Jobs(SimpleNamespace(etcd=None), SimpleNamespace(blobs=None), None)
     asking, most, other_came = Counter(), Counter(), asyncio.Event()
 
-    async def get(job):
+    async def get(job, team):
         asking[job] += 1
         most[job] = max(most[job], asking[job])
         if job == "other":
@@ -112,7 +112,7 @@ async def test_a_burst_of_jobs_reaches_the_catalog_a_few_at_a_time():
         asking[job] -= 1
         raise Busy("full")
 
-    jobs.catalog.get = get
+    jobs.catalog.get_or_check_room = get
     asked = [Submit(job=name, collection=name, k=1) for name in ["burst"] * 100 + ["other"]]
     async with asyncio.timeout(60):
         outcomes = await asyncio.gather(*(jobs.submit(each, "t") for each in asked), return_exceptions=True)

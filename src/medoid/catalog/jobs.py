@@ -15,6 +15,7 @@ Two coordinators may drive one job for a while. They compute the same answer, an
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 
@@ -24,7 +25,7 @@ from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.catalog.turns import Turns
-from medoid.errors import Busy, NotFound
+from medoid.errors import Busy, Conflict, NotFound
 
 MAX_JOBS_OF_TEAM = 100
 MAX_JOBS = 2_000
@@ -247,35 +248,68 @@ def _job_of(history: Entry) -> str:
     return history.key.rpartition("/")[2].partition("-")[2]
 
 
+class _Load(NamedTuple):
+    """The team of each job that was running at a revision. It may also have some that had ended."""
+
+    revision: int
+    teams: dict[str, str]
+
+    @classmethod
+    def of(cls, revision: int, running: list[Entry]) -> "_Load":
+        teams = {entry.key.removeprefix(_RUNNING): records.decode(entry.value, str) for entry in running}
+        return cls(revision, teams)
+
+    def refusal(self, job: str, team: str) -> Busy | None:
+        teams = [each for other, each in self.teams.items() if other != job]
+        if teams.count(team) >= MAX_JOBS_OF_TEAM:
+            return Busy(
+                f"the team {team!r} already has {MAX_JOBS_OF_TEAM} unfinished jobs, which is the limit"
+            )
+        if len(teams) >= MAX_JOBS:
+            return Busy(f"the cluster already has {MAX_JOBS:,} unfinished jobs, which is the limit")
+        return None
+
+
 class JobCatalog:
     def __init__(self, store: Etcd) -> None:
         self._etcd = store
         self._creating = Turns()  # or a burst's submissions would all fail each other's compares
+        self._load = _Load(0, {})
 
-    async def check_room(self, job: str, team: str) -> int:
-        """Refuse a job that would pass a limit. Returns the revision at which it would not."""
-        _, revision, (running,) = await self._etcd.txn((), [etcd.read(_RUNNING, True)])
-        teams = [records.decode(entry.value, str) for entry in running if entry.key != f"{_RUNNING}{job}"]
-        if teams.count(team) >= MAX_JOBS_OF_TEAM:
-            raise Busy(
-                f"the team {team!r} already has {MAX_JOBS_OF_TEAM} unfinished jobs, which is the limit"
-            )
-        if len(teams) >= MAX_JOBS:
-            raise Busy(f"the cluster already has {MAX_JOBS:,} unfinished jobs, which is the limit")
-        return revision
+    async def get_or_check_room(self, job: str, team: str) -> JobRecord | None:
+        """The job, if it exists. Otherwise refuse one that was deleted, or would pass a limit."""
+        reads = [JOBS.read(job), DELETED_JOBS.read(job), etcd.read(_RUNNING, True)]
+        _, revision, (found, deleted, running) = await self._etcd.txn((), reads)
+        self._load = _Load.of(revision, running)
+        if stored := JOBS.one(found):
+            return stored.record
+        if deleted:
+            raise Conflict(f"the job {job!r} was deleted: submit it under another ID")
+        if refusal := self._load.refusal(job, team):
+            raise refusal
+        return None
 
     async def create(self, record: JobRecord, when: Sequence[Compare], also: Sequence[Op]) -> bool:
         """False if its ID is taken, or `when` fails."""
         job, team = record.info.job, record.info.team
         writes = [*storing(record), etcd.put(f"{_RUNNING}{job}", records.encode(team)), *also]
-        allowed = [JOBS.absent(job), DELETED_JOBS.absent(job), *when]
+        allowed, recount = [JOBS.absent(job), DELETED_JOBS.absent(job), *when], [etcd.read(_RUNNING, True)]
         async with self._creating:
-            while True:
-                still_room = etcd.none_written_after(_RUNNING, await self.check_room(job, team))
-                if (await self._etcd.txn([*allowed, still_room], writes)).succeeded:
+            load = self._load
+            if load.refusal(job, team):  # some may have ended since
+                _, revision, (running,) = await self._etcd.txn((), recount)
+                load = _Load.of(revision, running)
+            while not (refusal := load.refusal(job, team)):
+                counted = load.revision
+                still_room = etcd.none_written_after(_RUNNING, counted)
+                created, revision, reads = await self._etcd.txn([*allowed, still_room], writes, recount)
+                if created:
+                    self._load = _Load(revision, load.teams | {job: team})
                     return True
-                if not (await self._etcd.txn(allowed, ())).succeeded:
+                if all(entry.revision <= counted for entry in reads[0]):
                     return False
+                load = _Load.of(revision, reads[0])
+            raise refusal
 
     async def get(self, job: str) -> JobRecord | None:
         return stored.record if (stored := await JOBS.get(self._etcd, job)) else None

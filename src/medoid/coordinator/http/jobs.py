@@ -18,6 +18,7 @@ from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.http.allowance import DOWNLOADS
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.http.standing import NOTHING_TO_LOSE
 from medoid.coordinator.http.tables import Guard, send_bytes, send_result, stream_tables
 from medoid.coordinator.http.verdicts import VerdictRoutes
 from medoid.coordinator.jobs import reports
@@ -104,7 +105,9 @@ class JobRoutes:
         uid = call.uid
         if call.fence and not uid:
             uid = (await collection_to_change(self._data, call, call.body.collection, None)).record.uid
-        return await self._jobs.submit(call.body, call.caller.team, uid)
+        asked = call.body
+        call.request[NOTHING_TO_LOSE] = bool(asked.snapshot) and not (asked.with_ or asked.save_as)
+        return await self._jobs.submit(asked, call.caller.team, uid)
 
     async def _list(self, call: Call) -> list[JobInfo]:
         """List the team's jobs, newest first. An admin sees every team's."""
@@ -121,6 +124,7 @@ class JobRoutes:
 
     async def _cancel(self, call: Call) -> JobInfo:
         """Cancel a job. One that has ended stays as it is."""
+        call.request[NOTHING_TO_LOSE] = True
         call.means(OUTLINES.prefix + call.path["job"])
         return await self._jobs.cancel(await self._own(call))
 

@@ -38,7 +38,9 @@ _NEVER_WAIT = PING.path, NAME.path, WHICH_RELEASE.path, "/ping", "/openapi.json"
 """These must answer while etcd or the nodes do not."""
 _ASK_MACHINES_AFTER = 0.1  # of the location's silence
 _A_CALL = 0.0005  # seconds more for each node, which is what asking it costs
-_WRITES = re.compile(r"/v1/collections/[^/]+/(rows|deletes)")
+_WRITES = re.compile(r"/v1/collections/[^/]+/(rows|deletes)|/v1/jobs(/[^/]+)?")
+NOTHING_TO_LOSE = web.RequestKey("nothing to lose", bool)
+"""A handler's word that its answer is right whichever catalog is current."""
 _REMOVE = "/v1/nodes/remove"  # which is how a cluster gets its witnesses back
 _RESTORE = "/v1/catalog/restore"  # which ends as another catalog, and confirms that itself
 _IN_DOUBT = (
@@ -112,7 +114,7 @@ class Standing:
         if not _WRITES.fullmatch(request.path):  # a write does no harm until it is acknowledged
             await self._confirm()
         response = await handler(request)
-        if request.path != _RESTORE:
+        if request.path != _RESTORE and not request.get(NOTHING_TO_LOSE):
             await self._confirm()
         return response
 

@@ -23,7 +23,6 @@ from medoid.api.results import as_json, json_digest, list_digest
 from medoid.api.verdicts import SubmitVerdicts
 from medoid.catalog.data import SNAPSHOTS
 from medoid.catalog.jobs import (
-    DELETED_JOBS,
     JOBS,
     REQUEST,
     JobCatalog,
@@ -109,17 +108,14 @@ class Jobs:
         turns = self._turns.setdefault(key, asyncio.Semaphore(_SUBMITTED_AT_ONCE))
         try:
             async with asyncio.timeout(asked.timeout), turns:
-                while not (record := await self.catalog.get(job)):
-                    if await DELETED_JOBS.get(self._context.etcd, job):
-                        raise Conflict(f"the job {job!r} was deleted: submit it under another ID")
-                    await self.catalog.check_room(job, team)  # before the work of taking a snapshot
+                while not (record := await self.catalog.get_or_check_room(job, team)):
                     if record := await self._accept(asked, own, uid, job, team, submitted, submission):
                         break
         except TimeoutError:
             raise Unavailable(f"the job's snapshot could not be taken within {asked.timeout:g} s") from None
         if record.submission != submission:
             raise Conflict(f"the ID {job!r} belongs to another job")
-        if record.info.state == "running":
+        if record.info.state == "running" and job not in self._runs:
             with contextlib.suppress(Unavailable):  # the job is accepted, and whoever can will adopt it
                 await self._claim(record, sealing=time.time() - submitted)
         return await self.shown(record)
@@ -380,6 +376,8 @@ class Jobs:
             lease = self._context.lease.id  # claimed at once, or another would take it for an orphan
             claim = [driving(job, self._context.config.url, lease)] if lease else []
             created = await self.catalog.create(record, exists + in_time, pin + named + claim)
+        if created and lease:
+            self._drive(record, sealing=time.time() - submitted)
         return record if created else None
 
     async def _may_save(self, job: str, name: str, team: str) -> bool:
@@ -400,7 +398,11 @@ class Jobs:
 
     async def _claim(self, record: JobRecord, sealing: float = 0) -> None:
         job, lease = record.info.job, self._context.lease.id
-        if lease and await self.catalog.claim(job, self._context.config.url, lease) and job not in self._runs:
+        if lease and await self.catalog.claim(job, self._context.config.url, lease):
+            self._drive(record, sealing)
+
+    def _drive(self, record: JobRecord, sealing: float) -> None:
+        if (job := record.info.job) not in self._runs:
             log.info("driving a %s job of %s", record.info.kind, record.info.team, extra={"job": job})
             run = self._runs[job] = (VerdictRun if record.info.options else Run)(
                 self.catalog, self._data, self._executor, self.requests, record, sealing
