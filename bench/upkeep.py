@@ -1,6 +1,6 @@
 """What many machines cost the coordinators: as they all join at once, and then while nothing happens.
 
-python -m bench.upkeep [--machines 800] [--nodes 8] [--partitions 10000] [--tls]
+python -m bench.upkeep [--machines 800] [--nodes 8] [--files 24000] [--tls]
 
 etcd and the coordinators are real. The nodes join, store and answer with the real code, but hundreds share
 a process, and they run no task. Each machine has a loopback address and a certificate of its own.
@@ -10,12 +10,14 @@ A fiftieth of the machines are killed, and later a rack falls silent.
 import argparse
 import asyncio
 import contextlib
+import itertools
 import logging
 import multiprocessing
 import re
 import socket
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -25,10 +27,18 @@ from aiohttp import web
 
 import medoid
 from bench.cluster import local_cluster
+from medoid.catalog.data import File
+from medoid.catalog.layout import Layout, Segment, Tablet
+from medoid.catalog.lease import Lease
+from medoid.catalog.member.originals import open_catalog
+from medoid.catalog.segment_names import segment_kind
 from medoid.cli.launcher import box
 from medoid.cli.launcher.certificates import issue
 from medoid.client.discovery import connect
 from medoid.client.layout import Home
+from medoid.coordinator.context import Context, CoordinatorConfig
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.members import Members
 from medoid.net.addresses import Address
 from medoid.net.hangups import worth_logging
 from medoid.net.peers import Peers
@@ -43,6 +53,8 @@ from medoid.node.generations import Fence
 from medoid.protocol.crews import ASK_CREW
 from medoid.protocol.files import Inventory
 from medoid.protocol.tasks import LINE
+from medoid.rows.placement import Span
+from medoid.storage.container import pack
 
 RACK = 40
 FIRST_PORT = 9400
@@ -51,14 +63,15 @@ FIRST_PORT = 9400
 class QuickInventory:
     """Looks at the disk only after a change, since one box cannot do that for thousands of nodes."""
 
-    def __init__(self, files: Files) -> None:
-        self._files, self._last = files, ("-", {})
+    def __init__(self, files: Files, folder: Path) -> None:
+        self._files, self._folder, self._changed = files, folder, dict[str, int]()
 
     async def take(self, since: str) -> Inventory:
-        if self._last == (since, sizes := self._files.shelf.disk.sizes()):
+        if self._changed.get(since) == (changed := self._folder.stat().st_mtime_ns):
             return Inventory(version=since, whole=False, added=[], removed=[], damaged=[], full=False)
+        self._files.shelf.disk.rescan()
         inventory = await self._files.inventory(since)
-        self._last = inventory.version, sizes
+        self._changed[inventory.version] = changed
         return inventory
 
 
@@ -73,7 +86,8 @@ async def run_store(config: NodeConfig, listener: socket.socket, board: Board) -
         app, files = make_app(config.security, config.name), Files(config, peers, board)
         Fence(config.name, config.data_dir, config.security, config.coordinators).guard(app)
         files.add_routes(app)
-        serve(app, ASK_CREW, (crew := Crew(config.url, peers, QuickInventory(files).take)).answer)
+        crew = Crew(config.url, peers, QuickInventory(files, config.data_dir / "files").take)
+        serve(app, ASK_CREW, crew.answer)
         serve_line(app, LINE, listen)
         await (runner := web.AppRunner(app, access_log=None)).setup()
         await web.SockSite(runner, listener, ssl_context=config.security.server_tls).start()
@@ -102,7 +116,7 @@ def run_machines(numbers: list[int], nodes: int) -> None:
                 machine=label,
                 rack=f"rack{machine // RACK}",
                 origin=Address(*listener.getsockname()).url(layout.tls),
-                data_dir=folder / str(number),
+                data_dir=folder.with_name(f"{label}-{number}"),
                 box_dir=folder,
                 coordinators=tuple(map(layout.url, layout.of("coordinator"))),
                 security=security,
@@ -122,6 +136,31 @@ def run_machines(numbers: list[int], nodes: int) -> None:
         await asyncio.gather(*map(run_machine, numbers))
 
     uvloop.run(run())
+
+
+async def plant(names: list[str]) -> None:
+    """Give each tablet of these collections a segment on its homes, without the work of sealing any rows."""
+    layout, content = (home := Home()).read(), pack([b"no rows"])
+    security = load_security(home.credentials, layout.tls)
+    urls = [layout.url(slot) for slot in layout.of("etcd")]
+    config = CoordinatorConfig(name="bench", machine="bench", url="", etcd=(), security=security)
+    async with open_catalog(urls, security) as store, Peers(security) as peers:
+        members = Members(store, peers)
+        data = Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members))
+        for name in names:
+            collection, tablets, stamp = (await data.collections.get(name)).record, [], await data.clock.now()
+            dealt, placed_on = await data.replicas.homes(collection.uid, [()] * collection.partitions)
+            for homes, run in itertools.groupby(range(len(dealt)), dealt.__getitem__):
+                zeros, file = (0,) * len(run := list(run)), data.clock.new_name(segment_kind(collection.uid))
+                for node in homes:
+                    folder = home.folder / ("many" if node.startswith("host") else "data") / node / "files"
+                    (folder / f"{file}.{stamp}").write_bytes(content.data)
+                segment = Segment(File(file, len(content.data), content.digest, homes), 0, 0)
+                tablets.append(Tablet(Span(run[0], run[-1] + 1, len(dealt)), zeros, zeros, homes, (segment,)))
+            planted = Layout(tuple(tablets), placed_on)
+            await data.layouts.update(
+                collection, lambda head, _, new=planted: (head, new), await data.clock.now()
+            )
 
 
 class Meter:
@@ -175,12 +214,13 @@ def measure(args: argparse.Namespace, hosts: list[multiprocessing.Process]) -> N
         time.sleep(10)
     client.status(wait=True)
     meter.lap("healthy")
-    if rows := 5 * args.partitions:
-        points = client.create_collection("many", dim=64, partitions=args.partitions)
-        points.insert(np.arange(rows), np.random.default_rng(0).normal(size=(rows, 64)).astype("f4"))
-        points.snapshot("v1")
-        meter.lap("loaded")
-    time.sleep(20)
+    names = [f"c{number}" for number in range(-(-args.files // (args.machines * args.nodes)))]
+    for name in names:
+        client.create_collection(name, dim=64, partitions=10_000)
+    uvloop.run(plant(names))
+    time.sleep(15)
+    meter.lap("files planted")
+    time.sleep(30)
     meter.lap("idle")
     status()
     for what, fail in ("killed", hosts[0].kill), ("a rack silent", psutil.Process(hosts[1].pid).suspend):
@@ -200,7 +240,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--machines", type=int, default=800)
     parser.add_argument("--nodes", type=int, default=8, help="on each machine")
-    parser.add_argument("--partitions", type=int, default=10_000)
+    parser.add_argument("--files", type=int, default=24_000)
     parser.add_argument("--processes", type=int, default=24, help="that play the machines")
     parser.add_argument("--tls", action="store_true")
     args = parser.parse_args()

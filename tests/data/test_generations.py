@@ -231,6 +231,24 @@ async def test_the_later_of_two_restores_that_shared_no_disk_wins(cluster, name,
             await acting("first", take_over(data.context, [name]))
 
 
+@pytest.mark.parametrize("failing, goes_on", [(5, True), (6, False)])
+async def test_machines_may_fail_during_a_restore_while_too_few_are_untold_to_vouch(
+    cluster, name, monkeypatch, failing, goes_on
+):
+    """Of 40 machines, 8 can vouch and 2 are dead from the start."""
+
+    async def tell(_, own, nodes):
+        return {node: {} for node in nodes if int(node.machine) >= 2 + failing * bool(own)}
+
+    monkeypatch.setattr(generations, "tell", tell)
+    async with coordinator(cluster, recovery=None) as data:
+        members = data.context.members
+        node, labels = members.nodes["node-0"], map(str, range(40))
+        members.nodes = {label: msgspec.structs.replace(node, name=label, machine=label) for label in labels}
+        with contextlib.nullcontext() if goes_on else pytest.raises(Unavailable, match="stopped answering"):
+            await take_over(data.context, [name])
+
+
 async def test_a_restore_that_was_cut_short_keeps_its_generation(cluster, name):
     async with coordinator(cluster) as data:
         folder = await own_folder(data.context, name)

@@ -31,6 +31,7 @@ from tests.support.purging import (
     refusal,
     restore,
     restoring,
+    scan,
     stop_without,
 )
 from tests.support.relocatable import Relocatable
@@ -109,6 +110,32 @@ def test_a_restore_does_not_follow_a_roll_that_may_not_be_the_last(cluster, stew
         assert crowd.ids() == set(crowd.names[1:])
     else:
         assert f"Ask again for any of: {crowd.name}" in restore(cluster, crowd, file, "--skip-lost")
+
+
+def test_of_many_machines_several_may_be_away_and_a_purge_is_still_known(cluster, steward, tmp_path):
+    """Of 48, three may be. They are those that the catalog lists as the roll's holders."""
+    cluster.up(nodes=48)
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    cluster.run("catalog", "release")
+    earlier = {path: path.read_bytes() for path in copies(cluster)}
+    crowd.purge(crowd.names[:1])
+    steward.until()
+    steward.do("purge")
+    collect_garbage(steward)
+    (roll,) = scan(cluster, BLOBS, "roll/")
+    away = set(roll.record.holders)
+    other = min(nodes(cluster).keys() - away)
+    cluster.kill("coordinator", "node")
+    for path, content in earlier.items():
+        path.write_bytes(content)
+
+    lose_catalog_without(cluster, *away, other)
+    assert "a purge cannot be ruled out" in refusal(cluster, file)
+    cluster.start(other)
+    eventually(lambda: nodes(cluster).get(other), what="the late node")
+    said = refusal(cluster, file)
+    assert "that have been purged since" in said and "cannot be ruled out" not in said
 
 
 def test_a_restore_is_refused_while_only_silent_new_machines_know_of_a_purge(cluster, steward, tmp_path):

@@ -16,7 +16,7 @@ from medoid.catalog.backups import Backup
 from medoid.catalog.foreign import writer
 from medoid.catalog.holds import latest
 from medoid.catalog.purges import RECORD_KEY, ids_name
-from medoid.catalog.rolls import ROLL_KIND, Roll
+from medoid.catalog.rolls import ROLL_KIND, Roll, may_be_away
 from medoid.coordinator.data.generations import vouching
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recovery import folder_of
@@ -25,7 +25,6 @@ from medoid.coordinator.data.whereabouts import Whereabouts, read_named
 from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import all_of
-from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import HASH, ID
@@ -147,7 +146,9 @@ class LastRoll:
 
     def _of_nodes(self, missing: list[NodeInfo]) -> Iterator[str]:
         # Since release 0.5.0 no purge begins beside a kept backup unless there is a recovery location.
-        spared = 0 if self._backup.recovery is None else QUORUM - 1
+        # Each roll is then on more machines than are spared here.
+        machines = len({node.machine for node in self.roll.nodes})
+        spared = 0 if self._backup.recovery is None else may_be_away(machines)
         start = "start every node and try again"
         if len({node.machine for node in missing}) > spared:
             names = some_of([node.name for node in missing])

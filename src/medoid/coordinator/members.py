@@ -40,7 +40,7 @@ REFUSED = Table("refused-nodes/", str, InBackup.DROPPED)  # why, for as long as 
 _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
 _MOST_NEWS = 500  # records in one read
-_JOINS_AT_ONCE = 128  # or thousands would crowd out the lease and the requests
+_JOINS_AT_ONCE = 32  # or thousands would crowd out the lease and the requests
 _WARMED_AT_ONCE = 8
 _ASK_AGAIN = 10.0  # seconds
 

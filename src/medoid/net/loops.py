@@ -96,12 +96,17 @@ async def first_of(*work: Coroutine[Any, Any, T]) -> T:
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
-async def breathing(items: Iterable[T]) -> AsyncIterator[T]:
-    """The items, with pauses in which the event loop answers heartbeats and inserts."""
-    napped = time.monotonic()
-    for count, item in enumerate(items, 1):
+async def breathing(items: Iterable[T], parts: Callable[[T], int] | None = None) -> AsyncIterator[T]:
+    """The items, with pauses in which the event loop answers heartbeats and inserts.
+
+    Each of an item's `parts` counts as one more.
+    """
+    napped, count = time.monotonic(), 0
+    for item in items:
         yield item
-        if count % _BETWEEN_BREATHS == 0:
+        count += 1 + parts(item) if parts else 1
+        if count >= _BETWEEN_BREATHS:
+            count = 0
             if time.monotonic() - napped > _NAP_EVERY:
                 # A loop that never idles takes the GIL back before a waiting thread has woken, for seconds.
                 time.sleep(_NAP)

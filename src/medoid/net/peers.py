@@ -46,6 +46,7 @@ _MARGIN = 3  # times the slowest recent answer to a ping
 _TICK = 0.1
 _RETRIES = 50  # pings a second to all the peers that are down, while none comes back
 _LONGEST_REST = 5.0  # seconds between those to one
+_BRIEFLY = 30.0  # seconds for which a connection is kept
 _MOST_IDLE = 8192  # connections in a pool
 _NARROW = 128 << 10
 """A receive buffer, which the kernel doubles. Left to itself it grows to megabytes, and a few dozen answers
@@ -134,7 +135,7 @@ def _socket_for(address: aiohttp.AddrInfoType, narrow: bool) -> socket.socket:
 class Peers:
     """Calls to other processes, by URL. Use it as an async context manager."""
 
-    def __init__(self, security: Security, keep_seconds: float = 30) -> None:
+    def __init__(self, security: Security, keep_seconds: float = _BRIEFLY) -> None:
         """An unused connection is kept for `keep_seconds`."""
         self._security = security
         self._keep_seconds = keep_seconds
@@ -307,7 +308,7 @@ class Peers:
 
     async def _exchange(self, url: str, rpc: Rpc[M, R], body: Body) -> tuple[R, memoryview]:
         headers = {**self._headers(), "Content-Length": str(body.size)}
-        if rpc.is_rare:
+        if rpc.is_rare and self._keep_seconds > _BRIEFLY:
             headers["Connection"] = "close"
 
         async def post() -> aiohttp.ClientResponse:

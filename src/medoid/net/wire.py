@@ -32,7 +32,7 @@ class Rpc(Generic[M, R]):
     many_at_once: bool = False
     """Large answers come from many machines together, so each may have only a little under way."""
     is_rare: bool = False
-    """Every node makes it, but seldom. So its connection is not kept."""
+    """Every node makes it, but seldom. So its connection is not kept for long."""
 
     @property
     def path(self) -> str:

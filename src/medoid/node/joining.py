@@ -34,7 +34,7 @@ async def stay_joined(
     config: NodeConfig, peers: Peers, process: str, unasked_for: Callable[[], float]
 ) -> None:
     """Another may get its name while it is silent and removed. It then asks again, so `status` names it."""
-    await _join(config, peers, process)
+    await _join(config, process)
     message = _introduction(config, process)
     while True:
         for _ in range(_SKIPPED):
@@ -42,7 +42,7 @@ async def stay_joined(
             if unasked_for() > 1.5 * _CHECK_EVERY:
                 break
         if await _is_displaced(config, peers, message):
-            await _join(config, peers, process)
+            await _join(config, process)
 
 
 async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool:
@@ -52,21 +52,22 @@ async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool
     return False
 
 
-async def _join(config: NodeConfig, peers: Peers, process: str) -> None:
+async def _join(config: NodeConfig, process: str) -> None:
     """Return once the node is recorded with its disk."""
-    recorded = await _admitted(config, peers, process)
+    recorded = await _admitted(config, process)
     while not recorded.disk:
         await asyncio.sleep(_ASK_AGAIN)
         if _introduction(config, process) != recorded:
-            recorded = await _admitted(config, peers, process)
+            recorded = await _admitted(config, process)
 
 
-async def _admitted(config: NodeConfig, peers: Peers, process: str) -> Join:
+async def _admitted(config: NodeConfig, process: str) -> Join:
     """What has been recorded. If it is refused, it waits until that changes."""
     refusal = ""
     while True:
         try:
-            await _tell(config, peers, message := _introduction(config, process))
+            async with Peers(config.security) as peers:  # its two calls share one handshake
+                await _tell(config, peers, message := _introduction(config, process))
             return message
         except Conflict as error:
             if str(error) != refusal:
@@ -76,8 +77,7 @@ async def _admitted(config: NodeConfig, peers: Peers, process: str) -> Join:
 
 async def await_admission(config: NodeConfig) -> None:
     """For an empty folder, before it listens: at a known address it would be sent files, let in or not."""
-    async with Peers(config.security) as peers:
-        await _admitted(config, peers, "")
+    await _admitted(config, "")
 
 
 async def reserve(first: NodeConfig, label: str, unique: str) -> str:

@@ -49,6 +49,7 @@ async def roll_call(peers: Peers, nodes: Sequence[NodeInfo]) -> dict[str, float 
     heard: dict[str, float | None] = {}
     if len(nodes) > MANY_NODES:
         heard = dict.fromkeys(await ask_crews(peers, nodes, lambda _: None))
+    if len(nodes) > _AT_ONCE:  # some are then always down, and are tried again in the background
         urls = [url for url in urls if url not in heard and peers.is_up(url)]
 
     async def ping(url: str) -> None:

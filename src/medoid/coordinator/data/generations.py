@@ -96,7 +96,7 @@ async def take_over(context: Context, names: Sequence[str], *, in_location: bool
     await require_finished(context, "giving up a lost catalog")
     await context.members.refresh()
     catalog, held = names[0], await read_held(context)
-    heard = await tell(context, {}, context.members.nodes.values())
+    heard = await tell(context, {}, nodes := list(context.members.nodes.values()))
     folder = await folder_of(context, catalog) if in_location else None
     if not await TAKEN.get(context.etcd, catalog):
         known = highest(*heard.values(), held.generations)
@@ -107,8 +107,9 @@ async def take_over(context: Context, names: Sequence[str], *, in_location: bool
     if await _is_outdated(context, held, catalog, folder):
         raise _overtaken()
     await context.etcd.in_batches(TAKEN.put(name, _Taken(held.generations[catalog])) for name in names[1:])
-    silent = heard.keys() - await tell(context, (await read_held(context)).generations, heard)
-    if len({node.machine for node in silent}) >= QUORUM:
+    told = await tell(context, (await read_held(context)).generations, heard)
+    untold = {node.machine for node in nodes if node not in told}
+    if (silent := heard.keys() - told) and len(untold) >= vouching(len({n.machine for n in nodes}), False):
         which = some_of(sorted(node.name for node in silent))
         raise Unavailable(f"{which} stopped answering: start every node and try again")
 

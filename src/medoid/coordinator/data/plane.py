@@ -45,7 +45,7 @@ class Data:
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
         self.import_order = order = ImportOrder(context, replicas, self.layouts, self.sealer, self.search)
-        self.rolls = Rolls(context, clock, replicas, self.blobs)
+        self.rolls = Rolls(context, clock, replicas)
         self.purges = Purges(context, self.blobs, quota, order, self.rolls)
 
     async def health(self) -> Health:

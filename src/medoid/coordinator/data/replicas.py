@@ -85,12 +85,19 @@ class Replicas(Chooser):
             for target in self._walk(random.getrandbits(32), random.getrandbits(32))
             if target.machine not in held and target not in tried and self._peers.answers(target.url)
         ]
-        order = Copy(self.ref(file), stamp, use_reserve)
-
-        async def send(target: Target) -> None:
-            await self._peers.call(target.url, COPY, order, (), 2 * deadline(file.size))
-
+        send = partial(self._copy_to, Copy(self.ref(file), stamp, use_reserve))
         return replace(file, holders=file.holders + await self._copier.add(send, file.size, others))
+
+    async def scatter(self, file: File, stamp: int, machines: int) -> None:
+        """Have a new file on at least so many machines. The copies beyond its holders are not listed."""
+        if machines > len(file.holders):
+            targets = list(self._walk(random.getrandbits(32), random.getrandbits(32)))
+            send = partial(self._copy_to, Copy(self.ref(file), stamp))
+            if len(await self._copier.write(send, file.size, targets, machines)) < machines:
+                raise Unavailable(f"cannot write to {machines} machines")
+
+    async def _copy_to(self, order: Copy, target: Target) -> None:
+        await self._peers.call(target.url, COPY, order, (), 2 * deadline(order.file.size))
 
     async def write(self, kind: str, data: Bytes, stamp: int) -> File:
         """Plain bytes as a file."""

@@ -9,18 +9,17 @@ from msgspec.structs import replace
 
 from medoid.catalog import etcd, records
 from medoid.catalog.backups import RESTORE
-from medoid.catalog.clock import TIME, Clock
+from medoid.catalog.clock import TIME, Clock, floor_allows
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, LEDGER
 from medoid.catalog.layout import digest_of
 from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import ERASED_BY, PURGES, ids_name
-from medoid.catalog.rolls import ASK_AGAIN, GAPS, MISSED, PUBLISHED, ROLL_KIND, Published, Roll
+from medoid.catalog.rolls import ASK_AGAIN, GAPS, MISSED, PUBLISHED, ROLL_KIND, Published, Roll, may_be_away
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.generations import confirm
 from medoid.coordinator.data.recovery import own_folder
 from medoid.coordinator.data.replicas import Replicas
@@ -77,12 +76,11 @@ async def _rolls_in(location: Location) -> list[str]:
 
 
 class Rolls:
-    def __init__(self, context: Context, clock: Clock, replicas: Replicas, blobs: Blobs) -> None:
+    def __init__(self, context: Context, clock: Clock, replicas: Replicas) -> None:
         self._context = context
         self._etcd = context.etcd
         self._clock = clock
         self._replicas = replicas
-        self._blobs = blobs
 
     async def location(self) -> Location | None:
         """Where the rolls go. An earlier release purges without telling it, so not before the upgrade."""
@@ -161,10 +159,13 @@ class Rolls:
     ) -> bool:
         old, key = draft.on_nodes, _ON_NODES + ("moved" if roll.moved_to else draft.digest)
         await self._clock.refresh()
-        async with self._blobs.staged({key: records.encode(roll)}, ROLL_KIND) as (in_time, named):
+        async with self._clock.stamp() as stamp:
+            file = await self._replicas.write(ROLL_KIND, records.encode(roll), stamp)
+            # A restore that does without some machines must still find it, or it could miss a purge.
+            await self._replicas.scatter(file, stamp, may_be_away(len({n.machine for n in roll.nodes})) + 1)
             same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ON_NODES)
-            named += [BLOBS.delete(old.key)] if old and old.key != key else []
-            return (await self._etcd.txn([same, *when, *in_time], [*ops, *named])).succeeded
+            named = [BLOBS.put(key, file), *([BLOBS.delete(old.key)] if old and old.key != key else [])]
+            return (await self._etcd.txn([same, *when, floor_allows(stamp)], [*ops, *named])).succeeded
 
     async def _draft(self) -> _Draft | None:
         """None while there is nothing to tell, or the catalog is half restored."""

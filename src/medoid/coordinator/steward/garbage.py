@@ -14,7 +14,6 @@ from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.protocol.copies import COPIES
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
 
 _GRACE = 30.0
@@ -41,10 +40,11 @@ class Garbage:
     async def collect(self, listing: Listing, spared_nodes: Container[str]) -> None:
         survey, now, wait = self._survey, time.monotonic(), grace(len(listing.files))
         listed, weak, expected = set(), set(), defaultdict(set)
+        short = await survey.short(listing)
         async for item in breathing(listing.files):
             listed.add(name := item.file.name)
-            if survey.copies(item.file) < COPIES:
-                weak.add(name)  # a stray copy may be the one that saves it
+            if name in short or is_roll(name):
+                weak.add(name)  # a stray copy may be the one that saves it, or that a restore finds
             for holder in item.file.holders:
                 expected[holder].add(name)
         # Another catalog's files are not ours to judge, and nor is what an unread layout may list.
@@ -54,7 +54,7 @@ class Garbage:
         # A silent disk may have an earlier roll. With the later ones gone from the nodes that it names, a
         # restore would take it for the last, and not know that newer nodes are missing.
         keeps_rolls = not all(held.answers for held in survey.holdings.values())
-        for node, held in survey.holdings.items():
+        async for node, held in breathing(survey.holdings.items(), lambda each: len(each[1].names)):
             stray = (held.names - expected[node] - weak).union(set(held.damaged) - expected[node] - weak)
             if keeps_rolls:
                 stray = {name for name in stray if not is_roll(name)}
@@ -66,7 +66,6 @@ class Garbage:
             names = [name for name, first in since.items() if now - first >= wait]
             if names and held.answers and node not in spared_nodes:
                 due[node] = names
-            await asyncio.sleep(0)
         if due and (held_files := await self._held_files()) is not None:
             spared = held_files - listed
             # Another catalog's clock says nothing about ours, so its stamps do not count.

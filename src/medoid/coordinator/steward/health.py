@@ -55,8 +55,9 @@ Explain = Callable[[list[str]], Awaitable[list[str]]]
 
 async def publish_health(reporter: Reporter, survey: Survey, listing: Listing, now: int) -> None:
     """The steward's part."""
-    short = await _short_of_copies(survey, listing.files + listing.exposed)
-    count = await _count(survey, listing.files, listing, reporter.lasting(short, now), now)
+    count = await _count(
+        survey, listing.files, listing, reporter.lasting(await survey.short(listing), now), now
+    )
     await reporter.publish(await _describe(Health(), survey, listing, [count], now), now)
 
 
@@ -64,7 +65,9 @@ async def publish_blob_count(store: Etcd, survey: Survey, listing: Listing, now:
     if len(listing.blobs) < MANY_BLOBS:
         op = _BLOB_COUNT.delete("")
     else:
-        short = await _short_of_copies(survey, listing.blobs + listing.exposed)
+        of_all = await survey.short(listing)
+        names = (each.file.name for each in listing.blobs + listing.exposed)
+        short = {name: of_all[name] async for name in breathing(names) if name in of_all}
         op = _BLOB_COUNT.put("", await _count(survey, listing.blobs, listing, short, now))
     await store.txn((), [op])
 
@@ -79,12 +82,11 @@ async def check_health(store: Etcd, survey: Survey, losses: LossWatch, now: int,
         ]
     )
     listing = await survey.take(blobs=not counts)
-    if short := await _short_of_copies(survey, listing.files + listing.exposed):
+    if short := await survey.short(listing):
         # A copy may have been on its way, or its file on the way out.
         await asyncio.sleep(_SECOND_LOOK)
         listing = await survey.take(blobs=not counts)
-        again = await _short_of_copies(survey, listing.files + listing.exposed)
-        short = {name: count for name, count in again.items() if name in short}
+        short = {name: count for name, count in (await survey.short(listing)).items() if name in short}
     counts.append(await _count(survey, listing.files, listing, short, now))
     await losses.check(listing, health)
     return await _describe(health, survey, listing, counts, now, explain)
@@ -179,14 +181,6 @@ async def _count(
         broken_backups=sorted(broken),
         floor=listing.floor,
     )
-
-
-async def _short_of_copies(survey: Survey, files: Sequence[Listed]) -> dict[str, int]:
-    return {
-        listed.file.name: count
-        async for listed in breathing(files)
-        if (count := survey.copies(listed.file)) < COPIES
-    }
 
 
 def _some(names: list[str]) -> str:

@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from functools import partial
 from itertools import chain
 from typing import NamedTuple
@@ -64,6 +64,7 @@ class Repair:
         self._failed: dict[tuple[str, str], float] = {}
         """When a node last failed to copy a file."""
         self._placement = Placement([])
+        self._draining: set[str] = set()
 
     async def run(self, listing: Listing) -> bool:
         """One wave of work, the files with the fewest copies first. True if it got anything done."""
@@ -73,11 +74,13 @@ class Repair:
             return False
         self._placement, plans = await self._replicas.placement(), []
         machines = len({node.machine for node in self._replicas.open_nodes() if node.name not in gone})
+        self._draining = {name for name, node in self._survey.nodes.items() if node.draining}
+        short = await self._survey.short(listing)
         rehomed = await self._rehome(listing) if machines >= COPIES and listing.layouts else []
         async for listed in breathing(listing.files):
             if listed.homes and listed.record in rehomed:
                 continue
-            if self._is_settled(listed, machines) or not self._sources(listed.file):
+            if self._is_settled(listed, machines, short) or not self._sources(listed.file):
                 continue
             if (asked := self._nodes_to_ask(listed, gone)).nodes:
                 plans.append((self._urgency(listed.file, asked.nodes), listed, asked))
@@ -139,13 +142,14 @@ class Repair:
                         rehomed.append(collection)
         return rehomed
 
-    def _is_settled(self, listed: Listed, machines: int) -> bool:
-        file, survey = listed.file, self._survey
-        return (
-            len(file.holders) == survey.copies(file) == max(COPIES, min(copies_of(file.name), machines))
-            and (set(listed.homes) == set(file.holders) if listed.homes else self._may_stay(listed))
-            and not any(survey.nodes[name].draining for name in file.holders)
-        )
+    def _is_settled(self, listed: Listed, machines: int, short: Container[str]) -> bool:
+        file, homes = listed.file, listed.homes
+        if file.name in short or not self._draining.isdisjoint(file.holders):
+            return False
+        if homes:
+            return len(file.holders) == COPIES and set(homes) == set(file.holders)
+        wanted = max(COPIES, min(copies_of(file.name), machines))
+        return len(file.holders) == self._survey.copies(file) == wanted and self._may_stay(listed)
 
     def _may_stay(self, listed: Listed) -> bool:
         """A batch will be sealed before it is worth moving."""

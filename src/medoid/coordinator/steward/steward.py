@@ -39,9 +39,10 @@ from medoid.protocol.crews import MANY_NODES
 STEWARD = Table("chosen-steward", str, InBackup.REBUILT)
 _LONGEST_TICK = 3.0  # a pause of the steward is not time in which the cluster ran
 _RESIGN_FOR = 3.0
-_NODES_A_SECOND, _MOST_FOR_NODES = 100, 6.0  # seconds of rest between surveys
+_NODES_A_SECOND, _MOST_FOR_NODES = 100, 8.0  # seconds of rest between surveys
 _REST = 5  # times as long as the looking took, so that a large catalog cannot keep a coordinator busy
 _LONGEST_REST = 20.0
+_LOOKING_SHARE = 0.02  # of a core, for finding that nothing needs compacting
 
 
 class Steward:
@@ -172,9 +173,10 @@ class Steward:
             await store.txn([etcd.leased_to(STEWARD.prefix, lease)], [STEWARD.delete("")])
 
     async def _compact(self) -> None:
-        start = time.monotonic()
+        start, used = time.monotonic(), time.thread_time()
         if await self._is_on_duty() and not await self._compaction.run():
-            await asyncio.sleep(_rest_since(start, 2))
+            least = min(max(2, (time.thread_time() - used) / _LOOKING_SHARE), _LONGEST_REST)
+            await asyncio.sleep(_rest_since(start, least))
 
     async def _expire(self) -> None:
         start = time.monotonic()

@@ -67,6 +67,8 @@ class Listing:
     exposed: list[Listed] = field(default_factory=list)
     """Files that only backups need, and that lack copies on nodes that stay. A backup knows only their names,
     so they have no size or digest here, and their holders are the nodes that last showed them."""
+    short: dict[str, int] | None = None
+    """See `Survey.short`."""
     holds_unreadable: bool = False
     """So some may be missing from `exposed`."""
 
@@ -101,10 +103,14 @@ class Holdings:
     answers: bool = True
     is_slow: bool = False
     """So it is asked by itself, and not with its machine."""
+    catalogs: set[str] | None = None
+    """Those that wrote rows into its files, if that has been worked out."""
 
     def update(self, inventory: Inventory) -> None:
         if inventory.whole:
             self.names.clear()
+        if inventory.whole or inventory.added or inventory.removed:
+            self.catalogs = None
         self.names.difference_update(inventory.removed)
         self.names.update(inventory.added)
         self.version, self.damaged, self.full = inventory.version, inventory.damaged, inventory.full
@@ -171,6 +177,16 @@ class Survey:
         listing.exposed = await self._exposed(holds, listing) if holds else []
         return listing
 
+    async def short(self, listing: Listing) -> dict[str, int]:
+        """By name, the copies of its `files` and `exposed` that have too few. They are counted once."""
+        if listing.short is None:
+            listing.short = {
+                listed.file.name: count
+                async for listed in breathing(listing.files + listing.exposed)
+                if (count := self.copies(listed.file)) < COPIES
+            }
+        return listing.short
+
     async def has_misjudged(self) -> bool:
         """Whether enough machines were silent to leave last copies, and a new one answers after all."""
         silent = [self.nodes[name] for name, held in self.holdings.items() if not held.answers]
@@ -198,9 +214,10 @@ class Survey:
     async def other_catalogs(self, listing: Listing) -> list[str]:
         """Those that have rows on the nodes, and have not been abandoned."""
         found: set[str] = set()
-        for held in list(self.holdings.values()):
-            found |= foreign.catalogs_with_rows(held.names)
-            await asyncio.sleep(0)
+        async for held in breathing(list(self.holdings.values()), lambda held: len(held.names)):
+            if held.catalogs is None:
+                held.catalogs = foreign.catalogs_with_rows(held.names)
+            found |= held.catalogs
         return sorted(found - {listing.catalog} - listing.abandoned)
 
     def has(self, node: str, file: File) -> bool:

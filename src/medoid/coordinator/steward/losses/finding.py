@@ -65,10 +65,11 @@ class Missing:
 
 async def find_missing(store: Etcd, survey: Survey, listing: Listing) -> list[Missing]:
     """A file may have left the catalog since it was listed, so whoever acts on this compares its record."""
+    short = await survey.short(listing)
     unseen = [
         listed
-        async for listed in breathing(listing.files)
-        if not survey.copies(listed.file) and not survey.showing(listed.file)
+        async for listed in breathing(listing.files if short else ())
+        if short.get(listed.file.name) == 0 and not survey.showing(listed.file)
     ]
     if not unseen:
         return []
