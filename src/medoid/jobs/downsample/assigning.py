@@ -21,6 +21,7 @@ from medoid.kernels.codes import Space, total
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
 ROUNDS = 3
+_MEASURED = 4  # exactly, of those that the codes put nearest to a probe
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):
@@ -42,17 +43,14 @@ def assign(job: Job, task: Task, inputs: Inputs) -> Output:
     is_kept = np.isin(numbers, inputs.joined("kept")[ROW].to_numpy())
     for own, visitors in atlas.arrivals(rows):
         sites, dropped = np.append(own[is_kept[own]], visitors[is_kept[visitors]]), own[~is_kept[own]]
-        space = Space.around(points := vectors[dropped], True)
-        codes = (space.encode(each, threads) for each in (points, vectors[sites]))
-        pick[dropped] = sites[search.nearest(next(codes), next(codes), threads)[0]]
+        pick[dropped] = sites[_nearest(vectors[dropped], vectors[sites], 1, threads)[:, 0]]
     own = np.flatnonzero(rows[atlas.SLOT].to_numpy() % 2 == 0)
     kept, similarity = is_kept[own], np.ones(len(own))
     similarity[~kept] = exact.cosines(vectors, own[~kept], vectors, pick[own[~kept]], threads)
     answer = {"id": rows[ID].take(own), "kept": kept, "representative": rows[ID].take(pick[own])}
 
-    best, assigned = np.zeros(len(probes)), np.full(len(probes), np.nan)
-    if kept.any():
-        best = exact.nearest_above(to_matrix(probes[VECTOR]), vectors[own[kept]], best, threads).similarity
+    best = _best_scores(to_matrix(probes[VECTOR]), vectors[own[kept]], threads)
+    assigned = np.full(len(probes), np.nan)
     _, row, probe = np.intersect1d(numbers[own], probes[ROW].to_numpy(), True, True)
     assigned[probe] = similarity[row].clip(0)
     parts = {
@@ -60,6 +58,18 @@ def assign(job: Job, task: Task, inputs: Inputs) -> Output:
         "probes": pa.table({"best": best, "assigned": assigned}),
     }
     return Output(pack(parts), msgspec.msgpack.encode((len(own), int(kept.sum()))), np.arange(2))
+
+
+def _nearest(points: np.ndarray, sites: np.ndarray, count: int, threads: int) -> np.ndarray:
+    space = Space.around(sites, True)
+    return search.top(space.encode(points, threads), space.encode(sites, threads), count, threads)[0]
+
+
+def _best_scores(points: np.ndarray, sites: np.ndarray, threads: int) -> np.ndarray:
+    if not (count := min(_MEASURED, len(sites))):
+        return np.zeros(len(points))
+    point, site = np.arange(len(points)).repeat(count), _nearest(points, sites, count, threads).ravel()
+    return exact.cosines(points, point, sites, site, threads).reshape(-1, count).max(1).clip(0)
 
 
 def gather(job: Job, task: Task, inputs: Inputs) -> Output:

@@ -6,7 +6,6 @@ A *level* stands for a gain, to within an eighth. Counts by level let the plan c
 
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 
 from medoid.greedy.graph import Graph
@@ -15,6 +14,7 @@ LOSS_BITS, PLACE_BITS, LEVEL_BITS = 17, 23, 8
 SURE = (1 << LEVEL_BITS) - 1
 """The level of a row that is kept whatever it gains."""
 _DROPPED_BITS = 30 - LOSS_BITS  # of a float32 up to 1
+_AT_ONCE = 1 << 16
 _LEAST_GAIN = np.float32(2**-23)
 
 
@@ -38,14 +38,16 @@ def packed(first: np.ndarray, second: np.ndarray, code: np.ndarray | int) -> np.
 
 
 def as_graph(edges: np.ndarray, firsts: int) -> Graph:
-    """Each first place with its seconds, once each. It sorts `edges` in place."""
+    """Each first place with its seconds, once each. It overwrites `edges`."""
     edges.sort()
-    is_new = np.ones(len(edges), bool)
-    is_new[1:] = (edges[1:] ^ edges[:-1]) >= 1 << LOSS_BITS
-    edges = edges[is_new]
-    starts, loss = edges.searchsorted(np.arange(firsts + 1) << PLACE_BITS + LOSS_BITS), loss_of(edges)
-    edges >>= LOSS_BITS
-    return Graph(starts[:-1], starts[1:], low(edges.astype(np.int32), PLACE_BITS), loss)
+    row, loss, count = np.empty(len(edges), np.int32), np.empty(len(edges), np.float32), 0
+    for start in range(0, len(edges), _AT_ONCE):
+        some, last = edges[start : start + _AT_ONCE], edges[count - 1] >> LOSS_BITS if count else -1
+        some = some[np.diff(some >> LOSS_BITS, prepend=last) > 0]
+        new = slice(count, count := count + len(some))
+        edges[new], row[new], loss[new] = some, low(some >> LOSS_BITS, PLACE_BITS), loss_of(some)
+    starts = edges[:count].searchsorted(np.arange(firsts + 1) << PLACE_BITS + LOSS_BITS)
+    return Graph(starts[:-1], starts[1:], row[:count], loss[:count])
 
 
 def level_of(gain: np.ndarray) -> np.ndarray:
@@ -56,9 +58,9 @@ def counted(levels: np.ndarray) -> list[int]:
     return np.bincount(levels, minlength=SURE + 1).tolist()
 
 
-def cut(reports: Sequence[bytes], keep: int) -> tuple[int, list[int]]:
+def cut(levels: Sequence[list[int]], keep: int) -> tuple[int, list[int]]:
     """From each task's `counted`: the level of the last row that is kept, and how many each task keeps."""
-    counts = np.array([msgspec.msgpack.decode(report) for report in reports])
+    counts = np.array(levels)
     level = SURE - int(counts.sum(0)[::-1].cumsum().searchsorted(keep))
     above, tied = counts[:, level + 1 :].sum(1), counts[:, level].cumsum().tolist()
     left = keep - int(above.sum())

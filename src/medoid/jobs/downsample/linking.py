@@ -22,22 +22,32 @@ from medoid.kernels.codes import Codes, Space
 from medoid.rows.schema import VECTOR, to_matrix
 
 PROBES = 2_048
-ONE_DISTRICT, DISTRICT = 4_400_000, 1_000_000
+ONE_DISTRICT, DISTRICT = 4_400_000, 850_000
 """Arrivals. A district among several also gets its rows' edges from the other regions that they visit."""
-EDGES = 20
+EDGES = 18
 """About how many an arrival has."""
 _ANY_REACH = 2.0
 _STRIDE = 5
 _NEAREST, _NEAREST_AWAY, _NEAREST_FAR = 10, 4, 2
+_TOO_FINE = 30  # hubs for each row that is kept. A guest's nearest among so many would hardly ever be
 _FINE = 4  # hubs count as far once so many rows are kept for each
+
+
+class Linked(msgspec.Struct, frozen=True, array_like=True):
+    levels: list[int]
+    lists: int
+    edges: int
+    """Both as sent, with every copy."""
 
 
 def districts_of(loads: list[int]) -> np.ndarray:
     """For each task of regions. A *district* is as many neighbouring regions as one task can pick in."""
-    total = sum(loads)
-    count = 1 if total <= ONE_DISTRICT else -(-total // DISTRICT)
-    middles = np.cumsum(loads) - np.add(loads, 1) // 2
-    return np.unique(middles * count // max(total, 1), return_inverse=True)[1]
+    room, filled = ONE_DISTRICT if sum(loads) <= ONE_DISTRICT else DISTRICT, 0
+    starts = np.zeros(len(loads), bool)
+    for task, load in enumerate(loads):
+        starts[task] = task > 0 and filled + load > room
+        filled = load if starts[task] else filled + load
+    return starts.cumsum()
 
 
 def memory_for(job: Job, arrivals: int) -> int:
@@ -56,7 +66,8 @@ def draw_map(job: Job, task: Task, inputs: Inputs) -> Output:
 def route(job: Job, task: Task, inputs: Inputs) -> Output:
     rows, drawn = numbering.counted(job, task, inputs), Atlas.of(unpack(inputs.table("map")))
     lots = numbering.lots(job, rows[ROW].to_numpy())
-    sent, offsets = drawn.send(rows, lots, _ANY_REACH, inputs.threads, districts_of(drawn.loads.tolist()))
+    districts = inputs.once(STOPS, lambda: districts_of(drawn.loads.tolist()))
+    sent, offsets = drawn.send(rows, lots, _ANY_REACH, inputs.threads, districts)
     return Output(sent, offsets=offsets)
 
 
@@ -83,7 +94,8 @@ def link(job: Job, task: Task, inputs: Inputs) -> Output:
     stops = np.sort(rows[STOPS].combine_chunks().flatten().to_numpy().reshape(-1, atlas.VISITS)[places])
     place, stop = np.nonzero(np.diff(stops, prepend=-1))
     order, offsets = numbering.by_bucket(stops[place, stop], districts)
-    return Output(table.take(place[order]), msgspec.msgpack.encode(edges.counted(levels)), offsets)
+    report = Linked(edges.counted(levels), len(place), int(counts[place].sum()))
+    return Output(table.take(place[order]), msgspec.msgpack.encode(report), offsets)
 
 
 def _links(codes: Codes, own: int, share: float, threads: int) -> tuple[Graph, np.ndarray]:
@@ -94,7 +106,7 @@ def _links(codes: Codes, own: int, share: float, threads: int) -> tuple[Graph, n
         row, site, code = _nearest(codes[:own], codes, sites, _NEAREST if is_fine else _NEAREST_FAR, threads)
         found.append(packed(row, site, code)[row != site])
         at_home.append(packed(site, row, code).ravel())
-        if is_fine and len(codes) > own:
+        if is_fine and len(codes) > own and len(sites) < _TOO_FINE * share * own:
             guest, host, away = _nearest(codes[own:], codes, sites, _NEAREST_AWAY, threads)
             found.append(packed(guest + own, host, away).ravel())
             if len(sites) == own:  # the host may not have visited the guest's region

@@ -21,11 +21,11 @@ from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.tasks import Inputs, Job, Output, Task
 
 _SWAP_PASSES = 3
-_LISTS_AT_ONCE = 1 << 19
+_LISTS_AT_ONCE = 1 << 17
 
 
 def memory_for(lists: int, listed: int) -> int:
-    return 96 * lists + 36 * listed + 2**25
+    return 64 * lists + 24 * listed + 64 * min(listed, 20 * _LISTS_AT_ONCE) + 2**25
 
 
 @dataclass(frozen=True)

@@ -69,21 +69,24 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def _of_districts(reports: Reports, loads: list[int], districts: np.ndarray, keep: int) -> Stage:
-    lists = np.minimum(atlas.VISITS * np.bincount(districts, loads), sum(loads)).astype(np.int64).tolist()
-    likely, _ = edges.cut(reports["link"], keep)
+    linked = [msgspec.msgpack.decode(report, type=linking.Linked) for report in reports["link"]]
+    lists, listed = sum(each.lists for each in linked), sum(each.edges for each in linked)
+    parts = (np.bincount(districts, loads) / max(sum(loads), 1)).tolist()
+    likely, _ = edges.cut([each.levels for each in linked], keep)
 
     def task(index: int, params: object) -> Task:
         return Task(
             index=index,
             pulls=(MAP, Pull("link", (0, len(loads)), (index, index + 1), name="edges")),
             params=_encode(params),
-            memory=picking.memory_for(lists[index], linking.EDGES * lists[index]),
-            seconds=1e-7 * linking.EDGES * lists[index],
+            memory=picking.memory_for(int(parts[index] * lists), int(parts[index] * listed)),
+            seconds=2e-7 * parts[index] * listed,
         )
 
-    if len(lists) > 1 and "rank" not in reports:
-        return Stage(name="rank", round=2, tasks=tuple(task(index, likely) for index in range(len(lists))))
-    last, shares = edges.cut(reports["rank"], keep) if len(lists) > 1 else (0, [keep])
+    if len(parts) > 1 and "rank" not in reports:
+        return Stage(name="rank", round=2, tasks=tuple(task(index, likely) for index in range(len(parts))))
+    ranked = list(map(msgspec.msgpack.decode, reports.get("rank", ())))
+    last, shares = edges.cut(ranked, keep) if ranked else (0, [keep])
     tasks = (task(index, (likely, last, share, len(loads))) for index, share in enumerate(shares))
     return Stage(name="pick", round=3, tasks=tuple(tasks), joins=True)
 
