@@ -19,6 +19,7 @@ from medoid.coordinator.jobs.crews import MOST_PACES
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
+from medoid.errors import Unavailable
 from medoid.jobs.tasks import Pull, Stage, Task
 from medoid.protocol.grid import neighbours
 from medoid.protocol.nodes import NodeInfo
@@ -93,9 +94,15 @@ def run(options: argparse.Namespace, paces: dict[str, float]) -> dict[str, float
     greeted = neighbours([crew[0].crew * (crew[0].box not in down) for crew in fleet.crews])
     counts = defaultdict(Counter)
     sent, order, now, busy_until, tick = [], itertools.count(), 0.0, 0.0, 0.01
-    ended, cost = [], {}
+    ended, cost, struck = [], {}, set()
     while not driver.finished:
         if now >= busy_until:
+            if options.strike and now > options.strike and not struck:
+                down |= (struck := set(list(boxes)[100 : 100 + options.struck]))
+                for box in struck:
+                    for attempt in list(boxes[box].left):
+                        del boxes[box].left[attempt]
+                        driver.ended(attempt, Unavailable("no answer"), now)
             began = time.process_time()
             for attempt in ended:
                 driver.ended(
@@ -147,6 +154,8 @@ def main() -> None:
     parser.add_argument(
         "--spread", type=float, default=1.0, help="the slowest machine's time over the fastest's"
     )
+    parser.add_argument("--strike", type=float, help="the second at which more machines fail")
+    parser.add_argument("--struck", type=int, default=1, help="how many")
     parser.add_argument("--plain", action="store_true", help="with no bundles and no hops")
     options = parser.parse_args()
     gc.disable()  # a busy coordinator collects only young objects

@@ -62,3 +62,13 @@ def test_a_driver_that_adopts_a_job_asks_the_same_nodes_and_counts_no_time_twice
     (first, _), (second, trace) = (run(lambda box: 1 + int(box[1:]) / 10, cached) for cached in (False, True))
     assert places(first) == places(second)
     assert not any(stage.cpu_seconds for stage in trace)
+
+
+@pytest.mark.parametrize(("looks", "again"), [(1, []), (2, [3])])
+def test_a_long_stage_makes_the_outputs_of_a_machine_that_stays_down_again(looks, again):
+    job = Job(stage("leaf", BOXES, True), stage("root", 1), nodes=make_nodes(BOXES, 1))
+    job.end([each for each in job.step() if each.node.name == "n3"])
+    job.down.add("n3")
+    started = [each for _ in range(looks) for each in job.step(1)]
+    job.down.clear()
+    assert [each.task.index for each in started + job.step(1)] == again

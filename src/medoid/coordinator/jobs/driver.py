@@ -6,7 +6,7 @@ pure, so any attempt's answer will do, and running one again can only cost time.
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
-from functools import partial
+from functools import cache, partial
 
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.hops import Hops
@@ -32,6 +32,7 @@ _FULL_FOR = 1.0  # seconds for which a box that had no core to spare is not aske
 _WEDGED_AFTER = 30.0  # seconds of being late, after which a task is worth a busy core too
 _TWIN_FROM = 0.5  # seconds that a stage's only task takes
 _REVIEW_EVERY = 0.05
+_RECALL_EVERY = 0.7  # seconds; an output counts as lost when it is missing at two looks
 _RELAY_FROM = 5  # tasks that pull one whole output
 
 _Inputs = dict[tuple[str, tuple[int, int], tuple[int, ...]], Source | None]
@@ -65,7 +66,8 @@ class Driver:
         self._full_until: dict[str, float] = {}
         self._stops: list[Stop] = []
         self._troubled: set[Slot] = set()
-        self._next_review = self._last_success = 0.0
+        self._missing: set[Slot] = set()
+        self._next_review = self._next_recall = self._last_success = 0.0
         self._plan_ended = False
 
     @property
@@ -114,6 +116,7 @@ class Driver:
             stage.slots.clear()
         self._reports.clear()
         self._troubled.clear()
+        self._missing.clear()
 
     def ended(self, attempt: Attempt, outcome: Done | Lost | Error, now: float) -> None:
         """An attempt has ended. Raises the error that refuses the job, if this is one."""
@@ -173,6 +176,8 @@ class Driver:
         commands: list[Attempt | Stop] = []
         if review := now >= self._next_review:
             self._next_review = now + _REVIEW_EVERY
+            if now >= self._next_recall:
+                self._recall(now)
             for stolen in self._queues.steal(self._world.holders, now):
                 self._wanted.move(stolen, State.UNPLACED)
         # The rounds of this loop walk back from a task to the lost outputs that it needs, and to theirs.
@@ -233,6 +238,17 @@ class Driver:
         stage.slots = [Slot(stage, task) for task in planned.tasks]
         for slot in sorted(stage.slots, key=lambda slot: -slot.task.seconds):
             self._want(slot)
+
+    def _recall(self, now: float) -> None:
+        """Make lost outputs of a levelled stage again within it, where all boxes share the delay."""
+        self._next_recall, stage = now + _RECALL_EVERY, self._current
+        if stage.wanted and stage.placement.is_levelled:
+            live = cache(self._locations.live)
+            done = (slot for slot in stage.slots if slot.state is State.IDLE)
+            missing = [slot for slot in done if not any(map(live, slot.holders))]
+            for slot in filter(self._missing.__contains__, missing):
+                self._want(slot)
+            self._missing = set(missing)
 
     def _want(self, slot: Slot) -> None:
         if slot.state is State.IDLE:

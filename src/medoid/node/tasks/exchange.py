@@ -20,6 +20,7 @@ from medoid.rows.ipc import decode_table, encode_table
 
 _LOAN_SECONDS = 2.0  # a loan keeps the memory alive, whatever its holder does
 _LOANS_AT_ONCE = 16
+_GREET_EVERY = 0.08  # seconds
 
 
 class Exchange:
@@ -32,9 +33,13 @@ class Exchange:
         self._turns = asyncio.Semaphore(_LOANS_AT_ONCE)
 
     def greet(self, urls: list[str]) -> None:
-        """With an empty pull, which leaves a connection for the real ones."""
-        for url in urls:
-            self._greetings.start(url, partial(self._peers.call, url, PULL, Slices("", [])))
+        """With an empty pull, which leaves a connection for the real ones.
+
+        Not all at once: first packets wait for each other, and the job's frame needs its own now.
+        """
+        for number, url in enumerate(urls, 1):
+            call = partial(self._peers.call, url, PULL, Slices("", []))
+            asyncio.get_running_loop().call_later(number * _GREET_EVERY, self._greetings.start, url, call)
 
     async def serve_slices(self, slices: Slices, _: memoryview) -> WithBulk[list[int]]:
         found = await self.of_crew(slices)
