@@ -37,8 +37,10 @@ class Sieve(NamedTuple):
     columns: list[str]
     marks: Callable[[pa.Table], np.ndarray]
     """From those columns."""
-    lists: tuple[str, ...] = ()
-    """The lists of IDs whose rows it marks too."""
+    name: str
+    """Tells it from the job's others."""
+    by_place: bool = False
+    """It must see the rows in the share's order."""
 
 
 Read = Callable[[range, Sieve | None], pa.Table]
@@ -106,6 +108,8 @@ def _loaded(job: Job, task: Task, inputs: Inputs, read: Read) -> Iterator[tuple[
 
 
 def _sieve(job: Job, task: Task, inputs: Inputs) -> Sieve | None:
+    if (head := task.head) is not None:
+        return Sieve([ID], lambda rows: np.arange(len(rows)) < head, f"first {head}", by_place=True)
     if not (task.filtered and (where := job.request.where)):
         return None
     names = tuple(name for name in ID_LISTS if name in task.attachments)
@@ -116,7 +120,7 @@ def _sieve(job: Job, task: Task, inputs: Inputs) -> Sieve | None:
     return Sieve(
         [ID] * bool(lists or "id" in named or not columns) + columns,
         lambda rows: np.logical_or.reduce([passes(rows), *(eligible.has_id(rows, ids) for ids in lists)]),
-        names,
+        " or ".join(["where", *names]),
     )
 
 

@@ -95,6 +95,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     """Rough time on one core. It only guides scheduling."""
     filtered: bool = False
     """Its share may lack the rows that fail the request's `where` and are in none of its lists of IDs."""
+    head: int | None = None
+    """Its share may lack all but so many first rows. Not for a stage that `joins` or `adds`."""
     # No plan sets the rest: see `bundles`.
     count: int = 1
     """It stands for so many tasks, from its index and its partition on."""

@@ -59,11 +59,11 @@ class Loader:
         return tables[0] if len(tables) == 1 else pa.concat_tables(tables).combine_chunks()
 
     def _table(self, live: Live, sieve: Sieve | None) -> pa.Table:
-        schema = self._partitions.schema
-        if not self._fill:
-            return (live.where(schema, sieve.columns, sieve.marks) if sieve else live).table(schema)
-        marks = sieve.marks(self._fill(live.table(schema, [ID, HASH, *sieve.columns]))) if sieve else None
-        return self._fill(live.table(schema, rows=None if marks is None else np.flatnonzero(marks)))
+        schema, fill = self._partitions.schema, self._fill or (lambda table: table)
+        if not sieve or not (self._fill or sieve.by_place):
+            return fill((live.where(schema, sieve.columns, sieve.marks) if sieve else live).table(schema))
+        marks = sieve.marks(fill(live.table(schema, [ID, HASH, *sieve.columns])))
+        return fill(live.table(schema, rows=np.flatnonzero(marks)))
 
     def _pieces(self, some: range) -> list[Piece]:
         """Cut down to those partitions. They may have been split since the snapshot."""

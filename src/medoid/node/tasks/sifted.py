@@ -23,7 +23,7 @@ class Sifted:
     def __call__(self, some: range, sieve: Sieve | None) -> pa.Table:
         if not sieve:
             return self._read(some, None)
-        if kept := self._cache.peek(key := f"{self._digest}/sifted/{some}/{sieve.lists}"):
+        if kept := self._cache.peek(key := f"{self._digest}/sifted/{some}/{sieve.name}"):
             return kept.slice(None)
         share = self._read(some, sieve)
         is_narrow = len(share) <= _NARROW * sum(self._rows[some.start : some.stop])
