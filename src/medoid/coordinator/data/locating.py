@@ -1,5 +1,6 @@
 """Which files have each partition of a snapshot, and which nodes should read it."""
 
+import itertools
 from collections.abc import Sequence
 from functools import cache
 
@@ -92,10 +93,13 @@ def as_one(partitions: Sequence[PartitionRef]) -> PartitionRef:
 
 
 def _merged(neighbours: Sequence[PartitionRef | Join]) -> tuple[Piece, ...]:
-    pieces: list[Piece] = []
-    for piece in (piece for each in neighbours for piece in each.pieces):
-        if pieces and (pieces[-1].span.stop, pieces[-1].segments) == (piece.span.first, piece.segments):
-            pieces[-1] = Piece(piece.segments, pieces[-1].span._replace(stop=piece.span.stop))
-        else:
-            pieces.append(piece)
-    return tuple(pieces)
+    pieces = [piece for each in neighbours for piece in each.pieces]
+    cuts = [
+        place
+        for place, (last, piece) in enumerate(itertools.pairwise(pieces), 1)
+        if last.span.stop != piece.span.first or last.segments != piece.segments
+    ]
+    return tuple(
+        Piece(pieces[first].segments, pieces[first].span._replace(stop=pieces[stop - 1].span.stop))
+        for first, stop in itertools.pairwise([0, *cuts, len(pieces)] if pieces else ())
+    )

@@ -247,6 +247,8 @@ class Driver:
             done = (slot for slot in stage.slots if slot.state is State.IDLE)
             missing = [slot for slot in done if not any(map(live, slot.holders))]
             for slot in filter(self._missing.__contains__, missing):
+                stage.trace.retries += 1
+                slot.tries = 0  # it is no more urgent than the others, and may move as they do
                 self._want(slot)
             self._missing = set(missing)
 
