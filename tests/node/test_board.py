@@ -40,6 +40,12 @@ def test_the_team_with_the_fewest_cores_goes_first():
     assert admit(rows, cores=4, memory=100) == [3, 1, 4, 2]
 
 
+def test_a_task_waits_for_its_like_and_for_shorter_ones_but_not_for_a_far_longer_one():
+    rows = board({"state": RUNNING, "seconds": 2}, *({"seconds": each} for each in (9, 1, 0.2, 0.2)))
+    assert admit(rows, cores=1, memory=100) == [3]
+    assert ROW.itemsize == 40  # nodes of release 0.4.0 may share the board
+
+
 def test_a_quick_task_does_not_wait_for_long_ones():
     assert admit(board(*[{"state": RUNNING}] * 10, {}, {"quick": True}), cores=8, memory=100) == [11]
 

@@ -75,6 +75,8 @@ class Order(msgspec.Struct, frozen=True, kw_only=True):
     quick: bool
     due: float
     """Seconds from now, perhaps negative. A box takes a team's tasks in this order."""
+    seconds: float = 0.0
+    """That the box needs for its part of the stage."""
 
     @property
     def relays(self) -> list[str]:

@@ -269,6 +269,7 @@ class Execution:
             keeper=first.keeper,
             quick=quick,
             due=due - first.started,
+            seconds=first.box_seconds,
         )
         for attempt in attempts:
             task, node = attempt.task, attempt.node

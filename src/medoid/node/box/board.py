@@ -59,6 +59,8 @@ class Need:
     quick: bool = True
     due: float = 0.0
     """Seconds from now."""
+    seconds: float = 1.0
+    """For which it, and the rest of its stage, will need the box."""
 
 
 class Turn:
@@ -123,8 +125,8 @@ class Board:
     async def turn(self, need: Need) -> AsyncIterator[Turn]:
         """Wait until the box has room for some work, and keep that room for the length of the block."""
         index, now, team = self._lock_any(0, self._mine), time.monotonic(), zlib.crc32(need.team.encode())
-        due = now + need.due
-        self._rows[index] = (now, due, need.memory, team, need.threads, self._port, need.quick, WAITING)
+        asked = now + need.due, need.memory, team, need.threads
+        self._rows[index] = (now, *asked, self._port, need.quick, WAITING, need.seconds)
         turn = self._mine[index] = Turn(self._rows[index : index + 1], self._dispatch)
         self._in_use.set()
         try:

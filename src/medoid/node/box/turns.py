@@ -3,9 +3,11 @@
 Work is in one of two lanes, quick or long. A task counts as one core, however many threads it has: much of
 its time goes on one. Quick work never waits for a long task's core, and long work takes the cores that quick
 work leaves, or at least a few. Each lane also has a share of the memory, for which the other makes way, so
-neither can starve the other.
+neither can starve the other. Within a lane, no task waits for the core of a far longer one.
 """
 
+import bisect
+import math
 from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -24,12 +26,15 @@ ROW = np.dtype(
         ("port", "u2"),
         ("quick", "?"),
         ("state", "u1"),
+        ("seconds", "f4"),  # in the padding of release 0.4.0's rows
     ],
     align=True,
 )
 _SHARE = 0.5
 """Of the memory, while both lanes ask. With less, a small box's quick lane could not fill its cores."""
 _BURST = 30.0  # seconds for which quick work may keep a long task past its time
+_FAR_LONGER = 4  # times
+_LEAST_SECONDS = 0.03
 _MOST_LONG = 0.75
 """Long tasks do not end soon, so some memory stays free for a quick one."""
 
@@ -40,6 +45,7 @@ class _Waiter(NamedTuple):
     memory: int
     team: int
     threads: int
+    seconds: float
 
 
 @dataclass(eq=False)
@@ -53,18 +59,24 @@ class _Lane:
     tasks: int = 0
     cores: Counter[int] = field(default_factory=Counter)
     """By team."""
+    seconds: list[float] = field(default_factory=list)
+    """Of the tasks on those cores, in order."""
     waiting: list[_Waiter] = field(default_factory=list)
 
     def add(self, task: _Waiter) -> None:
         self.memory += task.memory
         self.tasks += 1
         self.cores[task.team] += task.threads
+        if task.threads:
+            bisect.insort(self.seconds, task.seconds)
 
     def head(self, blocked: bool) -> _Waiter | None:
         """The team with the fewest cores goes first, and then the work that is due soonest."""
-        full = self.cores.total() >= self.width
+        longest = self.seconds[self.width - 1] / _FAR_LONGER if len(self.seconds) >= self.width else math.inf
         able = (
-            task for task in self.waiting if not (full and task.threads) and not (blocked and task.memory)
+            task
+            for task in self.waiting
+            if not (task.threads and task.seconds > longest) and not (blocked and task.memory)
         )
         return min(able, key=lambda task: (task.threads and self.cores[task.team], task), default=None)
 
@@ -95,8 +107,9 @@ def is_starved(rows: np.ndarray, now: float) -> bool:
 def admit(rows: np.ndarray, cores: int, memory: int, starved: bool = False) -> Turns:
     """Which of the waiting rows may start now, if `memory` bytes are there for all the rows together."""
     lanes = [_Lane(memory * _SHARE, lane_memory(memory, quick)) for quick in (False, True)]
-    for row, (_, due, size, team, threads, _, quick, state) in enumerate(rows.tolist()):
-        task, lane = _Waiter(due, row, size, team, min(threads, 1)), lanes[quick]
+    for row, (_, due, size, team, threads, _, quick, state, seconds) in enumerate(rows.tolist()):
+        task = _Waiter(due, row, size, team, min(threads, 1), max(_LEAST_SECONDS, seconds))
+        lane = lanes[quick]
         if state == READY:
             lane.add(task._replace(threads=0))
             lane.waiting.append(task._replace(memory=0))

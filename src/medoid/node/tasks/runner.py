@@ -199,7 +199,8 @@ class Runner:
             # Pulling takes memory but no core.
             memory = task.memory + bundles.extra_memory(order.unpack_job(), task)
             memory += attribute_bytes(start.partition)
-            need = Need(memory, 0 if crews else threads, order.team, order.quick, order.due)
+            seconds = max(order.seconds, task.seconds)
+            need = Need(memory, 0 if crews else threads, order.team, order.quick, order.due, seconds)
             turn = await stack.enter_async_context(self._board.turn(need))
             if crews:
                 pulling -= time.monotonic()
