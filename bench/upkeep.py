@@ -43,14 +43,13 @@ from medoid.net.addresses import Address
 from medoid.net.hangups import worth_logging
 from medoid.net.peers import Peers
 from medoid.net.security import AUTHORITY, load_security
-from medoid.net.server import make_app, serve, serve_line
+from medoid.net.server import make_app, serve_line
 from medoid.node import joining
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.crew import Crew
 from medoid.node.files import Files
 from medoid.node.generations import Fence
-from medoid.protocol.crews import ASK_CREW
 from medoid.protocol.files import Inventory
 from medoid.protocol.tasks import LINE
 from medoid.rows.placement import Span
@@ -87,7 +86,7 @@ async def run_store(config: NodeConfig, listener: socket.socket, board: Board) -
         Fence(config.name, config.data_dir, config.security, config.coordinators).guard(app)
         files.add_routes(app)
         crew = Crew(config.url, peers, QuickInventory(files, config.data_dir / "files").take)
-        serve(app, ASK_CREW, crew.answer)
+        crew.add_routes(app)
         serve_line(app, LINE, listen)
         await (runner := web.AppRunner(app, access_log=None)).setup()
         await web.SockSite(runner, listener, ssl_context=config.security.server_tls).start()

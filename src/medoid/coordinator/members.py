@@ -42,6 +42,7 @@ _MOST_DOUBTS = 8
 _MOST_NEWS = 500  # records in one read
 _JOINS_AT_ONCE = 32  # or thousands would crowd out the lease and the requests
 _WARMED_AT_ONCE = 8
+_RUSH, _RUSH_LASTS = 64, 3.0  # new nodes, with no pause of so many seconds
 _ASK_AGAIN = 10.0  # seconds
 
 
@@ -63,6 +64,7 @@ class Members:
         self._joins = asyncio.Semaphore(_JOINS_AT_ONCE)
         self._warmed: dict[str, float] = {}
         self._asked: dict[str, float] = {}
+        self._rush = 0, 0.0
         self.least_release = 0
         self._stored: list[Stored[NodeInfo]] = []
         self._reading = Turns()
@@ -102,17 +104,26 @@ class Members:
             by_name = {each.key: each for each in (*self._stored, *map(NODES.decode, new))}
             self._stored = [by_name[name] for name in sorted(by_name)]
         self._revision = changed.revision
+        if (joined := len(self._stored) - len(self.nodes)) > 0 and self.nodes:
+            count, until = self._rush
+            self._rush = joined + count * (time.monotonic() < until), time.monotonic() + _RUSH_LASTS
         self.nodes = {each.key: self._as_used(each.record) for each in self._stored}
         crews, self._by_url = defaultdict[int, list[str]](list), {}
         for node in self.nodes.values():
             self._by_url.setdefault(node.url, []).append(node)
             crews[node.crew].append(node.url)
-        self._peers.kin = {node.url: crews[node.crew] for node in self.nodes.values()}
+        self._peers.kin = {url: crew for crew in crews.values() for url in crew}
         self._kept_warm = [*(map(min, crews.values()) if len(self.nodes) > MANY_NODES else self._peers.kin)]
 
     def _as_used(self, node: NodeInfo) -> NodeInfo:
         """One of too early a release counts as down. A coordinator of 0.3.0 lets in any."""
         return replace(node, url="") if node.release < max(self.least_release, LEAST_BESIDE) else node
+
+    @property
+    def is_rush(self) -> bool:
+        """Many nodes are joining. Each is recorded before it listens, so calls that can wait should."""
+        count, until = self._rush
+        return count > _RUSH and time.monotonic() < until
 
     def as_read(self) -> etcd.Compare:
         """No node's record has changed since the last refresh."""
@@ -123,6 +134,8 @@ class Members:
 
         Of many nodes, that is to one on each machine.
         """
+        if self.is_rush:
+            return
         due = time.monotonic() - KEEP_CONNECTIONS / 2
         cold = (url for url in self._kept_warm if url and self._warmed.get(url, due) <= due)
 

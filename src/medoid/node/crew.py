@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
-import math
 import time
 from collections.abc import Awaitable, Callable
 
+from aiohttp import web
+
 from medoid.errors import Error
 from medoid.net.peers import Peers
+from medoid.net.server import serve
 from medoid.protocol.crews import ASK_CREW, Answers, Questions
-from medoid.protocol.files import Inventory
+from medoid.protocol.files import INVENTORY, Inventory
 
 _WAIT = 1.0  # seconds; a slower node must not hold up the others' answers
 
@@ -19,10 +21,18 @@ class Crew:
         self._url = url
         self._peers = peers
         self._inventory = inventory
-        self._asked_at = -math.inf
+        self._asked_at = time.monotonic()
+
+    def add_routes(self, app: web.Application) -> None:
+        serve(app, ASK_CREW, self.answer)
+        serve(app, INVENTORY, self._answer_alone)
 
     def unasked_for(self) -> float:
         return time.monotonic() - self._asked_at
+
+    async def _answer_alone(self, version: str, _: memoryview) -> Inventory:
+        self._asked_at = time.monotonic()
+        return await self._inventory(version)
 
     async def answer(self, questions: Questions, _: memoryview) -> Answers:
         answers: Answers = {}

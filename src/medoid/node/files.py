@@ -71,7 +71,6 @@ class Files:
         serve(app, calls.COPY, self._copy)
         serve(app, calls.IDENTIFY, self._identify)
         serve(app, calls.REMOVE, self._remove)
-        serve(app, calls.INVENTORY, self.inventory)
         serve(app, calls.LIFETIMES, segments.lifetimes)
         serve(app, calls.MADE_FROM, segments.made_from)
         serve(app, calls.TRACE, segments.trace)

@@ -27,6 +27,7 @@ T = TypeVar("T")
 
 _ASK_AGAIN = 2.0  # seconds
 _CHECK_EVERY = 10.0
+_SLOW = 1.0
 _SKIPPED = 30  # checks in a row, while surveys show that it is on record. Its rack may not be
 
 
@@ -35,14 +36,19 @@ async def stay_joined(
 ) -> None:
     """Another may get its name while it is silent and removed. It then asks again, so `status` names it."""
     await _join(config, process)
-    message = _introduction(config, process)
+    message, allowed = _introduction(config, process), 1.5 * _CHECK_EVERY
     while True:
         for _ in range(_SKIPPED):
             await asyncio.sleep(_CHECK_EVERY * random.uniform(0.5, 1.5))
-            if unasked_for() > 1.5 * _CHECK_EVERY:
+            if unasked_for() > allowed:
                 break
+        began = time.monotonic()
         if await _is_displaced(config, peers, message):
             await _join(config, process)
+        elif time.monotonic() - began > _SLOW:  # surveys may be late because thousands are asking
+            allowed *= 4
+        else:
+            allowed = 1.5 * _CHECK_EVERY
 
 
 async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool:

@@ -20,7 +20,6 @@ from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
 from medoid.node.transfers.routes import add_transfer_routes
 from medoid.protocol.annotations import NAMING
-from medoid.protocol.crews import ASK_CREW
 from medoid.protocol.dispatch import Dispatcher
 from medoid.protocol.nodes import DISK, WHO
 from medoid.protocol.release import WHICH_RELEASE, tell_release
@@ -52,7 +51,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         app.on_response_prepare.append(board.notice)
         files.add_routes(app)
         crew = Crew(config.url, peers, files.inventory)
-        serve(app, ASK_CREW, crew.answer)
+        crew.add_routes(app)
         runner.add_routes(app)
         serve(app, STORE, partial(store, files.shelf, runner.outputs))
         serve(app, SAVE, partial(save, files.shelf, runner.outputs))

@@ -33,11 +33,17 @@ async def ask_crews(
         if node.url and node.release >= RELEASE and peers.answers(node.url):
             crews[node.crew][node.url] = question(node)
     answers: Answers = {}
+    are_many = sum(map(len, crews.values())) > MANY_NODES
+    patience = (4 if are_many else 2) * PATIENCE
 
     async def ask(questions: Questions) -> None:
+        relay = min(questions)
         async with turns:
             with contextlib.suppress(Error):
-                answers.update(await peers.call(min(questions), ASK_CREW, questions, timeout=2 * PATIENCE))
+                answers.update(await peers.call(relay, ASK_CREW, questions, timeout=patience))
+                # Asking thousands directly, because relays were slow, would take a handshake with each.
+                if are_many and (rest := {url: questions[url] for url in questions if url not in answers}):
+                    answers.update(await peers.call(relay, ASK_CREW, rest, timeout=patience))
 
     await asyncio.gather(*(ask(questions) for questions in crews.values() if len(questions) > 1))
     return answers

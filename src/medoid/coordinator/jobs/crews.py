@@ -113,6 +113,8 @@ class Crews:
 
     async def _connect(self) -> None:
         """Before any job needs it."""
+        if self._members.is_rush:
+            return
         self.fleet()
         self.machines_down()  # notes since when
         for url in filter(None, map(self._gateway, self._by_crew)):

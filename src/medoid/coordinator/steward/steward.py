@@ -143,6 +143,9 @@ class Steward:
             self._survey.forget()
             self._reporter.forget()
             return self._garbage.forget()
+        for _ in range(int(_LONGEST_REST)):
+            if self._context.members.is_rush:
+                await asyncio.sleep(1)
         start = time.monotonic()
         try:
             listing = await self._survey.take()
