@@ -14,7 +14,7 @@ _LATE = 0.15  # seconds; TCP sends a lost packet again after 0.2 at the soonest
 _TIMES = 4  # the usual time, which comes on top
 _PINGS, _LATE_PINGS = 20, 3
 _AT_ONCE = 4
-_NEW_EVERY = 2.0  # seconds, after the first few. Under load every peer is slow, and pings would add to that
+_NEW_EVERY = 5.0  # seconds, after the first few. Under load every peer is slow, and pings would add to that
 _MOST_AILING = 16  # more looks like load
 _AGAIN_IF_AILING, _AGAIN_IF_WELL = 2.0, 5.0  # seconds
 
@@ -29,6 +29,7 @@ class Ailing:
         self._prompt = deque[str](maxlen=32)
         self._not_before: dict[str, float] = {}
         self._next_new = 0.0
+        self._quickest = math.inf
         self._examinations: dict[str, asyncio.Task[None]] = {}
 
     def __contains__(self, url: str) -> bool:
@@ -65,7 +66,9 @@ class Ailing:
             is_ailing = await self._has_late_pings(url)
         finally:
             del self._examinations[url]
-        self._not_before[url] = time.monotonic() + (_AGAIN_IF_AILING if is_ailing else _AGAIN_IF_WELL)
+        machines = max(1, len(self._ailing) / max(1, len(self._kin(url))))
+        rest = _AGAIN_IF_AILING * machines if is_ailing else _AGAIN_IF_WELL
+        self._not_before[url] = time.monotonic() + rest
         if is_ailing:
             self._ailing.add(url)
             for other in set(self._kin(url)) - self._ailing:
@@ -74,16 +77,17 @@ class Ailing:
             self._ailing.discard(url)
 
     async def _has_late_pings(self, url: str) -> bool:
-        own, late = {url, *self._kin(url)}, 0
+        own, late, late_controls = {url, *self._kin(url)}, 0, 0
         controls = [each for each in self._prompt if each not in own and each not in self._ailing]
         for turn in range(_PINGS if controls else 0):
             seconds, usual = await asyncio.gather(self._ping(url), self._ping(controls[turn % len(controls)]))
             if seconds == math.inf:
                 return url in self._ailing
-            if (
-                usual < math.inf
-                and (late := late + _is_late(seconds, usual) - _is_late(usual, seconds)) == _LATE_PINGS
-            ):
+            self._quickest = min(self._quickest, usual)
+            late_controls += usual < math.inf and _is_late(usual, self._quickest)
+            if late_controls == _LATE_PINGS - 1:  # so it is load
+                break
+            if (late := late + _is_late(seconds, usual)) == _LATE_PINGS:
                 return True
         return False
 
