@@ -36,6 +36,7 @@ from medoid.node.config import NodeConfig
 from medoid.node.crew import Crew
 from medoid.node.joining import _join
 from medoid.node.transfers.examining import Examiner
+from medoid.node.transfers.readers import Readers
 from medoid.node.transfers.worker import Worker
 from medoid.protocol import files as calls
 from medoid.protocol.copies import copies_of
@@ -76,7 +77,8 @@ class StandIn:
         handlers |= {calls.GATHER: self.gather, calls.DROP_LOT: self.drop}
         if self.config.name == "m0":
             board = Board(self.config.box_dir, self.config.cores, self.config.memory)
-            StandIn.examiner = Examiner(peers, Worker(self.config, board))
+            worker = Worker(self.config, board)
+            StandIn.examiner = Examiner(peers, worker, Readers(worker, board, self.config.memory))
             handlers[orders.ASK] = self.examiner.answer
         for rpc, handler in handlers.items():
             serve(app, rpc, handler)

@@ -1,6 +1,7 @@
 """Whatever fails in the middle of an import by the nodes, each row takes effect once."""
 
 import asyncio
+import contextlib
 import os
 import threading
 
@@ -70,8 +71,9 @@ def busiest_machine(cluster, role, web):
             return [each.record for each in await DRIVERS.scan(store)]
 
     def is_reading(slot):
-        links = psutil.Process(cluster.pid(slot.name)).net_connections()
-        return any(link.laddr.port in web.held for link in links)
+        with contextlib.suppress(psutil.Error):  # an idle reading process ends
+            readers = psutil.Process(cluster.pid(slot.name)).children()
+            return any(link.laddr.port in web.held for each in readers for link in each.net_connections())
 
     if role == "driver":
         return cluster.slots(*eventually(lambda: asyncio.run(driver())))[0].machine

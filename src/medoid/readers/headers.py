@@ -1,6 +1,6 @@
 """Files, readers and shards as messages, so that one machine decides from what others have opened."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
 from typing import Any, Self
 
@@ -111,6 +111,12 @@ class ShardHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 Header = FileHeader | ReaderHeader | ShardHeader
+
+
+def named(subjects: Sequence[Header]) -> str:
+    """For a message about any one of their files."""
+    first, *others = (file.name for each in subjects for file in each.files)
+    return f"one of the files from {first} to {others[-1]}" if others else first
 
 
 def header_of(subject: File | Reader | Shard) -> Header:

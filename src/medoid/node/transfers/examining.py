@@ -9,19 +9,21 @@ from typing import Any, get_type_hints
 import msgspec
 
 from medoid.api.transfers import MAX_FILES
-from medoid.errors import BadRequest, Cancelled, Conflict, Forbidden, NotFound, TooLarge
+from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, TooLarge
 from medoid.net.dealing import Dealer
-from medoid.net.loops import all_of, first_of
+from medoid.net.loops import all_of
 from medoid.net.peers import Peers
-from medoid.node.transfers.worker import Worker, in_background
+from medoid.node.transfers.readers import Readers
+from medoid.node.transfers.worker import Worker
 from medoid.pool import Pool
 from medoid.readers.confinement import Confinement
 from medoid.readers.formats import Open, format_of
-from medoid.readers.headers import Header, ReaderHeader, ShardHeader, header_of
+from medoid.readers.headers import Header, ReaderHeader, ShardHeader, header_of, named
 from medoid.readers.orders import ASK, Answer, Ask, Examine, Examined, Input
 from medoid.readers.questions import Question
 from medoid.readers.reader import Reader
 from medoid.readers.source import AllKnown, examine
+from medoid.rows.columns import listed
 from medoid.rows.vector_columns import NoVectors
 
 _THREADS = 64  # they mostly wait for servers, each of which may be slow to answer at first
@@ -36,40 +38,63 @@ _ERRORS = {kind.__name__: kind for kind in (BadRequest, Conflict, Forbidden, Not
 
 
 class Examiner:
-    def __init__(self, peers: Peers, worker: Worker) -> None:
-        self._peers = peers
-        self._worker = worker
+    def __init__(self, peers: Peers, worker: Worker, readers: Readers) -> None:
+        self._peers, self._worker, self._readers = peers, worker, readers
 
     async def examine(self, order: Examine, _: memoryview) -> Examined:
-        confinement = self._worker.confinement(order.reach)
-        pool = _Helpers(self._peers, order, confinement)
-        try:
-            return await in_background(partial(_examine, order, pool, confinement))
-        finally:
-            pool.stop()
+        work = partial(_examine, order, self._worker.confined(order.reach))
+        ask_all = partial(self._ask_all, order, Dealer(self._peers, lambda: order.helpers))
+        return await self._readers.asking(f"a file of {listed(order.paths, 3)}", work, ask_all)
 
     async def answer(self, asked: Ask, _: memoryview) -> list[Answer]:
-        at = self._worker.confinement(asked.reach).at
+        work = partial(_answer, asked, self._worker.confined(asked.reach))
+        async with self._readers.in_turn(asked.reach.team, _MEMORY, named(asked.subjects), work) as answers:
+            return answers
 
-        def answer(subject: Header) -> Answer:
-            try:
-                value = question(subject.on(at))
-            except BadRequest as error:
-                value = error
-            if isinstance(value, BadRequest):
-                return Answer(_packed(str(value)), type(value).__name__)
-            return Answer(_packed(ReaderHeader.of(value, question) if isinstance(value, Reader) else value))
+    async def _ask_all(self, order: Examine, dealer: Dealer, about: tuple[Any, list[Header]]) -> list[Answer]:
+        question, subjects = about
 
-        question: Any = asked.question
-        async with self._worker.turn(asked.reach.team, _MEMORY) as run:
-            return await run(lambda: list(map(answer, asked.subjects)))
+        async def ask(some: list[Header]) -> list[Answer]:
+            files = [file for each in some for file in each.files]
+            asked = Ask(order.reach.at(file.origin for file in files), question, some)
+            call = partial(self._peers.call, rpc=ASK, message=asked, timeout=_LONGEST)
+            async with turns:
+                return await dealer.run(call, files[0].name, near=files[0].origin)
+
+        helpers, turns = order.helpers, asyncio.Semaphore(_AT_ONCE)
+        calls = min(_CALLS_A_PLACE * sum(helpers.values()), max(len(helpers), _AT_ONCE))
+        size = min(-(-len(subjects) // calls), _MOST_A_CALL)
+        by_host = [list(own) for _, own in groupby(subjects, lambda each: each.files[0].origin)]
+        parts = await all_of(ask(own[at : at + size]) for own in by_host for at in range(0, len(own), size))
+        return [answer for part in parts for answer in part]
 
 
-def _examine(order: Examine, pool: Pool, confinement: Confinement) -> Examined:
+# The rest runs in the reading process.
+
+
+def _answer(asked: Ask, confined: Callable[[], Confinement], _: object) -> list[Answer]:
+    def answer(subject: Header) -> Answer:
+        try:
+            value = question(subject.on(at))
+        except BadRequest as error:
+            value = error
+        if isinstance(value, BadRequest):
+            return Answer(_packed(str(value)), type(value).__name__)
+        return Answer(_packed(ReaderHeader.of(value, question) if isinstance(value, Reader) else value))
+
+    at = confined().at
+    question: Any = asked.question
+    return list(map(answer, asked.subjects))
+
+
+def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[[Any], Any]) -> Examined:
+    pool = _Helpers(ask, confinement := confined())
     try:
         source = examine(order.paths, order.options, order.into, order.known, pool, confinement)
     except AllKnown as known:
         return Examined(known.files)
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
     for shard in (each for each in source.files if each.vectors.is_text):
         raise _left_to_client(shard.name)
     new = Input(
@@ -90,15 +115,9 @@ def _examine(order: Examine, pool: Pool, confinement: Confinement) -> Examined:
 class _Helpers(Pool):
     """A pool that deals questions to the nodes, and runs any other function in its own threads."""
 
-    def __init__(self, peers: Peers, order: Examine, confinement: Confinement) -> None:
+    def __init__(self, ask: Callable[[Any], list[Answer]], confinement: Confinement) -> None:
         super().__init__(_THREADS)
-        self._peers, self._order, self._confinement = peers, order, confinement
-        self._dealer = Dealer(peers, lambda: order.helpers)
-        self._loop, self._stopped = asyncio.get_running_loop(), asyncio.Event()
-
-    def stop(self) -> None:
-        self._stopped.set()
-        self.shutdown(wait=False, cancel_futures=True)
+        self._ask, self._confinement = ask, confinement
 
     def map(self, fn: Callable[..., Any], *iterables: Iterable[Any], **options: Any) -> Iterator[Any]:
         if not isinstance(fn, Question):
@@ -106,27 +125,7 @@ class _Helpers(Pool):
         subjects: list[Any] = list(*iterables)
         if isinstance(fn, Open):
             _check_suits_nodes(fn, subjects)
-        work = first_of(self._ask_all(fn, list(map(header_of, subjects))), self._until_stopped())
-        return map(partial(self._unpacked, fn), asyncio.run_coroutine_threadsafe(work, self._loop).result())
-
-    async def _until_stopped(self) -> list[Answer]:
-        await self._stopped.wait()
-        raise Cancelled("nobody waits for this any more")
-
-    async def _ask_all(self, question: Any, subjects: list[Header]) -> list[Answer]:
-        async def ask(some: list[Header]) -> list[Answer]:
-            files = [file for each in some for file in each.files]
-            asked = Ask(self._order.reach.at(file.origin for file in files), question, some)
-            call = partial(self._peers.call, rpc=ASK, message=asked, timeout=_LONGEST)
-            async with turns:
-                return await self._dealer.run(call, files[0].name, near=files[0].origin)
-
-        helpers, turns = self._order.helpers, asyncio.Semaphore(_AT_ONCE)
-        calls = min(_CALLS_A_PLACE * sum(helpers.values()), max(len(helpers), _AT_ONCE))
-        size = min(-(-len(subjects) // calls), _MOST_A_CALL)
-        by_host = [list(own) for _, own in groupby(subjects, lambda each: each.files[0].origin)]
-        parts = await all_of(ask(own[at : at + size]) for own in by_host for at in range(0, len(own), size))
-        return [answer for part in parts for answer in part]
+        return map(partial(self._unpacked, fn), self._ask((fn, list(map(header_of, subjects)))))
 
     def _unpacked(self, question: Question, answer: Answer) -> Any:
         is_open, decode = isinstance(question, Open), partial(msgspec.msgpack.decode, answer.value)

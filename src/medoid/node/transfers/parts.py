@@ -1,8 +1,10 @@
 """Reading an import's files, and writing each part as a batch."""
 
-import asyncio
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import islice
+from pickle import PickleBuffer
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -10,8 +12,11 @@ from msgspec.structs import replace
 from medoid.api.transfers import MAX_LISTED, SkippedRow
 from medoid.node.batches import write_batch
 from medoid.node.shelf import Shelf
+from medoid.node.transfers.readers import Readers
+from medoid.node.transfers.reading_process import Ask
 from medoid.node.transfers.worker import Worker
 from medoid.readers.confinement import Confinement
+from medoid.readers.headers import named
 from medoid.readers.orders import Part, ReadPart
 from medoid.readers.recipe import name_of_rows
 from medoid.rows.checks import BadRow, check_rows
@@ -24,36 +29,40 @@ _COPIES_IN_MEMORY = 3  # as read, sorted and packed
 _KEPT_OPEN = 120.0  # seconds for which the next part may take to be asked for
 
 _Parts = Iterator[tuple[Part, pa.Table]]
+_open: dict[tuple[str, int], tuple[_Parts, float]] = {}
+"""Of the reading process, by feed and next part. Without one, the earlier parts are read again."""
 
 
 class Parts:
-    def __init__(self, shelf: Shelf, worker: Worker) -> None:
-        self._shelf = shelf
-        self._worker = worker
-        self._open: dict[tuple[str, int], _Parts] = {}
-        """By feed and next part. Without one, the earlier parts are read again."""
+    def __init__(self, shelf: Shelf, worker: Worker, readers: Readers) -> None:
+        self._shelf, self._worker, self._readers = shelf, worker, readers
 
     async def read(self, order: ReadPart, _: memoryview) -> Part:
-        parts = self._open.pop((order.feed, order.number), None) or islice(
-            _parts(order, self._worker.confinement(order.reach)), order.number, None
-        )
-
-        def make() -> tuple[Part, tuple[Prepared, Packed | None] | None]:
-            part, rows = next(parts)
-
-            def checked(schema: Schema) -> pa.Table:
-                return rows if _fit(order.recipe.schema, schema) else check_rows(rows, schema)
-
-            return part, prepare(checked, order.batch.shape) if order.batch else None
-
         memory = _COPIES_IN_MEMORY * (order.part_bytes + order.recipe.batch_bytes)
-        async with self._worker.turn(order.reach.team, memory) as run:
-            part, made = await run(make)
-            taken = order.batch and await write_batch(self._shelf, made, order.batch)
-        if not part.is_last:
-            self._open[key := (order.feed, order.number + 1)] = parts
-            asyncio.get_running_loop().call_later(_KEPT_OPEN, self._open.pop, key, None)
-        return replace(part, taken=taken)
+        what, work = named(order.shards), partial(_make, order, self._worker.confined(order.reach))
+        async with self._readers.in_turn(order.reach.team, memory, what, work) as (part, prepared, file):
+            self._readers.keep_for(order.feed, 0 if part.is_last else _KEPT_OPEN)
+            made = prepared, file and Packed(memoryview(file[0]), file[1])
+            return replace(part, taken=order.batch and await write_batch(self._shelf, made, order.batch))
+
+
+def _make(
+    order: ReadPart, confined: Callable[[], Confinement], _ask: Ask
+) -> tuple[Part, Prepared, tuple[PickleBuffer, str] | None]:
+    for key, (_, since) in _open.copy().items():
+        if time.monotonic() - since > _KEPT_OPEN and key[0] != order.feed:
+            _open.pop(key, None)
+    left = _open.pop((order.feed, order.number), None)
+    parts = left[0] if left else islice(_parts(order, confined()), order.number, None)
+    part, rows = next(parts)
+
+    def checked(schema: Schema) -> pa.Table:
+        return rows if _fit(order.recipe.schema, schema) else check_rows(rows, schema)
+
+    prepared, file = prepare(checked, order.batch.shape) if order.batch else (Prepared(), None)
+    if not part.is_last:
+        _open[order.feed, order.number + 1] = parts, time.monotonic()
+    return part, prepared, file and (PickleBuffer(file.data), file.digest)
 
 
 def _parts(order: ReadPart, confinement: Confinement) -> _Parts:

@@ -9,6 +9,7 @@ from medoid.node.shelf import Shelf
 from medoid.node.transfers.examining import Examiner
 from medoid.node.transfers.exporting import Exporter
 from medoid.node.transfers.parts import Parts
+from medoid.node.transfers.readers import Readers
 from medoid.node.transfers.worker import Worker
 from medoid.protocol import exports
 from medoid.readers import orders
@@ -21,7 +22,8 @@ def add_transfer_routes(app: web.Application, config: NodeConfig, shelf: Shelf, 
     serve(app, exports.BEGIN, exporter.begin)
     serve(app, exports.WRITE_PARTS, exporter.write)
     serve(app, exports.PUBLISH, exporter.publish)
-    examiner = Examiner(shelf.peers, worker)
+    readers = Readers(worker, board, config.memory)
+    examiner = Examiner(shelf.peers, worker, readers)
     serve(app, orders.EXAMINE, examiner.examine)
     serve(app, orders.ASK, examiner.answer)
-    serve(app, orders.READ_PART, Parts(shelf, worker).read)
+    serve(app, orders.READ_PART, Parts(shelf, worker, readers).read)

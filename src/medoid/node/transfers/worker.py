@@ -4,15 +4,17 @@ import asyncio
 import concurrent.futures
 import os
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, contextmanager
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
 
 from medoid.api.locations import LOCAL
-from medoid.node.box.board import Board, Need
+from medoid.node.box.board import Board, Need, Turn
 from medoid.node.config import NodeConfig
+from medoid.node.transfers.reading_process import NICENESS
 from medoid.protocol.transfers import Reach
 from medoid.readers.confinement import Confinement
 
@@ -21,7 +23,6 @@ Run = Callable[[Callable[[], Any]], Awaitable[Any]]
 
 _HOLDS_CORE = 3.0  # seconds. After that it is more likely waiting for a server, and must not hold up jobs
 _DUE = 60.0
-_NICENESS = 14  # as a long task
 
 
 class Worker:
@@ -30,23 +31,37 @@ class Worker:
         self.most_read = config.memory // 8
         self._board = board
 
+    def confined(self, reach: Reach) -> Callable[[], Confinement]:
+        """It can be sent to a reading process."""
+        reach = msgspec.structs.replace(reach, barred=reach.barred + self._own)
+        return partial(Confinement, reach, self.most_read)
+
     def confinement(self, reach: Reach) -> Confinement:
-        return Confinement(msgspec.structs.replace(reach, barred=reach.barred + self._own), self.most_read)
+        return self.confined(reach)()
+
+    def room(self, team: str, memory: int) -> AbstractAsyncContextManager[Turn]:
+        return self._board.turn(Need(memory, threads=1, team=team, quick=False, due=_DUE))
 
     @asynccontextmanager
     async def turn(self, team: str, memory: int) -> AsyncIterator[Run]:
         """The memory is kept for the block, and a core for the one function that it runs."""
-        async with self._board.turn(Need(memory, threads=1, team=team, quick=False, due=_DUE)) as turn:
+        async with self.room(team, memory) as turn:
 
             async def run(work: Callable[[], T]) -> T:
-                timer = asyncio.get_running_loop().call_later(_HOLDS_CORE, turn.give_up_cores)
-                try:
+                with holding_core(turn):
                     return await in_background(work)
-                finally:
-                    timer.cancel()
-                    turn.give_up_cores()
 
             yield run
+
+
+@contextmanager
+def holding_core(turn: Turn) -> Iterator[None]:
+    timer = asyncio.get_running_loop().call_later(_HOLDS_CORE, turn.give_up_cores)
+    try:
+        yield
+    finally:
+        timer.cancel()
+        turn.give_up_cores()
 
 
 async def in_background(work: Callable[[], T]) -> T:
@@ -54,7 +69,7 @@ async def in_background(work: Callable[[], T]) -> T:
     outcome = concurrent.futures.Future[T]()
 
     def run() -> None:
-        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), min(os.nice(0) + _NICENESS, 19))
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), min(os.nice(0) + NICENESS, 19))
         if outcome.set_running_or_notify_cancel():
             try:
                 outcome.set_result(work())
