@@ -34,7 +34,9 @@ IDLE_SECONDS = 3
 def cpu_seconds(processes: dict[psutil.Process, str]) -> Counter[str]:
     seconds: Counter[str] = Counter()
     for process, role in processes.items():
-        seconds[role] += sum(process.cpu_times()[:2])
+        seconds[role] += sum(process.cpu_times()[:4])  # with the children that have ended
+        with contextlib.suppress(psutil.Error):
+            seconds[role] += sum(sum(child.cpu_times()[:2]) for child in process.children())
         main = next(thread for thread in process.threads() if thread.id == process.pid)
         seconds[f"{role} loops"] += main.user_time + main.system_time
     return seconds

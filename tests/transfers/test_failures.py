@@ -12,11 +12,13 @@ import pytest
 
 import medoid
 from medoid.catalog.transfers import DRIVERS
+from medoid.readers.source import BATCH_BYTES
 from medoid.rows.schema import to_matrix
 from tests.support.cluster import eventually
 from tests.support.stores import write_points
 
 DIM, FIRST, ALL = 1024, 100, 10_000
+PART = BATCH_BYTES // (4 * DIM + 64)
 
 
 class Halted:
@@ -30,7 +32,7 @@ class Halted:
         self.collection = client.create_collection(name, DIM, partitions=4)
         web.intercept, web.held = self._hold, set()
         self.transfer = client.submit_import(name, self.paths)
-        eventually(lambda: self.transfer.poll().rows > FIRST, 120)
+        eventually(lambda: self.transfer.poll().rows == FIRST + PART, 120)
         # A row that is written twice looks like one written once, unless another write came in between.
         self.vectors[[0, FIRST]] *= -1
         self.collection.insert([0, FIRST], self.vectors[[0, FIRST]])

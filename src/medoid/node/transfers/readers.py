@@ -11,7 +11,8 @@ from medoid.node.box.board import Board, Turn
 from medoid.node.transfers.reading_process import Ended, ReadingProcess, Work
 from medoid.node.transfers.worker import Worker, holding_core
 
-_BESIDE_TURNS = 384 << 20  # Python and its libraries, open files, and freed pages
+_BESIDE_TURNS = 256 << 20  # Python and its libraries, and freed pages
+_AN_OPEN_FILE = 192 << 20
 _SLACK = 1.5  # a turn's memory is an estimate
 _LOOK_EVERY = 0.02
 _KEPT_IDLE = 10.0
@@ -45,7 +46,8 @@ class _Watched:
         try:
             while self.process.is_running and (self._turns or self.awaited):
                 asked = sum(_SLACK * turn.memory if turn else self._most for turn in self._turns)
-                allowed = max(allowed, _BESIDE_TURNS + min(asked, self._most * len(self._turns)))
+                beside = _BESIDE_TURNS + _AN_OPEN_FILE * (len(self.awaited.keys() - {""}) + len(self._turns))
+                allowed = max(allowed, beside + min(asked, self._most * len(self._turns)))
                 if (over := int(self.process.size() - allowed)) > 0 and not await self._grow(over):
                     self._was_too_large = True
                     return
