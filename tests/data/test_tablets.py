@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
-from medoid.coordinator.data import epochs, splits, tablets
+from medoid.coordinator.data import epochs, splits, tablets, tiers
 from medoid.coordinator.steward import compaction
 from medoid.coordinator.steward.migration import MIGRATED, migrate
 from tests.data.helpers import Tracked, coordinator, shares_files
@@ -147,4 +147,30 @@ def test_a_purge_reaches_the_tail_of_a_backup(cluster, points, steward, tmp_path
     cluster.run("catalog", "restore", tmp_path / "backup")
     check(points)
     trickle(points, "third")
+    check(points)
+
+
+@pytest.mark.parametrize("until", ["a lull", "it is overdue"])
+def test_a_large_merge_that_only_tidies_waits_while_jobs_run(points, steward, monkeypatch, until):
+    async def any_running(_):
+        return is_busy
+
+    async def compact():
+        nonlocal is_busy
+        async with steward.steward() as (_, acting):
+            assert not await acting._compaction.run()
+            is_busy = until != "a lull"
+            assert not await acting._compaction.run()
+            monkeypatch.setattr(compaction, "_LONGEST_WAIT" if is_busy else "_LULL", 0)
+            assert await acting._compaction.run()
+
+    for start in ROWS, ROWS + 900:  # too large for a seal to fold
+        points.insert(range(start, start + 900), {"text": ["x" * 10_000] * 900})
+        points.snapshot(f"v{start}")
+    is_busy = True
+    monkeypatch.setattr(compaction, "any_running", any_running)
+    monkeypatch.setattr(compaction, "_QUIET_AFTER", -1)
+    for size in "_COSTLY", "_QUICK_TO_READ":
+        monkeypatch.setattr(tiers, size, 0)
+    asyncio.run(compact())
     check(points)

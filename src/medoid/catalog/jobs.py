@@ -172,6 +172,10 @@ def unpinning(job: JobRecord) -> list[Op]:
     return [PINS.delete(f"{key}/{job.info.job}") for key in snapshot_keys(job)]
 
 
+async def any_running(store: Etcd) -> bool:
+    return bool(await store.scan(_RUNNING))
+
+
 def still_running(info: JobInfo) -> list[Compare]:
     """The history key tells this job from a later one that was given its ID."""
     return [etcd.exists(f"{_RUNNING}{info.job}"), etcd.exists(_history_key(info))]

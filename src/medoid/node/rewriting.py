@@ -1,6 +1,7 @@
 """Making a segment that is too large for the box: a range of hashes at a time."""
 
 import contextlib
+import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
@@ -25,14 +26,15 @@ _BETWEEN_STAGES = 5.0  # seconds for which a job may leave a box idle
 
 def yielding_to_jobs(board: Board) -> Callable[[int], None]:
     """A pace for drafts. A job waits for its slowest box, so a merge must not take half of one."""
-    slow_until = 0.0
+    slow_until, resting = 0.0, threading.Lock()
 
     def pace(size: int) -> None:
         nonlocal slow_until
         if board.is_full():
             slow_until = time.monotonic() + _BETWEEN_STAGES
         if time.monotonic() < slow_until:
-            time.sleep(size / _BESIDE_JOBS)
+            with resting:  # the copies are read side by side
+                time.sleep(size / _BESIDE_JOBS)
 
     return pace
 

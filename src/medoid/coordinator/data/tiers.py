@@ -12,6 +12,7 @@ from medoid.coordinator.data.tablets import USUAL_SIZE
 
 _TINY = 32 << 10  # costs no more to rewrite than to keep as a file
 _LARGE = 512 << 10
+_COSTLY, _QUICK_TO_READ = 64 << 20, 2 << 20  # a merge, and its mean segment
 _TIER = 4
 _TIER_IN_IMPORT = 32  # merging on the way would only slow an import down
 _WORTHWHILE = 8  # a whole tablet is rewritten to tidy one part in this many
@@ -59,6 +60,12 @@ def to_merge(tablet: Tablet, epochs: Sequence[int], quiet: bool, importing: bool
     if importing and sum(sizes[start:stop]) > 2 * USUAL_SIZE:  # the tablet is cut once the import has ended
         return range(0)
     return range(start, stop) if stop - start >= (_TIER_IN_IMPORT if importing else _TIER) else range(0)
+
+
+def can_wait(tablet: Tablet, run: range) -> bool:
+    """Whether the merge is a large one that frees little, of segments that are quick enough to read."""
+    size = sum(tablet.segments[at].own_size for at in run)
+    return size > max(_COSTLY, len(run) * _QUICK_TO_READ) and _WORTHWHILE * tablet.dead < tablet.rows
 
 
 def dead_before(tablet: Tablet, stop: int) -> int:

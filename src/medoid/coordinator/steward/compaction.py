@@ -1,6 +1,7 @@
 """Merging segments, cutting and joining tablets, and dropping the versions that no snapshot can see."""
 
 import logging
+import math
 import time
 from bisect import bisect_left
 from functools import partial
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, Collection, Head
+from medoid.catalog.jobs import any_running
 from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.context import Context
@@ -18,7 +20,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.snapshots import Snapshots
 from medoid.coordinator.data.tablets import in_groups, joined, with_large_ones_cut
-from medoid.coordinator.data.tiers import dead_before, to_merge
+from medoid.coordinator.data.tiers import can_wait, dead_before, to_merge
 from medoid.coordinator.members import Members
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error
@@ -31,6 +33,9 @@ log = logging.getLogger(__name__)
 _QUIET_AFTER = 15.0  # seconds without a seal
 RATE = 40e6  # bytes a second, on each box
 _REST_AFTER_FAILURE = 30.0
+# A large merge slows every job down, since a job waits for its slowest box. So one that only tidies waits for
+# so many seconds without a job or an import, but for no longer than this.
+_LULL, _LONGEST_WAIT = 120.0, 3600.0
 _TAIL_WAITS = 4  # times as long: closing it writes a file for each tablet
 # What a merge replaces stays on the disks for a while. So in that time only this share of a collection is
 # rewritten whole, or this many bytes.
@@ -58,6 +63,8 @@ class Compaction:
         self._resting: dict[tuple[str, Span], float] = {}
         self._rewritten: list[tuple[float, str, int]] = []
         """When, in which collection, and how many bytes."""
+        self._busy_at = -math.inf
+        self._waiting_since: dict[str, float] = {}
 
     async def run(self) -> bool:
         """One wave for each collection that needs it. True if any segments were merged."""
@@ -75,6 +82,9 @@ class Compaction:
         importing = {stored.key.partition("/")[0] for stored in await IMPORTS.scan(store)}
         # An import that was abandoned may still have parts to seal.
         importing |= {each.key.partition("/")[0] for each in await BATCHES.scan(store) if each.record.origin}
+        if importing or await any_running(store):
+            self._busy_at = now
+        self._waiting_since = {uid: since for uid, since in self._waiting_since.items() if uid in heads}
         self._failures = {uid: count for uid, count in self._failures.items() if uid in heads}
         # Read after the heads. Pruning would take the rows that a purge has yet to count.
         uncounted = {each.record.uid for each in await PURGES.scan(store) if each.record.is_uncounted}
@@ -144,7 +154,9 @@ class Compaction:
             merged.append(Merged(inputs, (output,) if built.versions else (), pruned))
             self._rewritten.append((time.monotonic(), uid, 0 if run.start else size))
 
-        work = []
+        work, now = [], time.monotonic()
+        since = self._waiting_since.pop(uid, now)
+        is_bad_time = now < min(self._busy_at + _LULL, since + _LONGEST_WAIT)
         room = max(_GARBAGE_SHARE * sum(tablet.size for tablet in layout.tablets), _LEAST_GARBAGE)
         used = sum(size for _, whose, size in self._rewritten if whose == uid)
         async for group in breathing(([each] for each in layout.tablets) if importing else in_groups(layout)):
@@ -158,6 +170,10 @@ class Compaction:
             else:
                 continue
             size = sum(tablet.segments[at].own_size for at in run)
+            if len(group) == 1 and not importing and can_wait(tablet, run):
+                self._waiting_since[uid] = since
+                if is_bad_time:
+                    continue
             if (uid, tablet.span) not in self._resting and (run.start or not used or used + size <= room):
                 used += 0 if run.start else size
                 box = home_box(self._context.members, tablet)
