@@ -151,7 +151,7 @@ def test_a_purge_reaches_the_tail_of_a_backup(cluster, points, steward, tmp_path
 
 
 @pytest.mark.parametrize("until", ["a lull", "it is overdue"])
-def test_a_large_merge_that_only_tidies_waits_while_jobs_run(points, steward, monkeypatch, until):
+def test_a_large_merge_that_only_tidies_waits_while_jobs_run(cluster, steward, monkeypatch, until):
     async def any_running(_):
         return is_busy
 
@@ -164,9 +164,10 @@ def test_a_large_merge_that_only_tidies_waits_while_jobs_run(points, steward, mo
             monkeypatch.setattr(compaction, "_LONGEST_WAIT" if is_busy else "_LULL", 0)
             assert await acting._compaction.run()
 
-    for start in ROWS, ROWS + 900:  # too large for a seal to fold
-        points.insert(range(start, start + 900), {"text": ["x" * 10_000] * 900})
-        points.snapshot(f"v{start}")
+    points = Tracked(cluster, partitions=30)
+    for ids in range(85_000), range(85_000, 100_000):  # the first are too many for a seal to fold
+        points.insert(ids)
+        points.snapshot()
     is_busy = True
     monkeypatch.setattr(compaction, "any_running", any_running)
     monkeypatch.setattr(compaction, "_QUIET_AFTER", -1)
@@ -174,3 +175,4 @@ def test_a_large_merge_that_only_tidies_waits_while_jobs_run(points, steward, mo
         monkeypatch.setattr(tiers, size, 0)
     asyncio.run(compact())
     check(points)
+    points.call("DELETE")
