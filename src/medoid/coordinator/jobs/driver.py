@@ -4,7 +4,8 @@ A task is *wanted* while its stage is the current one, or while a wanted task ne
 pure, so any attempt's answer will do, and running one again can only cost time.
 """
 
-from collections import Counter
+import itertools
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import cache, partial
 
@@ -236,8 +237,18 @@ class Driver:
             },
         )
         stage.slots = [Slot(stage, task) for task in planned.tasks]
-        for slot in sorted(stage.slots, key=lambda slot: -slot.task.seconds):
+        for slot in self._in_turn(stage.slots):
             self._want(slot)
+
+    def _in_turn(self, slots: list[Slot]) -> list[Slot]:
+        """The longest first. But a box's nodes take turns with bundles, as those mostly hold the GIL."""
+        ranks = defaultdict[str, Iterator[int]](itertools.count)
+
+        def rank(slot: Slot) -> int:
+            holders = self._world.holders(slot.task.partition or 0) if slot.task.count > 1 else ()
+            return next(ranks[holders[0]]) if holders else 0
+
+        return sorted(sorted(slots, key=lambda slot: -slot.task.seconds), key=rank)
 
     def _recall(self, now: float) -> None:
         """Make lost outputs of a levelled stage again within it, where all boxes share the delay."""
