@@ -58,7 +58,7 @@ class Box:
     """Runs as many tasks as it has cores. A task's spare threads are worth a part of an idle core."""
 
     def __init__(self, cores: int, pace: float) -> None:
-        self.cores, self.pace = cores, pace
+        self.cores, self.pace, self.own_pace = cores, pace, pace
         self.left: dict[Attempt, float] = {}
 
     def work(self, seconds: float) -> list[Attempt]:
@@ -130,6 +130,9 @@ def run(options: argparse.Namespace, paces: dict[str, float]) -> dict[str, float
             )
         ended += [attempt for box in boxes.values() if box.left for attempt in box.work(tick)]
         now += tick
+        for box in boxes.values() if options.spells and round(now / tick) % 50 == 0 else ():
+            if draw.random() < 0.1:  # so a spell lasts about 5 s
+                box.pace = box.own_pace * (1 + (draw.random() < options.spells))
     for stage in driver.trace:
         figures = ", ".join(f"{name} {count:,}" for name, count in counts[stage.name].items())
         print(f"  {stage.name:<10}{stage.tasks:>7,} tasks {stage.seconds:6.2f} s; {figures}")
@@ -156,6 +159,7 @@ def main() -> None:
     )
     parser.add_argument("--strike", type=float, help="the second at which more machines fail")
     parser.add_argument("--struck", type=int, default=1, help="how many")
+    parser.add_argument("--spells", type=float, default=0, help="the part of its time at half speed")
     parser.add_argument("--plain", action="store_true", help="with no bundles and no hops")
     options = parser.parse_args()
     gc.disable()  # a busy coordinator collects only young objects

@@ -18,7 +18,7 @@ FLEET = Fleet(make_nodes(140, per_box=2))
 PLAN = stages(partitions=560, mergers=100)
 
 
-def attempts_with(down):
+def attempts_with(down, size=0):
     def holders(partition):
         return [f"n{(partition // 4 + step) % 140}" for step in (0, 30, 62)]
 
@@ -28,8 +28,9 @@ def attempts_with(down):
     while not driver.finished:
         for each in [each for each in driver.step(0) if isinstance(each, Attempt)]:
             started.append(each)
-            driver.ended(each, Done(report=b""), 0)
+            driver.ended(each, Done(report=b"", size=size), 0)
     names = "leaf leaf.1 merge merge.1 root score score.1 score.2 score.end"
+    names = names.replace(" leaf.1", "").replace(" merge.1", "") if size else names
     assert " ".join(stage.name for stage in driver.trace) == names
     return started
 
@@ -40,6 +41,10 @@ def test_every_pull_is_from_a_machine_that_was_greeted(down):
     for each in attempts_with(down):
         crews = {crew for source in each.sources if not source.shared for crew in source.crews}
         assert crews - {each.node.crew} <= (set() if "score.1" in each.stage else greeted[each.node.crew])
+
+
+def test_large_outputs_cross_a_small_grid_only_once():
+    assert {pull.stage for each in attempts_with((), 5 << 20) for pull in each.task.pulls} > {"leaf", "merge"}
 
 
 def test_no_machine_regroups_twice():

@@ -71,4 +71,23 @@ def test_a_long_stage_makes_the_outputs_of_a_machine_that_stays_down_again(looks
     job.down.add("n3")
     started = [each for _ in range(looks) for each in job.step(1)]
     job.down.clear()
-    assert [each.task.index for each in started + job.step(1)] == again
+    assert [each.task.index for each in started + job.step(1) if not each.spare] == again
+
+
+def test_idle_boxes_take_over_the_mergers_that_wait_for_a_slow_one():
+    job = Job(stage("leaf", 1, True), stage("merge", 16), nodes=make_nodes(4, 1))
+    held = []
+    for _ in range(10):
+        started = job.step(0.06)
+        held += [each for each in started if each.node.box == "m1"]
+        job.end([each for each in started if each not in held])
+    assert (len(held), job.driver.trace[-1].done, job.retries()) == (2, 14, 0)
+
+
+def test_an_idle_holder_starts_a_task_that_was_sent_ahead_to_a_busy_one():
+    job = Job(stage("leaf", 2 * BOXES, True), nodes=make_nodes(BOXES, 1))
+    started = job.step()
+    job.end([each for each in started if each.node.name != "n3"])
+    (second,) = job.step(0.1)
+    assert (second.task.index, second.node.name, second.spare) == (BOXES + 3, "n5", True)
+    assert not job.step(0.1)

@@ -162,6 +162,8 @@ class Greet(msgspec.Struct, frozen=True, tag=True):
 class Done(msgspec.Struct, frozen=True, tag=True, kw_only=True, array_like=True, gc=False):
     report: bytes
     encoded: Bytes | None = None
+    size: int = 0
+    """Of its output, in bytes."""
     cached: bool = False
     cpu_seconds: float = 0.0
     """Also if it is cached: a driver that adopts the job must come to the same paces."""

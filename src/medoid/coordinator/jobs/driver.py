@@ -107,9 +107,8 @@ class Driver:
             next((n.crew for n in crew if world.is_up(n.name) and not world.is_ailing(n.name)), 0)
             for crew in self._fleet.crews
         )
-        return Hops(
-            ended, [node.crew if node else 0 for node in nodes], with_stand_ins(list(crews)), self._salt
-        )
+        held_by, size = [node.crew if node else 0 for node in nodes], self._stages[ended.name].output_bytes
+        return Hops(ended, held_by, with_stand_ins(list(crews)), self._salt, size)
 
     def close(self) -> None:
         """Leave only the trace, so that thousands of objects need not wait for the garbage collector."""
@@ -387,6 +386,9 @@ class Driver:
         since, reason = (None if self._wanted.count(State.RUNNING) else self._worst_trouble()) or (now, "")
         if now - since > STUCK_SECONDS:
             raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
+        if self._current.placement.is_levelled and not self._wanted.count(State.QUEUED):
+            for slot in self._queues.overtakers(self._wanted.slots(State.RUNNING), self._world.holders, now):
+                yield from self._back_up(slot, (), now)
         if not silent and not any(may_be_late(stage, now) for stage in self._stages.values()):
             return
         running = self._wanted.slots(State.RUNNING)

@@ -22,7 +22,8 @@ from medoid.protocol.grid import Grid
 T = TypeVar("T")
 _MANY_SLICES = 30_000
 _MOST_READERS = 8  # of the same rows. More would overload the few that hold them once they are regrouped
-_SECONDS, _SLICE_SECONDS = 0.01, 3e-4
+_MOST_CALLED = 256  # machines. Past that, first packets and handshakes cost far more than a call
+_SECONDS, _CALL_SECONDS, _SLICE_SECONDS, _BYTE_SECONDS = 0.01, 1.5e-3, 2e-4, 2.5e-8
 
 _Buckets = tuple[int, int]
 
@@ -40,8 +41,11 @@ def parts(items: Sequence[T], count: int) -> list[Sequence[T]]:
 class Hops:
     """From the outputs of a stage that has ended."""
 
-    def __init__(self, source: Stage, held_by: Sequence[int], crews: Sequence[int], salt: str) -> None:
-        """`held_by` has the crew of each output, and `crews` that in each place of the grid."""
+    def __init__(
+        self, source: Stage, held_by: Sequence[int], crews: Sequence[int], salt: str, size: int = 0
+    ) -> None:
+        """`held_by` has the crew of each output, `crews` that in each place, and `size` the bytes of all."""
+        self._size = size
         self._source, self._crews, self._grid = source, crews or [0], Grid(len(crews) or 1)
         self._hub = zlib.crc32(salt.encode())
         """The column in which this job's lone tasks run."""
@@ -141,6 +145,9 @@ class Hops:
             for a, b in ranges:
                 moved[a, b] = Pull(name, cells, (a - first, b - first)), column
 
+        if not self._pays(len(firsts), len(source.tasks), len(tasks)):
+            return None
+
         def redirected(task: Task) -> Task:
             pulls, near = list(task.pulls), task.near
             for place, pull in enumerate(pulls):
@@ -168,6 +175,8 @@ class Hops:
                 by_row[row_of[first]].append(pull)
         if (count := sum(map(len, by_row.values()))) < 3 * self._grid.height:
             return None
+        if not self._pays(1, count, len(by_row)):
+            return None
         name, tasks, moved = self._name(number), list[Task](), dict[Pull, Pull]()
         for index, (row, pulls) in enumerate(sorted(by_row.items())):
             memory = min(3 * task.memory * len(pulls) // count, task.memory)
@@ -178,6 +187,12 @@ class Hops:
                 moved[pull] = Pull(name, (index, index + 1), (bucket, bucket + 1), name=pull.name)
         task = replace(task, pulls=tuple(moved.get(pull, pull) for pull in task.pulls), near=self._column(0))
         return Hop(self._stage(number, tasks), replace(stage, tasks=(task,)))
+
+    def _pays(self, pullers: int, slices: int, cells: int) -> bool:
+        """Whether so many cells move the bytes sooner than the pullers could ask for so many slices each."""
+        machines = len(self._held)
+        asking = (machines * _CALL_SECONDS + slices * _SLICE_SECONDS) * max(pullers / machines, 1)
+        return machines > _MOST_CALLED or self._size * _BYTE_SECONDS / min(cells, machines) < asking
 
     @property
     def _is_spread(self) -> bool:

@@ -228,6 +228,13 @@ class Placement:
     def well(self, names: Sequence[str]) -> list[NodeInfo]:
         return [node for name in names if (node := self._nodes.get(name)) and self._is_well(node)]
 
+    def could_take(self, task: Task) -> list[NodeInfo]:
+        """A node of each crew that would do for a task that reads no partition."""
+        near = filter(None, map(self._by_crew.get, task.near))
+        crews = near if task.near else (self._crews[box][0] for box in self._preferred)
+        nodes = (crew[task.index % len(crew)] for crew in crews)
+        return [node for node in nodes if not node.draining and self._is_well(node)]
+
     def well_by_box(self, names: Sequence[str]) -> dict[str, NodeInfo]:
         """The first on each."""
         nodes: dict[str, NodeInfo] = {}

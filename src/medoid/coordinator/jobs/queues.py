@@ -5,11 +5,11 @@ import heapq
 import itertools
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache
 
 from medoid.coordinator.data.levelling import level
-from medoid.coordinator.jobs.state import Slot, State
+from medoid.coordinator.jobs.state import Slot, StageRun, State
 from medoid.protocol.nodes import NodeInfo
 
 _STEALING_DEPTH = 16  # of each queue's last tasks
@@ -58,7 +58,7 @@ class Queues:
                 del self._queues[box]
 
     def steal(self, holders: Holders, now: float) -> Iterator[Slot]:
-        """Give tasks to other holders of their partitions."""
+        """Give queued tasks to boxes that will get to them sooner."""
         moves: list[_Move] = []
         if now >= self._next_levelling:
             queued = sum(map(len, self._queues.values()))
@@ -79,19 +79,37 @@ class Queues:
         def is_idle(node: NodeInfo) -> bool:
             return node.box not in self._queues and self.in_flight[node.box] + taken[node.box] < node.cores
 
+        refused = set[Hashable]()
         for queue in self._queues.values():
-            refused = set[tuple[str, ...]]()
             for slot, node in _movable(itertools.islice(reversed(queue), _STEALING_DEPTH)):
-                if (names := tuple(holders(slot.task.partition or 0))) not in refused:
-                    if thief := next(filter(is_idle, slot.stage.placement.well(names)), None):
+                task, placement = slot.task, slot.stage.placement
+                names = None if task.partition is None else tuple(holders(task.partition))
+                if (names, task.near) not in refused:
+                    able = placement.could_take(task) if names is None else placement.well(names)
+                    if thief := next(filter(is_idle, able), None):
                         taken[thief.box] += 1
                         yield slot, node, thief
                     else:
-                        refused.add(names)
+                        refused.add((names, task.near))
+
+    def overtakers(self, running: Sequence[Slot], holders: Holders, now: float) -> Iterator[Slot]:
+        """Tasks that were sent ahead and still wait for a core, each with an idle holder as its node."""
+        sent, forecast = Counter[str](), cache(StageRun.forecast)
+        for slot in running:
+            sent[(own := slot.attempts[0].node).box] += 1
+            if sent[own.box] > own.cores and not slot.late_since and slot.task.partition is not None:
+                end = forecast(slot.stage, now)
+                for node in slot.stage.placement.well(holders(slot.task.partition)):
+                    pace = end(node, node.cores) - end(node, 0)
+                    if self.in_flight[node.box] < node.cores and pace < end(own, sent[own.box]):
+                        slot.node, slot.late_since = node, now
+                        yield slot
+                        break
 
     def _levelled(self, holders: Holders, now: float) -> Iterator[_Move]:
         """Among many boxes, a slow one's neighbours have room only if they pass their own tasks on."""
         queued = _movable(itertools.chain.from_iterable(self._queues.values()))
+        queued = [each for each in queued if each[0].task.partition is not None]
         if not (queued and (stage := queued[0][0].stage).placement.is_levelled):
             return
 
@@ -118,7 +136,7 @@ def _movable(entries: Iterable[tuple[Slot, NodeInfo]]) -> list[tuple[Slot, NodeI
             slot: node
             for slot, node in entries
             if slot.state is State.QUEUED and slot.node is node
-            if not slot.tries and slot.task.partition is not None
+            if not slot.tries
         }.items()
     )
 

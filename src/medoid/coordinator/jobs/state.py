@@ -14,6 +14,7 @@ from medoid.jobs.tasks import Pull, Task
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Bytes, Done, Source
 
+_RECENT = 2  # tasks, which show a box's pace now
 _TELLING = 0.1  # CPU seconds of a task
 
 
@@ -135,6 +136,7 @@ class StageRun:
     """Of the tasks that read a partition, by box."""
     last_answers: dict[str, float] = field(default_factory=dict)
     """When each box gave its own."""
+    output_bytes: int = 0
     wanted: int = 0
 
     @cached_property
@@ -163,7 +165,7 @@ class StageRun:
 
     def forecast(self, now: float) -> Callable[[NodeInfo, float], float]:
         """When a node's box would end so many tasks, counting those that run. A usual task takes 1."""
-        means = {box: sum(each) / len(each) for box, each in self.cpu_seconds.items()}
+        means = {box: statistics.fmean(each[-_RECENT:]) for box, each in self.cpu_seconds.items()}
         usual, before = statistics.median(means.values() or [0]), self.placement.paces
 
         def end(node: NodeInfo, tasks: float) -> float:
@@ -185,6 +187,7 @@ class StageRun:
     def record(self, slot: Slot, attempt: Attempt, done: Done, now: float) -> None:
         trace = self.trace
         trace.done += slot.task.count * (slot.report is None)
+        self.output_bytes += done.size * (slot.report is None)
         trace.cached += done.cached
         trace.cpu_seconds += 0 if done.cached else done.cpu_seconds
         trace.bytes_moved += done.bytes_moved

@@ -24,7 +24,7 @@ class Encoded:
     """The memory is an anonymous file: it cannot rot on a disk, and it ends with its last user."""
 
     def __init__(self, data: pa.Buffer, descriptor: tuple[int, int, str] | None = None) -> None:
-        self.data = data
+        self.data, self.size = data, len(data)
         self.report, self.cpu_seconds = b"", 0.0
         self._offsets: np.ndarray | None = None
         self._descriptor = descriptor

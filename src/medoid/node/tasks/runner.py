@@ -342,7 +342,8 @@ def _lost(lacking: list[Slice]) -> Lost:
 
 def _done(output: Kept, **figures: float) -> Done:
     encoded = Bytes(len(output.data), output.digest) if isinstance(output, Encoded) else None
-    return Done(report=output.report, encoded=encoded, cpu_seconds=output.cpu_seconds, **figures)  # type: ignore[arg-type]
+    figures |= {"size": output.size, "cpu_seconds": output.cpu_seconds}
+    return Done(report=output.report, encoded=encoded, **figures)  # type: ignore[arg-type]
 
 
 async def _unless_abandoned(work: asyncio.Task[int], turn: Turn) -> int:

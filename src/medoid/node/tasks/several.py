@@ -16,6 +16,7 @@ class Several:
     def __init__(self, parts: Sequence[Encoded | Spilled]) -> None:
         reports = [msgspec.msgpack.decode(part.report, type=list[bytes]) for part in parts]
         self.report, self.cpu_seconds = msgspec.msgpack.encode([each for of in reports for each in of]), 0.0
+        self.size = sum(part.size for part in parts)
         self._parts = list(zip(parts, map(len, reports), strict=True))
 
     def slice(self, buckets: tuple[int, int] | None, members: Members | None = None) -> pa.Table:

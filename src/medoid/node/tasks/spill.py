@@ -20,7 +20,7 @@ class Spilled:
 
     def __init__(self, output: Output, folder: Path) -> None:
         table = output.table
-        self.report, self.cpu_seconds = output.report, 0.0
+        self.report, self.cpu_seconds, self.size = output.report, 0.0, table.nbytes
         self._offsets = output.offsets
         self._rows = len(table)
         self._step = max(1, len(table) * _BLOCK_BYTES // max(table.nbytes, 1))
