@@ -66,7 +66,8 @@ def _verdicts(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
         pa.table([kept, np.ones(len(kept), bool), kept, np.ones(len(kept))], names),
         others.add_column(1, "kept", [np.zeros(len(others), bool)]).rename_columns(names),
     )
-    return Output(pa.concat_tables(tables).combine_chunks())
+    entries = pa.concat_tables(tables).combine_chunks()
+    return Output(entries, b"%d" % entries.nbytes)  # for the quota
 
 
 SCORE = Kind(_scoring, _run_task, sure_stages=needs.of_scoring, checkpoints={lookup.OUTPUT.stage})

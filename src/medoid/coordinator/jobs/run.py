@@ -47,7 +47,6 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 _CLOCK_LAG = 5.0  # seconds by which a coordinator's copy of the cluster's clock may trail
 _PICKS = "picks"  # among a job's files, while it saves
-_ENTRY_BYTES = 40
 _LONGEST_FAILURE = 1000  # characters in a job's record
 
 
@@ -200,10 +199,9 @@ class Run:
             rows=snapshot.rows,
             attachments=record.attachments | {"ids": len(picks)},
         )
-        size = _ENTRY_BYTES * outline_of(picks).points // len(job.rows)
         async with self._executor.execute(self._work(job, snapshot, lists, "-verdicts")) as execution:
             self._execution, self._obstacle = execution, None
-            await save(self._data, record, execution, lambda _: size)
+            await save(self._data, record, execution, lambda index: int(execution.driver.result(index)[2]))
 
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
         """Wait out a while in which the catalog or the files cannot be reached."""
