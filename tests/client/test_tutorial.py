@@ -10,27 +10,64 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import medoid
 from bench import check
 from tests.client.helpers import PROGRAM, write_parquet
 from tests.support.cluster import Cluster
+from tests.support.copies import unit
+from tests.support.stores import s3_server
 
 DOCS = Path(__file__).parents[2] / "docs"
 
 
-def test_the_tutorial(tmp_path):
-    script = "".join(re.findall(r"```sh\n(.*?)```", (DOCS / "tutorial.md").read_text(), re.DOTALL))
+def run_commands(text, tmp_path, before=""):
+    script = before + "".join(re.findall(r"```sh\n(.*?)```", text, re.DOTALL))
     (tmp_path / "docs").symlink_to(DOCS)
     with Cluster(tmp_path / ".medoid") as cluster:
         env = cluster.env | {"PATH": f"{PROGRAM.parent}{os.pathsep}{os.environ['PATH']}"}
         ran = subprocess.run(["bash", "-euc", script], cwd=tmp_path, env=env, capture_output=True, text=True)
     assert ran.returncode == 0, ran.stderr
+    return ran
 
+
+def sample():
     shards = sorted(DOCS.glob("sample/*/img_emb/*.npy"), key=lambda path: path.name)
     vectors = np.concatenate([np.load(path) for path in shards])
     rows = pd.concat(
         pd.read_parquet(DOCS / "sample" / month / "metadata") for month in ("january", "february")
     )
-    rows = rows.assign(row=range(len(rows))).set_index("key")
+    return vectors, rows.assign(row=range(len(rows))).set_index("key")
+
+
+def assert_curated(best, third):
+    """Both exports have what the same steps give in process, with NumPy in the place of `match`."""
+    vectors, rows = sample()
+    pool, ids = vectors[:6000], rows.index[:6000]
+    likeness = (unit(pool) @ unit(vectors[6000:]).T).max(1)
+    unique = medoid.dedup(pool, 0.95, ids=list(ids), attributes={"w": likeness}, where="w > 0 and w < 0.98")
+    points = medoid.Points(pool, list(ids), {"w": likeness, "kept": ids.isin(unique.ids)})
+    assert unique.kept < unique.points < 6000
+    assert set(best.id) == set(points.select(300, where="kept", weight="w").ids)
+    assert set(best.id) != set(points.select(300, where="kept").ids)
+    assert sorted(third.id) == sorted(points.downsample(0.3, where="kept").ids)
+    for each in best, third:
+        assert np.array_equal(np.stack(each.vector), vectors[rows.row[each.id]])
+        assert list(each.label) == list(rows.label[each.id])
+
+
+def test_the_tutorial_from_a_bucket_to_a_bucket(tmp_path, tmp_path_factory):
+    section = (DOCS / "tutorial.md").read_text().partition("## From a bucket")[2].partition("\n## ")[0]
+    with s3_server(tmp_path_factory.mktemp("s3")) as store:
+        store.put(str(DOCS / "sample"), "bucket/sample", recursive=True)
+        before = "medoid up\nSOURCE=s3://bucket/sample TARGET=s3://bucket/curated\n"
+        run_commands(section + "```sh\nmedoid transfers list --json > transfers.json\n```", tmp_path, before)
+        store.get("bucket/curated", str(tmp_path / "fetched"), recursive=True)
+    assert [each["state"] for each in json.loads((tmp_path / "transfers.json").read_text())] == ["done"] * 4
+    assert_curated(*(pd.read_parquet(tmp_path / "fetched" / name) for name in ("best", "third")))
+
+
+def test_the_tutorial(tmp_path):
+    ran, (vectors, rows) = run_commands((DOCS / "tutorial.md").read_text(), tmp_path), sample()
     eligible = rows[(rows.label != "bag") & rows.url.str.contains("train")]
     january, february = (
         pd.read_csv(tmp_path / f"{month}.csv", dtype=str) for month in ("january", "february")
@@ -52,9 +89,8 @@ def test_the_tutorial(tmp_path):
     assert both["value"] == value(eligible, picks.id)
     assert result["value"] > other
     assert set(pd.read_parquet(tmp_path / "assignments.parquet").id) == set(then.index)
-    balanced, leaky, aimed, clean = (
-        pd.read_csv(tmp_path / f"{x}.csv", dtype=str).id
-        for x in ("balanced", "leaky", "like-evaluation", "clean")
+    balanced, leaky, aimed = (
+        pd.read_csv(tmp_path / f"{x}.csv", dtype=str).id for x in ("balanced", "leaky", "like-evaluation")
     )
     assert rows.label[balanced].value_counts().tolist() == [10] * 10
     assert like == value(evaluation, aimed)
@@ -71,7 +107,7 @@ def test_the_tutorial(tmp_path):
     distinct = verdicts.id[verdicts.kept]
     assert near(training, distinct) == len(training) > len(distinct) + 300
     assert set(verdicts.id[~verdicts.kept]) == set(training) - set(distinct)
-    assert len({*clean} & {*distinct}) == 100 and (units[rows.row[clean]] @ units[6000:].T).max() < 0.98
+    assert_curated(*(pd.read_parquet(tmp_path / "curated" / name) for name in ("best", "third")))
     handed = np.load(tmp_path / "training.npz")
     assert np.array_equal(handed["x"], vectors[rows.row[picks.id]]) and list(handed["y"]) == list(picks.label)
     page = (tmp_path / "january.html").read_text()
@@ -87,7 +123,7 @@ def test_the_recipe_for_near_copies_drops_no_other_row_whatever_the_ids(tmp_path
     (recipe,) = re.findall(
         r"Drop near copies\s+```sh\n(.*?)```", (DOCS / "tutorial.md").read_text(), re.DOTALL
     )
-    recipe = re.sub(r"images@january.*TRAINING\"", "--from rows.parquet", recipe.partition(" --save-as")[0])
+    recipe = re.sub(r"images@january.*TRAINING\"", "--from rows.parquet", recipe)
     env = os.environ | {"PATH": f"{PROGRAM.parent}{os.pathsep}{os.environ['PATH']}"}
     subprocess.run(["bash", "-euc", recipe], cwd=tmp_path, env=env, check=True)
 
