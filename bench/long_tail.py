@@ -1,6 +1,7 @@
 """A classifier's accuracy when it is trained on each method's subset of long-tailed, real embeddings.
 
     python -m bench.long_tail
+    python -m bench.long_tail --keep 1 10 30 50     # percent, by `downsample`
 
 The pool is Fashion-MNIST's training split, embedded by ResNet-18, cut so that the classes fall from 6,000
 images to 60. Each trial shuffles which classes are rare. The test split stays balanced.
@@ -19,7 +20,7 @@ from sklearn.neighbors import KNeighborsClassifier
 import medoid
 from bench.generators import real
 from bench.generators.stream import unit
-from medoid.tree.apportion import quotas
+from medoid.tree.apportion import allotments
 
 TRAIN, DIM, IMBALANCE, TARGET = 60_000, 128, 100, 1000
 
@@ -35,7 +36,7 @@ def subsets(
 ) -> Iterator[tuple[str, np.ndarray]]:
     random, sizes = np.random.default_rng(seed), np.bincount(labels)
     classes = [np.flatnonzero(labels == label) for label in range(len(sizes))]
-    parts = {"stratified": quotas(k, sizes, sizes), "balanced": quotas(k, np.ones_like(sizes), sizes)}
+    parts = {"stratified": allotments(k, sizes, sizes), "balanced": allotments(k, np.ones_like(sizes), sizes)}
     yield "random", random.choice(len(vectors), k, replace=False)
     for name, counts in parts.items():
         drawn = [random.choice(rows, n, replace=False) for rows, n in zip(classes, counts, strict=True)]
@@ -56,9 +57,17 @@ def subsets(
     yield f"medoid `--represent` {len(target):,} unlabelled test images", np.array(result.ids)
 
 
+def shares(vectors: np.ndarray, percent: int, seed: int) -> Iterator[tuple[str, np.ndarray]]:
+    picks = np.array(medoid.downsample(vectors, f"{percent}%", seed=seed).ids)
+    yield "random", np.random.default_rng(seed).choice(len(vectors), len(picks), replace=False)
+    yield "`downsample`", picks
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("-k", type=int, nargs="+", default=[100, 500])
+    parser.add_argument("--keep", type=int, nargs="+")
+    parser.add_argument("--imbalance", type=float, default=IMBALANCE)
     parser.add_argument("--trials", type=int, default=5)
     options = parser.parse_args()
     vectors, labels = real.load("images512").astype(np.float32), real.image_labels()
@@ -69,14 +78,19 @@ def main() -> None:
 
     accuracy: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for trial in range(options.trials):
-        sizes = (TRAIN / 10 / IMBALANCE ** (np.random.default_rng(trial).permutation(10) / 9)).astype(int)
+        sizes = (TRAIN / 10 / options.imbalance ** (np.random.default_rng(trial).permutation(10) / 9)).astype(
+            int
+        )
         pool = np.concatenate([np.flatnonzero(labels[:TRAIN] == c)[:size] for c, size in enumerate(sizes)])
-        for k in options.k:
-            for method, picks in subsets(vectors[pool], labels[pool], target, k, trial):
+        for k in options.keep or options.k:
+            size, found = f"k = {k}", subsets(vectors[pool], labels[pool], target, k, trial)
+            if options.keep:
+                size, found = f"{k}%", shares(vectors[pool], k, trial)
+            for method, picks in found:
                 for name, classifier in classifiers.items():
                     classifier.fit(vectors[pool[picks]], labels[pool[picks]])
                     score = 100 * classifier.score(vectors[test], labels[test])
-                    accuracy[method][f"k = {k}, {name}"].append(score)
+                    accuracy[method][f"{size}, {name}"].append(score)
     columns = list(accuracy["random"])
     print(f"| accuracy, % | {' | '.join(columns)} |\n|{'---|' * (len(columns) + 1)}")
     for method, cells in accuracy.items():

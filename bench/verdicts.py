@@ -1,4 +1,4 @@
-"""`dedup`, `match` and annotations through each interface, and how their cost grows with the rows.
+"""`dedup`, `downsample`, `match` and annotations through each interface, and how their cost grows with the rows.
 
 python -m bench.verdicts 10000 1000000 --dim 64 --nodes 4
 python -m bench.verdicts 1000000 4000000 --growth          # in process
@@ -20,7 +20,7 @@ from bench.cluster import command, local_cluster
 from bench.corpus import Corpus
 from bench.generators.stream import unit
 
-THRESHOLD = 0.95
+THRESHOLD, KEEP = 0.95, "30%"
 
 
 def rows_of(count: int, dim: int) -> np.ndarray:
@@ -74,6 +74,11 @@ def interfaces(rows: np.ndarray, others: np.ndarray) -> None:
     timed("dedup, HTTP and JSON lines", partial(over_http, "dedup", threshold=THRESHOLD))
     check_cover(pq.read_table("out.parquet"), rows)
     assert pq.read_table("out.parquet").equals(pq.read_table("here.parquet"))
+    timed("downsample, in process", lambda: medoid.downsample(rows, KEEP).write("here.parquet"))
+    timed("downsample, Python", lambda: points.downsample(KEEP).to_arrow())
+    timed("downsample, command", partial(command, "downsample", name, "--keep", KEEP, "--out", "out.parquet"))
+    timed("downsample, HTTP and JSON lines", partial(over_http, "downsample", keep=KEEP))
+    assert pq.read_table("out.parquet").equals(pq.read_table("here.parquet"))
     timed("match, in process", lambda: medoid.match(rows, others, above=THRESHOLD).write("here.parquet"))
     timed("match, Python", lambda: points.match(others, above=THRESHOLD).to_arrow())
     options = "--against", "others.npy", "--above", THRESHOLD, "--out", "out.parquet"
@@ -99,7 +104,7 @@ def growth(rows: np.ndarray, others: np.ndarray) -> None:
     points = medoid.Points(rows)
     found = [points.dedup(THRESHOLD), points.match(others, above=THRESHOLD), points.match(others, top=1_000)]
     check_cover(found[0].to_arrow(), rows)
-    for each in found:
+    for each in *found, points.downsample(KEEP):
         stages = {stage.name: round(stage.cpu_seconds * 1e6 / len(rows), 2) for stage in each.trace}
         print(f"  {each}: {sum(stages.values()):.1f} CPU s a million rows {stages}", flush=True)
     print(f"  copies left: {found[0].copies_left_estimate} ± {found[0].copies_left_error}")
