@@ -1,4 +1,4 @@
-"""`dedup`, `downsample`, `match` and annotations through each interface, and how their cost grows with the rows.
+"""`dedup`, `downsample`, `match` and annotations through each interface, and how their cost grows.
 
 python -m bench.verdicts 10000 1000000 --dim 64 --nodes 4
 python -m bench.verdicts 1000000 4000000 --growth          # in process

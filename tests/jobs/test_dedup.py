@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import medoid
-from medoid.jobs.dedup import plan
+from medoid.jobs.dedup import borders, plan
 from medoid.jobs.regions import atlas, numbering
 from tests.support.copies import assert_covers, greedy_cover_size, unit, with_copies
 
@@ -17,6 +17,7 @@ ROWS = 4_000
 def small_regions(monkeypatch):
     monkeypatch.setattr(plan, "REGION_ROWS", 100)
     monkeypatch.setattr(numbering, "_RANGE_ROWS", 700)
+    monkeypatch.setattr(borders, "_ONE_REGION", 0)
 
 
 def pile(noise):
@@ -63,6 +64,25 @@ def test_a_threshold_that_reaches_across_many_regions_still_covers_every_row():
 def test_such_a_threshold_keeps_nearly_as_few_as_greedy():
     vectors, _ = with_copies(ROWS)
     assert medoid.dedup(vectors, 0.4).kept <= 1.2 * greedy_cover_size(vectors, 0.4)
+
+
+@pytest.mark.parametrize("prefer", [None, "score"])
+def test_one_region_takes_all_rows_if_it_can_and_borders_would_cost_much(prefer, monkeypatch):
+    def verdicts(vectors, threshold, room, partitions=1):
+        monkeypatch.setattr(borders, "_ONE_REGION", room)
+        points = medoid.Points(vectors, attributes={"score": -np.arange(ROWS)}, partitions=partitions)
+        return points.dedup(threshold, prefer=prefer).to_arrow()
+
+    noise = np.random.default_rng(0).standard_normal((ROWS, 12), np.float32)
+    apart = noise[np.arange(ROWS) % 200]
+    assert verdicts(apart, 0.99, 1e18).equals(verdicts(apart, 0.99, 0))
+    for vectors, threshold in (with_copies(ROWS)[0], 0.4), (noise, 0.75):
+        kept = assert_covers(table := verdicts(vectors, threshold, 1e18), vectors, threshold)
+        assert table.equals(verdicts(vectors, threshold, 1e18, 7))
+        if prefer:
+            assert (np.triu(unit(vectors[kept]) @ unit(vectors[kept]).T, 1) < threshold).all()
+        else:
+            assert len(kept) <= 1.2 * greedy_cover_size(vectors, threshold)
 
 
 def test_a_pile_does_not_travel(monkeypatch):

@@ -18,6 +18,8 @@ from medoid.jobs.tasks import Inputs, Job, Output, Task
 from medoid.kernels.codes import Space
 from medoid.rows.schema import VECTOR, to_matrix
 
+ALL_IN_ONE = b"one"
+"""Tells `route` to do without the map and the piles."""
 _PAIR_BYTES = 64
 _LARGE_REGION = 150_000
 
@@ -40,10 +42,13 @@ def draw_map(job: Job, task: Task, inputs: Inputs) -> Output:
 
 def route(job: Job, task: Task, inputs: Inputs) -> Output:
     parts, rows, threads = unpack(inputs.table("map")), own_rows(job, task, inputs), inputs.threads
-    if len(staying := piles.members(job, rows, parts["heads"], threads)[0]):
+    drawn = Atlas.of(parts)
+    if task.params == ALL_IN_ONE:
+        drawn = Atlas.of_one_region(job.schema.dim, 0)
+    elif len(staying := piles.members(job, rows, parts["heads"], threads)[0]):
         rows = rows.take(np.delete(np.arange(len(rows)), staying))
     lots = numbering.lots(job, rows[ROW].to_numpy())
-    sent, offsets = Atlas.of(parts).send(rows, lots, finder_of(job, threads).reach, threads)
+    sent, offsets = drawn.send(rows, lots, finder_of(job, threads).reach, threads)
     return Output(sent, offsets=offsets)
 
 

@@ -10,12 +10,14 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from medoid.jobs.dedup.borders import copies_of_probes
 from medoid.jobs.dedup.copies import Rows
 from medoid.jobs.dedup.covering import cover
 from medoid.jobs.dedup.offers import offers
 from medoid.jobs.dedup.options import RANK, finder_of, own_rows, prefers
 from medoid.jobs.parts import Parts, unpack
 from medoid.jobs.regions import numbering, sampling
+from medoid.jobs.regions.atlas import Atlas
 from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.sweep import Sweep, concatenate
 from medoid.jobs.tasks import Inputs, Job, Output, Task
@@ -52,7 +54,7 @@ def members(job: Job, rows: pa.Table, heads: pa.Table, threads: int) -> tuple[np
 
 def probe(job: Job, task: Task, inputs: Inputs) -> Output:
     """A bucket for each range, with the offers to its rows in piles; then one with its copies of probes."""
-    ranges, parts = msgspec.msgpack.decode(task.params), unpack(inputs.table("map"))
+    (ranges, counts), parts = msgspec.msgpack.decode(task.params), unpack(inputs.table("map"))
     rows, heads, probes = own_rows(job, task, inputs), parts["heads"], parts["probes"]
     _, own, itself = np.intersect1d(rows[ROW].to_numpy(), probes[ROW].to_numpy(), True, True)
     in_piles = members(job, rows, heads, inputs.threads)
@@ -74,7 +76,14 @@ def probe(job: Job, task: Task, inputs: Inputs) -> Output:
     table = pa.concat_tables(tables)
     bucket = numbering.range_of(job, table[ROW].to_numpy(), ranges)
     bucket[len(tables[0]) :] += ranges
-    return numbering.in_buckets(table, bucket, 2 * ranges)
+    report = None
+    if counts:
+        row, probe, _ = map(np.concatenate, zip(*(pairs for _, pairs in found[1:]), strict=True))
+        free = ~np.isin(row, in_piles[0])
+        copies = copies_of_probes(Atlas.of(parts), rows, probes, row[free], probe[free], inputs.threads)
+        near_heads = np.bincount(_copies(job, rows, heads, 2, inputs.threads)[0])
+        report = copies, np.bincount(near_heads, minlength=3).tolist()
+    return numbering.in_buckets(table, bucket, 2 * ranges, report)
 
 
 def _copies(job: Job, rows: pa.Table, others: pa.Table, count: int, threads: int) -> tuple[np.ndarray, ...]:

@@ -1,9 +1,9 @@
 """The stages of `dedup`.
 
 prepare   count, sample, piles, prefer, map
-round 1   route     each row goes to its regions, unless it is in a pile
-round 2   probe     the rows in piles are offered their heads
-          cover     each region offers its picks
+round 1   probe     the rows in piles are offered their heads
+          route     each other row goes to its regions
+round 2   cover     each region offers its picks
 round 3   choose    each row takes its best offer, and claims that row
           settle    the rows that are claimed are kept
 """
@@ -13,7 +13,7 @@ import math
 import msgspec
 
 from medoid.errors import Error
-from medoid.jobs.dedup import by_region, offers, piles
+from medoid.jobs.dedup import borders, by_region, offers, piles
 from medoid.jobs.dedup.options import Options, own_rows, prefers
 from medoid.jobs.kind import Kind
 from medoid.jobs.regions import atlas, numbering, sampling
@@ -74,7 +74,7 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
         return Task(index=index, pulls=pulls, params=_encode(ranges), memory=memory, seconds=5e-7 * rows)
 
     def choosing(index: int) -> Task:
-        sources = ("probe", partitions), ("cover", (0, len(loads)))
+        sources = [("probe", partitions)] * (not in_one) + [("cover", (0, len(loads)))]
         return of_range(index, *(Pull(*source, (index, index + 1), name="offers") for source in sources))
 
     def settling(index: int) -> Task:
@@ -85,11 +85,16 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
             Pull("probe", partitions, (ranges + index, ranges + index + 1), name="probed"),
         )
 
-    if "route" not in reports:
-        return routing(job, regions, loads)
+    has_choice = regions > 1 and borders.may_do_without(job, points)
     if "probe" not in reports:
-        scan = msgspec.structs.replace(with_map(job, regions), params=_encode(ranges))
-        return on_shares(job, "probe", 2, scan, 4, seconds_for(job, piles.PROBES))
+        scan = msgspec.structs.replace(with_map(job, regions), params=_encode((ranges, has_choice)))
+        return on_shares(job, "probe", 1, scan, 4, seconds_for(job, piles.PROBES))
+    if in_one := has_choice and borders.cost_too_much(
+        reports["probe"], points, numbering.total(reports["piles"])
+    ):
+        regions, loads = 1, [points]
+    if "route" not in reports:
+        return routing(job, regions, loads, by_region.ALL_IN_ONE * in_one)
     if "cover" not in reports:
         task = Task(index=0, params=_encode(ranges))
         tasks = of_regions(job, task, loads, by_region.memory_for, points // regions)

@@ -49,6 +49,14 @@ class Atlas:
         regions, task, loads = parts["regions"], parts["shards"]["task"].to_numpy(), parts["tasks"]["load"]
         return Atlas(to_matrix(regions[VECTOR]), regions["shards"].to_numpy(), task, loads.to_numpy())
 
+    @staticmethod
+    def of_one_region(dim: int, points: int) -> "Atlas":
+        return Atlas(np.ones((1, dim), np.float32), *np.array([[1], [0], [points]]))
+
+    def homes(self, rows: pa.Table, threads: int) -> np.ndarray:
+        _, region, is_visit = _destinations(to_matrix(rows[VECTOR]), self.centres, 0, threads)
+        return region[~is_visit]
+
     def send(
         self, rows: pa.Table, lots: np.ndarray, reach: float, threads: int, labels: np.ndarray | None = None
     ) -> tuple[pa.Table, np.ndarray]:
@@ -73,7 +81,7 @@ def draw(sample: np.ndarray, regions: int, points: float, reach: float, threads:
     # Rows that placed the centres lie nearer to them than others do, so the loads are measured on others.
     trial, fitted = np.split(sample, [len(sample) // 3])
     if regions < 2 or not len(trial):
-        return Atlas(np.ones((1, sample.shape[1]), np.float32), *np.array([[1], [0], [math.ceil(points)]]))
+        return Atlas.of_one_region(sample.shape[1], math.ceil(points))
     centres = _fit(fitted, regions, threads)
     centres = centres[_by_halves(Space.around(centres, True).encode(centres), 4 + len(centres) // 8_192)]
     _, region, _ = _destinations(trial, centres, reach, threads)

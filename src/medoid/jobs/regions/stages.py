@@ -44,10 +44,12 @@ def with_map(job: Job, regions: int) -> Task:
     return Task(index=0, pulls=(MAP,), memory=16 * job.schema.dim * (regions + _OTHERS_IN_MAP))
 
 
-def routing(job: Job, regions: int, loads: list[int]) -> Stage:
+def routing(job: Job, regions: int, loads: list[int], params: bytes = b"") -> Stage:
     joins = in_small_pieces(share_bytes(job, sum(loads)), len(job.rows), len(loads))
     copies, seconds = 4 + 2 * atlas.VISITS, seconds_for(job, regions)
-    return sampling.on_shares(job, "route", 1, with_map(job, regions), copies, seconds, joins)
+    return sampling.on_shares(
+        job, "route", 1, replace(with_map(job, regions), params=params), copies, seconds, joins
+    )
 
 
 def of_regions(
