@@ -1,6 +1,6 @@
 """Core-sets as a table with a row for each bucket. A merger joins a thousand such rows in a few copies."""
 
-from functools import cache
+from functools import cache, cached_property
 
 import msgspec
 import numpy as np
@@ -82,9 +82,17 @@ class Packer:
         self, picks: np.ndarray | None, weight: np.ndarray | None = None, has_sample: bool = False
     ) -> pa.Table:
         """None is all the candidates. With a `weight` for each, they are demand too."""
+        if picks is not None and not (len(picks) or has_sample):
+            return self._empty
         rows = np.arange(len(self._roles) * has_sample)
         count = len(self._candidates if picks is None else picks)
         return self._table(picks, np.array([count]), rows, self._roles[rows], np.array([len(rows)]), weight)
+
+    @cached_property
+    def _empty(self) -> pa.Table:
+        """Most of a leaf's buckets are, and making each anew was a tenth of a small leaf's time."""
+        none, zero = np.empty(0, np.int64), np.zeros(1, np.int64)
+        return self._table(none, zero, none, none, zero, None)
 
     def _table(
         self,
@@ -177,7 +185,9 @@ def sample_in(table: pa.Table, space: Space, dim: int, numbering: Numbering | No
     sample = Sample.join(
         [_sample(part, kind, space, dim, numbering) for part, kind in zip(parts, kinds, strict=True)]
     )
-    return sample[_order(sample.rows["number"], sample.rows["role"])] if numbering and kinds[1:] else sample
+    return (
+        sample[first_roles(sample.rows["number"], sample.rows["role"])] if numbering and kinds[1:] else sample
+    )
 
 
 def _record_type(value_bytes: int) -> np.dtype:
@@ -195,7 +205,7 @@ def _sample(table: pa.Table, bits: int, space: Space, dim: int, numbering: Numbe
     unit, number = np.repeat(table["unit"].to_numpy(), counts), records["number"].copy()
     if numbering and ((number := numbering(number))[1:] <= number[:-1]).any():
         # Now, while the rows are still packed.
-        order = _order(number, records["opening"] >> _ROLE_SHIFT)
+        order = first_roles(number, records["opening"] >> _ROLE_SHIFT)
         records, unit, number = records.take(order), unit[order], number[order]
     rows = np.empty(len(records), ROW)
     rows["number"], rows["role"] = number, records["opening"] >> _ROLE_SHIFT
@@ -206,8 +216,8 @@ def _sample(table: pa.Table, bits: int, space: Space, dim: int, numbering: Numbe
     return Sample(Codes(values, records["scale"].copy(), records["norm"].copy()), space, rows)
 
 
-def _order(number: np.ndarray, role: np.ndarray) -> np.ndarray:
-    """One plain sort of 64-bit keys, which is several times faster than a stable one."""
+def first_roles(number: np.ndarray, role: np.ndarray) -> np.ndarray:
+    """Each number once and in order, not as a visitor if it has another role. A stable sort is far slower."""
     keys = number.astype(np.uint64) << 31 | (role == Role.VISITOR).astype(np.uint64) << 30
     keys = np.sort(keys | np.arange(len(number), dtype=np.uint64)).view(np.int64)
     return keys[np.diff(keys >> 31, prepend=-1) != 0] & (1 << 30) - 1
