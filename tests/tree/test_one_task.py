@@ -1,5 +1,6 @@
 """Work that more machines should share, and that one task does. Each open case has a twin that holds."""
 
+from collections import defaultdict
 from unittest import mock
 
 import numpy as np
@@ -8,8 +9,8 @@ import pytest
 
 import medoid
 from bench.generators.stream import unit
-from medoid.jobs import idle_picks
-from medoid.jobs.select import leaves, route
+from medoid.jobs import idle_picks, plan
+from medoid.jobs.select import folded, leaves, route, stored
 from medoid.jobs.select.common import problem_of, sizes_of
 from medoid.jobs.tasks import Inputs
 from medoid.tree import idle
@@ -165,3 +166,57 @@ def test_leaves_that_wrongly_made_no_core_set_run_again_for_the_same_subset(pile
     monkeypatch.setattr(Sizes, "bare", 2500)
     result = piles.select(10, merge_capacity=3000)
     assert leaves.FULL in [stage.name for stage in result.trace] and result.ids == usual.ids
+
+
+@pytest.fixture
+def held(monkeypatch):
+    """The bytes of each stage's outputs."""
+    usual, sizes = plan.run_task, defaultdict(list)
+
+    def run_task(job, stage, task, inputs):
+        sizes[stage].append((output := usual(job, stage, task, inputs)).table.nbytes)
+        return output
+
+    monkeypatch.setattr(plan, "run_task", run_task)
+    return sizes
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"exclude": range(5, 20_000, 7), "given": [3], "weight": "w", "where": "w < 3"},
+        {"min_gain": 1, "avoid": "id = 4", "avoid_threshold": 0.9},
+        {"balance": "half"},
+        {"candidates": "w < 3"},
+    ],
+    ids=str,
+)
+def test_large_leaves_copy_no_rows_and_the_root_reads_the_same_from_storage(held, options):
+    row = np.arange(20_000)
+    vectors, attributes = (
+        normal(0, 210)[np.maximum(row % 10, 209 - row)],
+        {"w": 1.0 + row % 3, "half": row % 2},
+    )
+    points, results = medoid.Points(vectors, attributes=attributes, partitions=8, threads=2), []
+    with (
+        tuned(TUNING, rows=(2000, 2000), small_rows=2000, least_candidates=256, candidates_per_pick=(4, 4)),
+        tuned(TUNING, kept_numbers=64 * 1000, kept_per_pick=2),
+    ):
+        for spares in (lambda *_: False), stored.spares:
+            held.clear()
+            with mock.patch.object(stored, "spares", spares):
+                ids = points.select(300, merge_capacity=3000, **COVERAGE, **options).ids
+            results.append((ids, sum(held["leaf"] + held["target"])))
+    (copied, before), (read, after) = results
+    assert read == copied and before - after > 0.5 * vectors.nbytes
+
+
+def test_a_root_that_runs_the_mergers_may_pull_for_several_at_once(piles, monkeypatch):
+    usual = piles.select(300, min_gain=5, merge_capacity=3000)
+    monkeypatch.setattr(folded, "_MANY_SLICES", 0)
+    monkeypatch.setattr(folded, "_SPAN_BYTES", 3_000_000)
+    monkeypatch.setattr(folded, "_pulls", pulling := mock.Mock(wraps=folded._pulls))
+    assert piles.select(300, min_gain=5, merge_capacity=3000).ids == usual.ids
+    totals, mergers, spans = pulling.call_args.args
+    assert len(spans) > 1 and len(pulling(totals, mergers, spans)) < len(pulling(totals, mergers, []))

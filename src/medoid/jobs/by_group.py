@@ -36,6 +36,7 @@ from medoid.jobs.census import Group
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.request import has_target
 from medoid.jobs.score import Round
+from medoid.jobs.select import stored
 from medoid.jobs.select.common import (
     Scan,
     costs_of,
@@ -56,7 +57,7 @@ from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR, to_matrix
 from medoid.tree import few, idle, kept, relisting, root, target, unsent, wire
-from medoid.tree.coreset import Candidates
+from medoid.tree.coreset import NO_TWIN, Candidates
 from medoid.tree.costs import TASK_MEMORY
 from medoid.tree.finalists import ranked
 from medoid.tree.leaf import coreset
@@ -73,6 +74,8 @@ class _Sent(Scan, frozen=True):
     rows: list[int]
     is_unsearched: list[bool]
     """Whether it leaves that task a search for hubs."""
+    is_stored: list[bool]
+    """And whether it leaves rows in storage that the task may need."""
 
 
 def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
@@ -98,12 +101,12 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     frame = ("frame",) if found.large and not has_target(job.request) else ()
     if "leaf" not in reports:
         needs = (costs.leaf(n, found.picks) if found.large else costs.sending(n) for n in job.rows)
-        tasks = on_partitions(job, needs, (census.output(reports),), len(found.seconds), frame)
+        tasks = on_partitions(job, needs, (census.output(reports),), len(found.seconds), frame, filtered=True)
         reason = (
             f"{found.served:,} of {found.groups:,} groups get picks; each leaf sends a core-set of "
             f"{len(found.large):,} of them, and its rows of the others"
         )
-        return Stage(name="leaf", round=2, tasks=tasks, reason=reason)
+        return Stage(name="leaf", round=2, tasks=tasks, reason=reason, joins=True)
 
     sent = scans(job, reports["leaf"], _Sent)
     picks, rows = (
@@ -131,7 +134,8 @@ def next_stage(job: Job, reports: Reports) -> Stage:
             # `_pieces_of` holds one source while it pulls the next.
             cost = idle_picks.cost(job, cost, rows[index] + sum(sizes), 2 * max(largest, default=0))
         pulls_in_all = (*pulls, *later, *given_pulls(job))
-        return Task(index=index, pulls=pulls_in_all, attachments=frame, memory=cost[0], seconds=cost[1])
+        own = Task(index=index, pulls=pulls_in_all, attachments=frame, memory=cost[0], seconds=cost[1])
+        return stored.borrowing(job, own) if any(each.is_stored[index] for each in sent) else own
 
     tasks = tuple(map(task, range(len(picks))))
     if found.large and max(each.memory for each in tasks) > TASK_MEMORY:
@@ -153,25 +157,30 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     return {"leaf": _leaf, "root": _root}[stage_name](job, task, inputs)
 
 
-def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
-    share, groups = inputs.share, inputs.table("groups")
-    assert share is not None and task.partition is not None
-    tasks, is_open = msgspec.msgpack.decode(task.params, type=int), ~eligible.given(inputs)
+def _numbered(job: Job, inputs: Inputs) -> pa.Table:
+    """The share, with each row's weight and the number of its group."""
+    share, groups, is_open = inputs.share, inputs.table("groups"), ~eligible.given(inputs)
+    assert share is not None
     counted, weight = eligible.counted(job, inputs) & is_open, np.zeros(len(share))
     weights = eligible.weights(job, share, counted)
     weight[counted] = 1 if weights is None else weights
     allowed = eligible.allowed(job, inputs) & is_open
     number = np.where(counted | allowed, strata.numbers(share, groups[GROUP]), len(groups))
     allowed[allowed.copy()] = avoid.screen(job, inputs, allowed).is_open
-    rows = pa.table(
+    return pa.table(
         {ID: share[ID], VECTOR: share[VECTOR], "number": number, "weight": weight, "allowed": allowed}
     )
 
+
+def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
+    assert task.partition is not None
+    rows, groups, tasks = _numbered(job, inputs), inputs.table("groups"), msgspec.msgpack.decode(task.params)
+    number, weight = rows["number"].to_numpy(), rows["weight"].to_numpy()
     is_whole = groups["is_whole"].to_numpy()
     task_of = np.append(np.where(is_whole, groups["task"].to_numpy(), tasks), tasks)
     buckets: list[Parts] = [{_WHOLE: rows.take(own)} for own in strata.members(task_of[number], tasks)]
     picks = [len(bucket[_WHOLE]) for bucket in buckets]
-    demand, is_unsearched = picks.copy(), [False] * tasks
+    demand, is_unsearched, is_stored = picks.copy(), [False] * tasks, [False] * tasks
     for place, group, problem in _groups(job, inputs, groups, np.flatnonzero(~is_whole)):
         own = np.flatnonzero(number == place)
         if has_target(job.request):
@@ -183,7 +192,7 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
             continue
         budget = group.sizes(job).budget()
         assert budget is not None
-        candidates, own_weight = Candidates.of(rows.take(own)), None if weights is None else weight[own]
+        candidates, own_weight = Candidates.of(rows.take(own)), weight[own] if job.request.weight else None
         leaf = (
             frame_of(job, inputs),
             task.partition,
@@ -198,10 +207,10 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         held = np.arange(len(own) * (reads_all or idle_picks.needs_rows(job)))
         times = np.ones(len(held))
         if len(held) and not reads_all:
-            held, times = kept.sample(problem, core.opening, leaf[-1], job.schema.dim, len(job.rows)) or (
-                held,
-                times,
-            )
+            if drawn_rows := kept.sample(problem, core.opening, leaf[-1], job.schema.dim, len(job.rows)):
+                held, times = drawn_rows
+            elif stored.spares(job, task.partition, len(own)):
+                held, times, is_stored[group.task] = held[:0], times[:0], True
         later = rows.take(own[held]).append_column("twin", [core.twins[held]])
         buckets.append(
             {
@@ -223,11 +232,14 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
             buckets[group.task][f"{place}.heavy"] = as_table(drawn)
             buckets[group.task][f"{place}.stake"] = pa.table({"heavy": [in_few], "left": [left]})
             demand[group.task] += len(heavy)
-    table = pa.table(
+    report = _Sent(task.partition, inputs.scanned, picks, demand, is_unsearched, is_stored)
+    return Output(_as_table(buckets), msgspec.msgpack.encode(report), np.arange(len(buckets) + 1))
+
+
+def _as_table(buckets: list[Parts]) -> pa.Table:
+    return pa.table(
         {"parts": pa.array((encode_table(pack(b)).to_pybytes() for b in buckets), pa.large_binary())}
     )
-    report = _Sent(task.partition, len(share), picks, demand, is_unsearched)
-    return Output(table, msgspec.msgpack.encode(report), np.arange(len(buckets) + 1))
 
 
 def _root(job: Job, task: Task, inputs: Inputs) -> Output:
@@ -268,7 +280,17 @@ def _pieces_of(job: Job, inputs: Inputs, place: int) -> Iterator[pa.Table]:
     groups = inputs.table("groups")
     task, is_whole = groups["task"].to_numpy(), groups["is_whole"].to_numpy()
     earlier = int(((task == task[place]) & ~is_whole)[:place].sum())
-    for piece in pieces(job, inputs.pulls("large")[earlier], groups["largest"][place].as_py()):
+
+    def is_empty(table: pa.Table) -> bool:
+        return not len(_buckets_in(table)[0][_WHOLE])
+
+    def all_rows(job: Job, inputs: Inputs) -> pa.Table:
+        rows = (rows := _numbered(job, inputs)).filter(rows["number"].to_numpy() == place)
+        return _as_table([{_WHOLE: rows.append_column("twin", [np.full(len(rows), NO_TWIN, np.uint32)])}])
+
+    pull = inputs.pulls("large")[earlier]
+    pull = stored.Rows(job, inputs, pull, is_empty, all_rows) if inputs.shares else pull
+    for piece in pieces(job, pull, groups["largest"][place].as_py()):
         yield pa.concat_tables(bucket[_WHOLE] for bucket in _buckets_in(piece))
 
 

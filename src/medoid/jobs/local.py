@@ -68,6 +68,7 @@ def run(
             attachments={name: tables[name] for name in task.attachments},
             threads=_threads_for(task.index, len(stage.tasks), *sharing),
             once=once,
+            shares=shares if task.borrows else None,
         )
         output = plan.run_task(job, stage.name, task, inputs)
         on_task()

@@ -47,15 +47,16 @@ def picks(
     tried = target.trial(problem, demand, stand_ins, np.zeros(len(demand), bool))
     evidence = problem.pooled(*tried)
     shared = demand.take(*demand.draw(problem, sizes.shared(evidence.rows(GREEDY.rows_per_hub)), 7))
-    kept: list[pa.Table] = []
+    kept, unserved = list[pa.Table](), target.Unserved(shared, stand_ins)
     for rows in chain([first], offered):
         screen = avoid.screen_of(job, inputs, rows.vectors.__getitem__, np.ones(len(rows), bool))
         count, leaves = -(-sizes.pool * len(rows) // group.candidates), -(-group.candidates // len(rows))
         # Pieces are few beside leaves, and the root has no room to make up for a rough search of each.
         wanted = count, leaves, evidence, screen, GREEDY.least_pairs / 4
-        found = target.leaf_picks(problem, rows.vectors, shared, stand_ins, *wanted)
+        found = target.leaf_picks(problem, rows.vectors, unserved, *wanted)
         found = np.union1d(found, screen.passing(np.arange(len(stand_ins) * (rows is first))))
         kept.append(rows[found].to_table())
+    del unserved
     inputs.require(root_memory(job, sum(map(len, kept)), len(demand)))  # hubs come on top of the pool
     sets, evidence = target.choose(problem, pool := Candidates.of(pa.concat_tables(kept)), demand)
     if len(shared) < len(demand) or (has_target(job.request) and group.weighty > sizes.room):

@@ -97,6 +97,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     """Its share may lack the rows that fail the request's `where` and are in none of its lists of IDs."""
     head: int | None = None
     """Its share may lack all but so many first rows. Not for a stage that `joins` or `adds`."""
+    borrows: bool = False
+    """It has no partition, but may read any through `Inputs.shares`."""
     # No plan sets the rest: see `bundles`.
     count: int = 1
     """It stands for so many tasks, from its index and its partition on."""
@@ -165,6 +167,8 @@ class Inputs:
     """The rows that the share of a `filtered` task lacks."""
     all_pass: bool = False
     """No row that fails `where` is left in it."""
+    shares: Callable[[int], pa.Table] | None = None
+    """For a task that `borrows`."""
 
     @property
     def scanned(self) -> int:

@@ -1,6 +1,6 @@
 """Which rows a leaf keeps for its root to read, under `coverage` or a least gain: see `idle` and `relisting`.
 
-In a large job that is a sample, whose size follows k. All are kept only if k picks may cover nearly all
+In a large job that is a sample, whose size follows k. All are needed only if k picks may cover nearly all
 rows, since the root must then find the last few. journal/kept-rows.md has the designs.
 """
 
@@ -23,21 +23,35 @@ _TRIAL_ERROR = 0.05
 
 
 def sample(
-    problem: Problem, rows: Demand, screen: Screen, dim: int, leaves: int
+    problem: Problem, rows: Demand, screen: Screen, dim: int, leaves: int, has_target: bool = False
 ) -> tuple[np.ndarray, np.ndarray] | None:
     """Of one of so many leaves, with how many rows each stands for. None if it must keep all."""
-    count = -(-max(TUNING.kept_numbers // max(dim, 64), TUNING.kept_per_pick * problem.k) // leaves)
-    if len(rows) <= TUNING.least_saving * count:
+    if not is_large(len(rows), problem.k, dim, leaves):
         return None
+    count = _sample_size(problem.k, dim, leaves)
     drawn, times = rows.urn.draw(count, problem.salt(11))
     # A share with little at stake knows too little of the others.
     if len(drawn) == rows.urn.count:
         return None
+    idlers = np.flatnonzero(screen.is_open & (rows.at_stake == 0))[: count * has_target]
+    if len(idlers) and not problem.objective.smooth:  # any may be the one candidate that covers a row
+        return None
     shows_all_that_stay = problem.least_gain >= _SEEN * rows.left * rows.unit / count
     if not (problem.objective.smooth or shows_all_that_stay or _outnumber_picks(problem, rows, screen)):
         return None
-    more = np.setdiff1d(_for_shorter_lists(problem, rows, count // 8 + 1, leaves), drawn)
+    more = np.setdiff1d(
+        np.append(_for_shorter_lists(problem, rows, screen, count // 8 + 1, leaves), idlers), drawn
+    )
     return np.append(drawn, more), np.append(times, np.zeros(len(more)))
+
+
+def is_large(rows: int, k: int, dim: int, leaves: int) -> bool:
+    """Whether one of so many leaves has too many to keep them all."""
+    return rows > TUNING.least_saving * _sample_size(k, dim, leaves)
+
+
+def _sample_size(k: int, dim: int, leaves: int) -> int:
+    return -(-max(TUNING.kept_numbers // max(dim, 64), TUNING.kept_per_pick * k) // leaves)
 
 
 def _outnumber_picks(problem: Problem, rows: Demand, screen: Screen) -> bool:
@@ -54,10 +68,14 @@ def _outnumber_picks(problem: Problem, rows: Demand, screen: Screen) -> bool:
     return alone > 2 * problem.k / (math.e * rows.effective_rows) + _TRIAL_ERROR
 
 
-def _for_shorter_lists(problem: Problem, rows: Demand, most: int, leaves: int) -> np.ndarray:
+def _for_shorter_lists(problem: Problem, rows: Demand, screen: Screen, most: int, leaves: int) -> np.ndarray:
     """The best picks of a short list may be no use in a long one, and too few to be drawn."""
-    found, k, demand = [np.empty(0, np.int64)], problem.k, rows.paired(1 / leaves)
-    while problem.least_gain and k > _SHORTER // 4:
+    found, k, own = [np.empty(0, np.int64)], problem.k, np.flatnonzero(screen.is_open)
+    if not problem.least_gain or not len(own):
+        return found[0]
+    codes = rows.codes if len(own) == len(rows) else rows.codes[own]
+    demand = rows.paired(1 / leaves).among(own, len(rows))
+    while k > _SHORTER // 4:
         k = -(-k // _SHORTER)
-        found.append(leaf_picks(replace(problem, k=k), rows.codes, demand, min(4 * k + 64, most), leaves)[0])
-    return np.concatenate(found)
+        found.append(leaf_picks(replace(problem, k=k), codes, demand, min(4 * k + 64, most), leaves)[0])
+    return own[np.concatenate(found)]

@@ -27,6 +27,7 @@ from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 _STAND_IN_COPIES = 32  # stand-ins hide their own clusters, so the leaves send this many leaves' worth of them
+_MOSTLY = 0.95  # of the rows: if so many may be picked, the others are only screened out afterwards
 _LEAST_CUT = 50_000  # rows
 
 
@@ -90,8 +91,12 @@ def coreset(
 
     # A share that is sent whole still needs a good set, to tell what one is worth.
     count = budget.picks if budget.picks < size else size // 4 + 1
-    picks, finalist, sites = leaf_picks(problem, rough, replace(demand, codes=rough), count, budget.leaves)
-    screen = screen or Screen.of(np.ones(size, bool))
+    screen, searched = screen or Screen.of(np.ones(size, bool)), replace(demand, codes=rough)
+    if 0 < len(own := np.flatnonzero(screen.is_open)) < _MOSTLY * size:
+        lists = leaf_picks(problem, rough[own], searched.among(own, size), count, budget.leaves)
+        picks, finalist, sites = (own[each] for each in lists)
+    else:
+        picks, finalist, sites = leaf_picks(problem, rough, searched, count, budget.leaves)
     picks, finalist, sites = screen.mended(rough, threads, picks, usual := finalist, sites)
     # A share that sends every row that passes hides no hub, however little those earn.
     tried = finalist if len(picks) == count else usual

@@ -153,11 +153,13 @@ def _from_pieces(
     del parts
     evidence = short.pooled(*target.trial(short, rows, stand_ins, np.zeros(len(rows), bool)))
     kept = [first[np.arange(short.k * (share < 1))].to_table()]
+    unserved = target.Unserved(rows, stand_ins)
     for piece in filter(len, pieces()):
         vectors = piece.points.vectors
         screen = Screen.checking(vectors.__getitem__, piece.allowed.copy(), whole.passes)
         wanted = math.ceil(share * len(piece)), -(-size // len(piece)), evidence, screen
-        kept.append(piece.points[target.leaf_picks(short, vectors, rows, stand_ins, *wanted)].to_table())
+        kept.append(piece.points[target.leaf_picks(short, vectors, unserved, *wanted)].to_table())
+    del unserved
     return _relisted(problem, first, count, _distinct(Candidates.of(pa.concat_tables(kept))), rows, whole)
 
 
@@ -186,7 +188,7 @@ def _length(problem: Problem, gains: np.ndarray) -> int:
 
 
 def _length_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int) -> int:
-    """The same, from as few of so many rows as show that the list is good."""
+    """The same, from as few of so many rows as show that the list is good, or about how many picks stay."""
     gains, seen, is_dear = np.zeros(len(picks)), 0, len(picks) * size > _CHEAP_PAIRS
     for piece in pieces():
         gains += _gains(problem, picks, Target(piece.points.vectors, piece.weight))
@@ -199,6 +201,8 @@ def _length_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int)
                 gains
             ):
                 return 0
+            if (gains * (size / seen) >= problem.least_gain).sum() * 2 * _ROWS_PER_STAY <= seen:
+                return _length(problem, gains * (size / seen))
     return _length(problem, gains)
 
 

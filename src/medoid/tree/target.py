@@ -3,6 +3,7 @@
 So every leaf runs greedy for one shared sample of that demand.
 """
 
+import threading
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -14,7 +15,7 @@ from medoid.greedy.greedy import earned, greedy, is_small
 from medoid.greedy.shortlist import possible_hubs
 from medoid.greedy.urn import Urn
 from medoid.kernels import search
-from medoid.kernels.codes import Space, spread
+from medoid.kernels.codes import Space, spread, total
 from medoid.kernels.objectives import FAINT, Rbf
 from medoid.kernels.resolution import TRIAL_ROWS
 from medoid.tree import leaf, root
@@ -26,6 +27,7 @@ from medoid.tree.tuning import TUNING
 
 _FLOAT_WORK = 1 << 31  # pairs times dimensions
 _STAND_IN_PAIRS = 4096  # for each row
+_STRAY_ROWS, _FAR, _MOST_STRAYS, _FURTHER = 4096, np.float32(1.5), 0.025, 1.04
 _LOG_2, _TOO_LIGHT = 0.693, 4
 
 
@@ -42,9 +44,14 @@ class Target:
     def opening(self, problem: Problem, sites: int) -> tuple[Demand, Space]:
         """For a search of so many sites. Centred on the target, since only candidates near it matter."""
         space = Space(problem.objective.unit, None)
-        if self.vectors.size * (sites + (0 if problem.given is None else len(problem.given))) > _FLOAT_WORK:
+        if self.is_dear(problem, sites):
             space = Space.around(spread(self.vectors, TRIAL_ROWS), space.unit)
         return problem.fitted_opening(self.vectors, self.weight, space)
+
+    def is_dear(self, problem: Problem, sites: int) -> bool:
+        return (
+            self.vectors.size * (sites + (0 if problem.given is None else len(problem.given))) > _FLOAT_WORK
+        )
 
     def draw(self, problem: Problem, count: int, purpose: int) -> tuple[np.ndarray, np.ndarray]:
         """About `count` rows, or all, and how many rows each stands for."""
@@ -71,29 +78,68 @@ def trial(
     return left, left * share, left * opening.mean_score
 
 
+def lies_among(problem: Problem, vectors: np.ndarray, weight: np.ndarray, candidates: np.ndarray) -> bool:
+    """Whether the demand has candidates about as near as its own rows, so that regions bring them together.
+
+    A few rows may have none. So the first candidates must also earn too much for those rows to hide hubs.
+    """
+    rows, threads = Target(vectors, weight).opening(problem, len(vectors))[0], problem.threads
+    tried, times = rows.urn.draw(min(_STRAY_ROWS, rows.urn.count // 4 + 1), problem.salt(4))
+    others = np.setdiff1d(rows.urn.draw(2 * _STRAY_ROWS, problem.salt(5))[0], tried)
+    trial, candidates = rows.take(tried, times), np.setdiff1d(candidates, tried)
+    if not (count := min(len(others), len(candidates), problem.k)):
+        return False
+    own, other = (
+        search.nearest(trial.codes, rows.codes[each[:count]], threads)[1] for each in (others, candidates)
+    )
+    stake, share = trial.at_stake, earned(rows.codes[candidates[: problem.k]], trial, threads)
+    return (
+        total(stake[other > _FAR * own]) - total(stake[own > _FAR * other]) <= _MOST_STRAYS * trial.left
+        and total(stake * other) <= _FURTHER * total(stake * own)
+        and problem.evidence(share, rows.mean_score).is_safe
+    )
+
+
+class Unserved:
+    """What some stand-ins leave of a target. Leaves share it, as finding it takes longer than their greedy.
+
+    The stand-ins are of all leaves, and the root has them.
+    """
+
+    def __init__(self, target: Target, stand_ins: np.ndarray) -> None:
+        self.target, self._stand_ins, self._lock = target, stand_ins, threading.Lock()
+        self._last: dict[object, tuple[Demand, Demand, Space]] = {}
+
+    def demand(self, problem: Problem, sites: int, is_served: bool) -> tuple[Demand, Demand, Space]:
+        """Before and after them. Callers' problems may differ only in their objectives and threads."""
+        with self._lock:
+            if (key := (problem.objective, self.target.is_dear(problem, sites), is_served)) not in self._last:
+                opening, space = self.target.opening(problem, sites)
+                left, pairs = opening, len(opening) * _STAND_IN_PAIRS
+                if is_served and len(self._stand_ins):
+                    codes = space.encode(self._stand_ins, problem.threads)
+                    left = opening.capped(near(opening.codes, codes, pairs, problem.threads)[1])
+                self._last = {key: (opening, left, space)}
+            return self._last[key]
+
+
 def leaf_picks(
     problem: Problem,
     vectors: np.ndarray,
-    target: Target,
-    stand_ins: np.ndarray,
+    rows: Unserved,
     count: int,
     leaves: int,
     evidence: Evidence,
     screen: Screen,
     least_pairs: float = 0,
 ) -> np.ndarray:
-    """`count` rows by greedy, and any hubs. The `stand_ins` are of all leaves, and the root has them."""
-    if len(vectors) <= count or not len(target):
+    """`count` of the vectors by greedy, and any hubs."""
+    if len(vectors) <= count or not len(rows.target):
         return screen.filled(np.arange(0), count)
-    problem = _magnified(problem, vectors, target) if evidence.earned < FAINT else problem
-    opening, space = target.opening(problem, len(vectors))
-    codes, demand = problem.encode(space, vectors), opening
-    if len(stand_ins) and count < problem.k:
-        # Or every leaf would spend its picks on the rows that all can serve.
-        sites = space.encode(stand_ins, problem.threads)
-        demand = opening.capped(
-            near(opening.codes, sites, len(opening) * _STAND_IN_PAIRS, problem.threads)[1]
-        )
+    problem = _magnified(problem, vectors, rows.target) if evidence.earned < FAINT else problem
+    # Without stand-ins, every leaf would spend its few picks on the rows that all can serve.
+    opening, demand, space = rows.demand(problem, len(vectors), count < problem.k)
+    codes = problem.encode(space, vectors)
     picks, finalist, _ = leaf.leaf_picks(problem, codes, demand, count, min(leaves, 8), least_pairs)
     if not evidence.is_safe and opening.left:
         effort = problem.effort(len(codes) * TUNING.leaf_pairs[1])

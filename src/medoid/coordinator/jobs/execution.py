@@ -273,7 +273,7 @@ class Execution:
         )
         for attempt in attempts:
             task, node = attempt.task, attempt.node
-            partition = None if task.partition is None else self._share_of(task)
+            partition = self._share_of(task) if task.partitions or task.borrows else None
             start = Start(
                 node.url, task, partition, list(map(pack, attempt.sources)), attempt.threads, attempt.spare
             )
@@ -282,7 +282,7 @@ class Execution:
         self._crews.start(first.node.crew, [self._slips[attempt] for attempt in attempts])
 
     def _share_of(self, task: Task) -> PartitionRef:
-        return as_one(self._partitions[task.partitions.start : task.partitions.stop])
+        return as_one(self._partitions[task.partitions.start : task.partitions.stop or None])
 
     def _hear(self, attempt: Attempt, news: News) -> None:
         if isinstance(news, Copied):

@@ -7,8 +7,12 @@ leaf         greedy on each partition's candidates, for that sample ("leaf.targe
 root         greedy on the leaves' picks, for the first samples
 
 If every partition added its candidates, the root follows at once.
+
+A large target that lies among its candidates needs none of this, as each leaf has enough of it to judge by.
+So for a large k one partition first takes a "glance", and the job may then go the usual way, with mergers.
 """
 
+import math
 from dataclasses import dataclass
 
 import msgspec
@@ -22,6 +26,7 @@ from medoid.jobs import avoid, eligible, idle_picks, least_gain
 from medoid.jobs.parts import pack, unpack
 from medoid.jobs.request import has_target
 from medoid.jobs.score import Round
+from medoid.jobs.select import stored
 from medoid.jobs.select.common import (
     Scan,
     costs_of,
@@ -45,8 +50,13 @@ from medoid.tree.tuning import TUNING
 
 _SHARED = Pull("target.end", (0, 1), name="shared")
 _LEAF_AGAIN = "leaf.target"
-STAGES = (_SHARED.stage, _LEAF_AGAIN)
-"""Those that only this route has, after other leaves."""
+_GLANCE = "glance"
+# This route's root picks up to 0.02 of the gain better than mergers, until it lacks room for the target.
+_ROWS_PER_PICK, _ROOMFULS = 64, 3
+_LEAST_OWN, _MOST_UNEVEN = (
+    16_384,
+    8,
+)  # a leaf needs an eighth of so many rows in each role, and of the other's
 
 
 class _Seen(Scan, frozen=True):
@@ -62,6 +72,7 @@ class _Seen(Scan, frozen=True):
     """Points that are not given."""
     sampled: int
     is_sent: bool
+    left_rows_stored: bool
     left: float
     earned: float
     given: float
@@ -138,6 +149,7 @@ class _Plan:
     evidence: Evidence
     round: Round
     kept_rows: Pull | None
+    left_rows_stored: bool
 
     def through_leaves(self, reports: Reports, name: str, reason: str) -> Stage:
         job, costs, candidates = self.job, costs_of(self.job), sum(self.candidates)
@@ -159,8 +171,8 @@ class _Plan:
                 f"every leaf receives the same {shared:,} rows of the demand from {_SHARED.stage}, and sends "
                 f"{sizes.target_picks:,} greedy picks for them"
             )
-            tasks = on_partitions(job, needs, (_SHARED,), order)
-            return Stage(name=name, round=2, tasks=tasks, demand=shared, reason=reason)
+            tasks = on_partitions(job, needs, (_SHARED,), order, filtered=True)
+            return Stage(name=name, round=2, tasks=tasks, demand=shared, reason=reason, joins=True)
         picks = sum(msgspec.msgpack.decode(report, type=int) for report in reports[name])
         has_seen_all = picks == candidates or (self.is_exact and shared == self.sampled)
         reason = f"the leaves' picks of {candidates:,} candidates, judged on the first sample of the demand"
@@ -190,6 +202,8 @@ class _Plan:
                 sizes = self.job.request.k, max(sum(self.candidates), self.sampled), max(self.job.rows)
                 cost = max(cost[0], relisting_memory(self.job, cost[0], *sizes)), cost[1]
         task = task_of(self.job, 0, [self.sample.named("sample"), *pulls], order, cost, is_framed=False)
+        if self.kept_rows in pulls and self.left_rows_stored:
+            task = stored.borrowing(self.job, task)
         return Stage(name=name, round=round, tasks=(task,), picks=picks, demand=self.sampled, reason=reason)
 
 
@@ -205,19 +219,36 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         evidence=leaves.evidence,
         round=Round(candidates=leaves.count("candidates"), picks=0),
         kept_rows=leaves.kept_rows,
+        left_rows_stored=leaves.left_rows_stored,
     )
     return plan.through_leaves(reports, _LEAF_AGAIN, reason)
 
 
+def suits_the_tree(job: Job, reports: Reports) -> bool:
+    return _GLANCE in reports and msgspec.msgpack.decode(reports[_GLANCE][0], type=bool)
+
+
+def is_own(stage_name: str, inputs: Inputs) -> bool:
+    """Whether a task below the root belongs to this route."""
+    return stage_name in _TASKS or _SHARED.name in inputs.pulled
+
+
 def next_stage(job: Job, reports: Reports) -> Stage:
     costs, count = costs_of(job), len(job.rows)
+    if _GLANCE not in reports and sum(job.rows) > _least_rows(job):
+        need = costs.leaf(largest := max(job.rows), 0)[0], costs.sending(largest)[1]
+        task = msgspec.structs.replace(on_partitions(job, [need])[0], partition=job.rows.index(largest))
+        return Stage(
+            name=_GLANCE, round=0, tasks=(task,), reason="one partition shows what the target is like"
+        )
     if "target" not in reports:
         sizes = flat_sizes(job, job.request.k, sum(job.rows), max(job.rows))
         reason = (
             f"each partition sends its part of {sizes.sampled:,} rows of the target, or more if hubs may hide"
         )
         needs = [(costs.leaf(rows, 0)[0], costs.sending(rows)[1]) for rows in job.rows]
-        return Stage(name="target", round=1, tasks=on_partitions(job, needs), reason=reason)
+        tasks = on_partitions(job, needs, filtered=True)
+        return Stage(name="target", round=1, tasks=tasks, reason=reason, joins=True)
 
     seen = scans(job, reports["target"], _Seen)
     points, allowed, candidates, open_points, sampled = (
@@ -237,6 +268,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         evidence=evidence,
         round=Round(candidates=candidates, picks=0, points=points),
         kept_rows=Pull("target", (0, count), (3, 4), True, "kept") if must_keep_rows(job) else None,
+        left_rows_stored=any(each.left_rows_stored for each in seen),
     )
     if all(each.is_sent for each in seen):
         reason = f"one task can take all {candidates:,} candidates, so no leaf needs to see the target"
@@ -245,9 +277,32 @@ def next_stage(job: Job, reports: Reports) -> Stage:
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    if stage_name == "root":
-        return msgspec.msgpack.decode(task.params, type=RootOrder).run(job, inputs)
-    return {"target": _sample, _SHARED.stage: _share_out}.get(stage_name, _leaf)(job, task, inputs)
+    return _TASKS.get(stage_name, _leaf)(job, task, inputs)
+
+
+def _least_rows(job: Job) -> float:
+    """Of a target that goes to mergers."""
+    room = flat_sizes(job, job.request.k, sum(job.rows), max(job.rows)).room
+    may_go = job.request.routing == "region" and _ROWS_PER_PICK * job.request.k > room
+    return _ROOMFULS * room if may_go else math.inf
+
+
+def _glance(job: Job, task: Task, inputs: Inputs) -> Output:
+    share, is_open = inputs.share, ~eligible.given(inputs)
+    assert share is not None
+    counts, sites = (
+        eligible.weighty(job, inputs) & is_open,
+        np.flatnonzero(eligible.allowed(job, inputs) & is_open),
+    )
+    weight, points = counts.astype(np.float64), int(counts.sum())
+    if (weights := eligible.weights(job, share, counts)) is not None:
+        weight[counts] = weights
+    suits = bool(
+        points * sum(job.rows) > _least_rows(job) * len(share)
+        and _MOST_UNEVEN * min(points, len(sites)) >= max(points, len(sites), _LEAST_OWN)
+        and target.lies_among(problem_of(job, inputs), to_matrix(share[VECTOR]), weight, sites)
+    )
+    return Output(pa.table({}), msgspec.msgpack.encode(suits))
 
 
 def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
@@ -282,6 +337,7 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     if must_keep_rows(job):
         may_pick[rows] = screen.is_open
     kept = np.flatnonzero((signed > 0) | may_pick)  # what was sent is used only if every share sent all
+    kept = kept[:0] if (is_stored := stored.spares(job, task.partition, len(kept))) else kept
     held = wire.Packer(Candidates.of(share.select([ID, VECTOR]).take(kept)), None, none, 8)
     buckets = (
         wire.Packer(points, None, none, 8).bucket(drawn, whole.weight[drawn] * times),
@@ -292,14 +348,14 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     seen = _Seen(
         *(
             task.partition,
-            len(share),
+            inputs.scanned,
             int(counted.sum()),
             int(allowed.sum()),
             len(sent if is_sent else rows),
             len(whole),
             len(drawn),
         ),
-        *(is_sent, *tried),
+        *(is_sent, is_stored, *tried),
     )
     return Output(pa.concat_tables(buckets), msgspec.msgpack.encode(seen), np.arange(5))
 
@@ -320,11 +376,14 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     order, problem = msgspec.msgpack.decode(task.params, type=_LeafOrder), problem_of(job, inputs)
     keep = eligible.allowed(job, inputs) & ~eligible.given(inputs)
     rows, screen = Candidates.of(eligible.points(inputs.share, keep)), avoid.screen(job, inputs, keep)
-    parts = unpack(inputs.table(_SHARED.name))
-    shared = Target(to_matrix(parts["target"][VECTOR]), parts["target"]["weight"].to_numpy())
-    stand_ins, evidence = to_matrix(parts["stand-ins"][VECTOR]), problem.evidence(order.earned, order.given)
-    wanted = order.picks, len(job.rows), evidence, screen
-    picks = target.leaf_picks(problem, rows.vectors, shared, stand_ins, *wanted)
+
+    def unserved() -> target.Unserved:
+        parts = unpack(inputs.table(_SHARED.name))
+        shared = Target(to_matrix(parts["target"][VECTOR]), parts["target"]["weight"].to_numpy())
+        return target.Unserved(shared, to_matrix(parts["stand-ins"][VECTOR]))
+
+    wanted = order.picks, len(job.rows), problem.evidence(order.earned, order.given), screen
+    picks = target.leaf_picks(problem, rows.vectors, inputs.once("unserved", unserved), *wanted)
     picks = np.union1d(picks, screen.passing(np.arange(min(stand_in_count(job), len(rows)))))
     counts = eligible.weighty(job, inputs) & ~eligible.given(inputs) & bool(job.request.min_gain)
     points, weight = (
@@ -345,3 +404,6 @@ def _target_in(job: Job, table: pa.Table) -> Target:
 
 def as_table(rows: Target) -> pa.Table:
     return pa.table({VECTOR: from_matrix(rows.vectors), "weight": rows.weight})
+
+
+_TASKS = {_GLANCE: _glance, "target": _sample, _SHARED.stage: _share_out}

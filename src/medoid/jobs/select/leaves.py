@@ -13,6 +13,8 @@ import pyarrow as pa
 from medoid.errors import Error
 from medoid.greedy.evidence import Evidence
 from medoid.jobs import avoid, eligible, idle_picks
+from medoid.jobs.request import has_target
+from medoid.jobs.select import stored
 from medoid.jobs.select.common import (
     Scan,
     costs_of,
@@ -35,6 +37,7 @@ from medoid.tree.frame import Frame
 from medoid.tree.leaf import Coreset, LeafBudget, coreset
 from medoid.tree.problem import Problem
 from medoid.tree.regions import Router, Visits
+from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 NAME, FULL, AGAIN, TRIAL = STAGES = "leaf", "leaf.full", "leaf.again", "trial"
@@ -107,6 +110,8 @@ class LeafReport(Scan, frozen=True, gc=False):
     width: int = 1
     packed_counts: bytes = b""
     packed_needs: bytes = b""
+    of_target: tuple[int, ...] = ()
+    """If the job has one: the rows that count, and those that may be picked. `candidates` then has both."""
 
     @property
     def counts(self) -> np.ndarray:
@@ -205,6 +210,10 @@ class Leaves:
         )
 
     @property
+    def left_rows_stored(self) -> bool:
+        return must_keep_rows(self.job) and any(not (leaf.kept or leaf.has_rows) for leaf in self.reports)
+
+    @property
     def finalist(self) -> Pull:
         """The first leaf's own answer."""
         return Pull(self.stage, (0, 1), (int(Part.FINALIST), int(Part.FINALIST) + 1), name="finalist")
@@ -230,15 +239,13 @@ def stage(job: Job, name: str = NAME) -> Stage:
 def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None and task.partition is not None
     order = msgspec.msgpack.decode(task.params, type=LeafOrder)
-    keep = eligible.counted(job, inputs) & ~eligible.given(inputs)
-    rows, weights = eligible.points(inputs.share, keep), eligible.weights(job, inputs.share, keep)
+    rows, weights, screen, of_target = _eligible(job, inputs)
     weight = np.ones(len(rows)) if weights is None else weights
     leaves, is_bare = len(job.rows), not order.buckets or len(rows) < order.bare
     has_rows = is_bare or len(rows) * leaves <= 1.1 * order.whole + 100 * leaves
-    report, keeps_rows = LeafReport(task.partition, inputs.scanned, len(rows), has_rows), must_keep_rows(job)
-    screen = avoid.screen(job, inputs, keep)
-    signed = np.abs(weight)  # a zero may have a sign
-    if has_rows and job.request.avoid:
+    report = LeafReport(task.partition, inputs.scanned, len(rows), has_rows, of_target=of_target)
+    keeps_rows, signed = must_keep_rows(job), np.abs(weight)  # a zero may have a sign
+    if has_rows and (job.request.avoid or of_target):
         signed = np.copysign(weight, screen.passes(np.arange(len(rows))) - 0.5)
     if is_bare:
         offsets = np.arange(Part.ROUTED + 2 * order.buckets + 1 if order.buckets else 2).clip(0, 1)
@@ -254,10 +261,12 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     heavy, times, in_few = heavy_rows(job, problem, core)
     held = None if has_rows or keeps_rows else _NONE
     if keeps_rows and not has_rows:
-        drawn = kept.sample(problem, core.opening, screen, job.schema.dim, leaves)
+        drawn = kept.sample(problem, core.opening, screen, job.schema.dim, leaves, bool(of_target))
         signed = np.copysign(weight, screen.is_open - 0.5)
         if drawn:
             held, signed = drawn[0], signed[drawn[0]] * drawn[1]
+        elif stored.spares(job, task.partition, len(rows)):
+            held = _NONE
     kept_rows = len(share if held is None else held)
     finalist = core.finalist if task.partition == 0 else _NONE
 
@@ -316,6 +325,33 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         packed_needs=needs.tobytes() * (task.partition < _LEAVES_WITH_NEEDS),
     )
     return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
+
+
+def _eligible(job: Job, inputs: Inputs) -> tuple[pa.Table, np.ndarray | None, Screen, tuple[int, ...]]:
+    """The rows that count or may be picked, their weights, and the report's `of_target`."""
+    share, counted, is_open = inputs.share, eligible.counted(job, inputs), ~eligible.given(inputs)
+    assert share is not None
+    weights = eligible.weights(job, share, keep := counted & is_open)
+    if not has_target(job.request):
+        return eligible.points(share, keep), weights, avoid.screen(job, inputs, keep), ()
+    allowed, weight = eligible.allowed(job, inputs) & is_open, np.zeros(len(share))
+    weight[keep] = 1 if weights is None else weights
+    screen = avoid.screen(job, inputs, keep := keep | allowed)
+    screen.is_open[~allowed[keep]] = screen.is_unchecked[~allowed[keep]] = False
+    return eligible.points(share, keep), weight[keep], screen, (int(counted.sum()), int(allowed.sum()))
+
+
+def with_stored_rows(job: Job, inputs: Inputs) -> Inputs:
+    """For a root, whose pull "kept" may lack some leaves' rows."""
+    if not inputs.shares:
+        return inputs
+    rows = stored.Rows(job, inputs, inputs.tables("kept"), lambda table: not len(table["ids"][0]), _all_rows)
+    return replace(inputs, pulled={**inputs.pulled, "kept": [rows]})
+
+
+def _all_rows(job: Job, inputs: Inputs) -> pa.Table:
+    rows, weights, screen, _ = _eligible(job, inputs)
+    return wire.weighted(rows, np.copysign(1.0 if weights is None else weights, screen.is_open - 0.5))
 
 
 def must_keep_rows(job: Job) -> bool:

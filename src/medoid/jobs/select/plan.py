@@ -11,8 +11,6 @@ from collections.abc import Iterator
 from functools import partial
 from types import ModuleType
 
-import msgspec
-
 from medoid.jobs import avoid, by_group, census, eligible, framing, lookup, needs, rescaling, score, strata
 from medoid.jobs.estimates import is_plain
 from medoid.jobs.kind import Kind
@@ -40,7 +38,7 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
     if allotted_by(job.request):
         round, finalists = by_group.finalists(job, reports)
     else:
-        round, finalists = msgspec.msgpack.decode(reports["root"][0], type=score.Round), common.OUTPUT
+        round, finalists = route.round_of(job, reports), common.OUTPUT
     if not given and is_plain(job.request):
         eligible.check_matched(job, round.candidates)
     if job.request.avoid and not round.picks:

@@ -17,7 +17,7 @@ from medoid.jobs import avoid, idle_picks
 from medoid.jobs.parts import unpack
 from medoid.jobs.request import has_target
 from medoid.jobs.score import Round
-from medoid.jobs.select import by_hash, by_region, direct, folded, for_target, leaves, mergers
+from medoid.jobs.select import by_hash, by_region, direct, folded, for_target, leaves, mergers, stored
 from medoid.jobs.select.common import LEADS, costs_of, for_scoring, problem_of, relisting_memory, sizes_of
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
@@ -56,7 +56,7 @@ def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
 
 
 def next_stage(job: Job, reports: Reports) -> Stage:
-    if has_target(job.request):
+    if has_target(job.request) and not for_target.suits_the_tree(job, reports):
         return for_target.next_stage(job, reports)
     if leaves.NAME not in reports:
         return mergers.trial(job, reports) or leaves.stage(job)
@@ -83,17 +83,28 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         task = msgspec.structs.replace(
             task, pulls=(rows, *task.pulls), params=params, memory=memory, seconds=seconds
         )
+        task = stored.borrowing(job, task) if totals.left_rows_stored else task
         return msgspec.structs.replace(stage, tasks=(task,))
     return stage
 
 
+def round_of(job: Job, reports: Reports) -> Round:
+    """Once the root has reported. Only on its own route does it know of a target."""
+    round = msgspec.msgpack.decode(reports["root"][0], type=Round)
+    if not for_target.suits_the_tree(job, reports):
+        return round
+    counts = (leaf.of_target for leaf in Leaves.of(job, reports).reports)
+    points, candidates = map(sum, zip(*counts, strict=True))
+    return msgspec.structs.replace(round, points=points, candidates=candidates)
+
+
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    if has_target(job.request) or stage_name in for_target.STAGES:
+    if for_target.is_own(stage_name, inputs):
         return for_target.run_task(job, stage_name, task, inputs)
     if stage_name in leaves.STAGES:
         return leaves.run_task(job, task, inputs)
     order = msgspec.msgpack.decode(task.params, type=_Order)
-    return order.run(job, inputs)
+    return order.run(job, leaves.with_stored_rows(job, inputs))
 
 
 class _ThenRows(msgspec.Struct, frozen=True, array_like=True, tag="rows"):

@@ -67,9 +67,13 @@ class Loader:
 
     def _pieces(self, some: range) -> list[Piece]:
         """Cut down to those partitions. They may have been split since the snapshot."""
-        pieces, own = [], Span(some.start, some.stop, len(self._rows)).tops
-        for piece in self._partitions.pieces:
-            first, stop = max(piece.span.tops[0], own[0]), min(piece.span.tops[1], own[1])
-            if first < stop and piece.segments:
-                pieces.append(Piece(piece.segments, Span(first, stop, TOPS)))
-        return pieces or [Piece((), Span())]
+        return within(self._partitions.pieces, some, len(self._rows)) or [Piece((), Span())]
+
+
+def within(pieces: Sequence[Piece], some: range, partitions: int) -> list[Piece]:
+    cut, own = [], Span(some.start, some.stop, partitions).tops
+    for piece in pieces:
+        first, stop = max(piece.span.tops[0], own[0]), min(piece.span.tops[1], own[1])
+        if first < stop and piece.segments:
+            cut.append(Piece(piece.segments, Span(first, stop, TOPS)))
+    return cut

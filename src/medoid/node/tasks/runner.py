@@ -29,6 +29,7 @@ from medoid.net.server import serve
 from medoid.node.box.board import Board, Need, Turn
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
+from medoid.node.tasks.borrowing import Borrowed
 from medoid.node.tasks.broadcast import Broadcast
 from medoid.node.tasks.cache import Cache, Kept
 from medoid.node.tasks.columns import attribute_bytes, with_needed_columns
@@ -71,6 +72,7 @@ class Runner:
         self._crew = crew_of(config.box, config.machine)
         self._peers = peers
         self._loader = partial(Loader, files.shelf)
+        self._borrowed = partial(Borrowed, files.shelf)
         self._once = WeakValueDictionary[tuple[str, str], Once]()
         self._partitions: dict[str, PartitionRef | None] = {}
         """Where the rows of each task that has begun are now."""
@@ -160,7 +162,8 @@ class Runner:
     async def _attempt(
         self, key: str, order: Order, start: Start, tell: Callable[[Copied], None], account: Account
     ) -> Done | Lost:
-        task, began = start.task, time.monotonic()
+        task, began, rows = start.task, time.monotonic(), order.unpack_job().rows
+        borrowed = self._borrowed(rows, lambda: self._partitions.get(key, start.partition))
         if order.stage == "root":  # all other machines wait for it
             log.info("%s root task starts", "a spare" if start.spare else "the", extra={"job": order.job})
         once = self._once.setdefault((order.digest, order.stage), Once())
@@ -198,7 +201,7 @@ class Runner:
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
             memory = task.memory + bundles.extra_memory(order.unpack_job(), task)
-            memory += attribute_bytes(start.partition)
+            memory += attribute_bytes(start.partition) // (len(rows) if task.borrows else 1)
             seconds = max(order.seconds, task.seconds)
             need = Need(memory, 0 if crews else threads, order.team, order.quick, order.due, seconds)
             turn = await stack.enter_async_context(self._board.turn(need))
@@ -225,7 +228,16 @@ class Runner:
             def grow(memory: int) -> bool:
                 return asyncio.run_coroutine_threadsafe(self._board.grow(turn, memory), loop).result()
 
-            inputs = Inputs(None, by_name(task.pulls, pulled), named, threads, task.memory, grow, once)
+            inputs = Inputs(
+                None,
+                by_name(task.pulls, pulled),
+                named,
+                threads,
+                task.memory,
+                grow,
+                once,
+                shares=borrowed if task.borrows else None,
+            )
             # From here on the task keeps its memory until its thread ends, even if its caller leaves.
             is_quick = partial(self._is_quick, order, task, turn, account)
             work = asyncio.create_task(
@@ -242,7 +254,7 @@ class Runner:
         return _done(
             output,
             peak_memory=peak,
-            bytes_moved=sum(table.nbytes for table in (*shared.values(), *later.values())),
+            bytes_moved=sum(table.nbytes for table in (*shared.values(), *later.values(), borrowed)),
             pull=pulling,
             wait=started - began - pulling,
             run=time.monotonic() - started,
@@ -310,7 +322,9 @@ class Runner:
 
         async with turn:
             output, peak, sifted = await (
-                self._loader(partition, job.rows).run(compute) if partition else compute(None)
+                self._loader(partition, job.rows).run(compute)
+                if partition and not start.task.borrows
+                else compute(None)
             )
             output.cpu_seconds = self._meter.seconds(account)
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
