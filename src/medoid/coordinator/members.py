@@ -69,6 +69,8 @@ class Members:
         self._stored: list[Stored[NodeInfo]] = []
         self._reading = Turns()
         self.nodes: dict[str, NodeInfo] = {}
+        self.answering: set[str] = set()
+        """The nodes that answered when `status` last asked."""
         self.triples = Stored("", Triples(), 0, 0)
         self.absences = Stored("", Absences(), 0, 0)
 

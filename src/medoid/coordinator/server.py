@@ -66,7 +66,13 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         ]
         checks = [data.health, jobs.health, recovery.health, automatic.health]
         api = PublicApi(
-            app, data, routes, copies=steward.health, last_copies=steward.last_health, checks=checks
+            app,
+            data,
+            routes,
+            copies=steward.health,
+            quick_copies=steward.quick_health,
+            last_copies=steward.last_health,
+            checks=checks,
         )
 
         async def back_up() -> None:

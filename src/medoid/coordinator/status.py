@@ -131,7 +131,9 @@ class Prober:
 
     async def _heard(self, nodes: list[NodeInfo], ask: bool) -> dict[str, float | None]:
         if ask:
-            return await roll_call(self._context.peers, nodes)
+            heard = await roll_call(self._context.peers, nodes)
+            self._context.members.answering = {node.name for node in nodes if node.url in heard}
+            return heard
         away = self._context.members.absences.record.since
         return {node.url: None for node in nodes if node.url and node.name not in away}
 

@@ -39,15 +39,16 @@ class PublicApi:
         data: Data,
         routes: Sequence[Route],
         copies: Check,
+        quick_copies: Check,
         last_copies: Check,
         checks: Sequence[Check],
     ) -> None:
-        """Status runs every check. That of the `copies` also says when a node is drained.
+        """The check of the `copies` says when a node is drained. Status runs `quick_copies` and the rest.
 
         The metrics take `last_copies` in its place, which asks no node.
         """
         self._context = context = data.context
-        self._checks = [copies, *checks]
+        self._checks = [quick_copies, *checks]
         self._quiet_checks = [last_copies, *checks]
         self._prober = Prober(context)
         access = Access(context)

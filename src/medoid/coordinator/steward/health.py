@@ -13,7 +13,7 @@ from medoid.catalog.etcd import Etcd
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.losses.watch import LossWatch
-from medoid.coordinator.steward.report import Reporter
+from medoid.coordinator.steward.report import Reporter, basis_of
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
@@ -58,7 +58,8 @@ async def publish_health(reporter: Reporter, survey: Survey, listing: Listing, n
     count = await _count(
         survey, listing.files, listing, reporter.lasting(await survey.short(listing), now), now
     )
-    await reporter.publish(await _describe(Health(), survey, listing, [count], now), now)
+    basis = basis_of(survey.nodes, {name for name, held in survey.holdings.items() if held.answers})
+    await reporter.publish(await _describe(Health(), survey, listing, [count], now), now, basis)
 
 
 async def publish_blob_count(store: Etcd, survey: Survey, listing: Listing, now: int) -> None:

@@ -28,7 +28,7 @@ from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.migration import migrate
 from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.repair import Repair
-from medoid.coordinator.steward.report import Reporter
+from medoid.coordinator.steward.report import Reporter, basis_of
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
 from medoid.coordinator.steward.unseen_disks import keep_unseen
@@ -101,6 +101,16 @@ class Steward:
                 self._context.etcd, self._health_survey, self._health_losses, now, self._lost_catalogs
             )
         return await self._completed(health)
+
+    async def quick_health(self) -> Health:
+        """For `status`, which has just called the roll. Thousands of nodes are not asked again."""
+        members = self._context.members
+        if len(members.nodes) > MANY_NODES and not await self._lost_catalogs([]):
+            basis = basis_of(members.nodes, members.answering)
+            if health := await self._reporter.current(await self._clock.now(), basis):
+                await self._losses.note_accepted(health)
+                return await self._completed(health)
+        return await self.health()
 
     async def last_health(self) -> Health:
         """By the last survey of whoever is the steward. It asks no node."""

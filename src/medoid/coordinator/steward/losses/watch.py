@@ -103,6 +103,9 @@ class LossWatch:
         health.problems += map(explain, losses[:_MOST_EXPLAINED])
         if others := sorted({each.collection for each in losses[_MOST_EXPLAINED:]}):
             health.problems.append(f"Files of {some_of(others)} are missing too: see `medoid status --json`.")
+        await self.note_accepted(health)
+
+    async def note_accepted(self, health: Health) -> None:
         accepted = [each.record for each in await ACCEPTED.scan(self._etcd)]
         if names := sorted(each.last.collection for each in accepted if each.undone):
             health.notes.append(
