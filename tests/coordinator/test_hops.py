@@ -30,7 +30,7 @@ def attempts_with(down, size=0):
             started.append(each)
             driver.ended(each, Done(report=b"", size=size), 0)
     names = "leaf leaf.1 merge merge.1 root score score.1 score.2 score.end"
-    names = names.replace(" leaf.1", "").replace(" merge.1", "") if size else names
+    names = "leaf merge root score score.1 score.2 score.3 score.4 score.end" if size else names
     assert " ".join(stage.name for stage in driver.trace) == names
     return started
 
@@ -45,6 +45,14 @@ def test_every_pull_is_from_a_machine_that_was_greeted(down):
 
 def test_large_outputs_cross_a_small_grid_only_once():
     assert {pull.stage for each in attempts_with((), 5 << 20) for pull in each.task.pulls} > {"leaf", "merge"}
+
+
+def test_large_sums_are_added_a_few_at_a_time_along_the_grid():
+    greeted = neighbours([crew[0].crew for crew in FLEET.crews])
+    for each in attempts_with((), 5 << 20):
+        if each.stage.startswith("score.") and not each.stage.startswith("score.1"):
+            (source,) = each.sources
+            assert len(source.crews) <= 6 and set(source.crews) <= {each.node.crew, *greeted[each.node.crew]}
 
 
 def test_no_machine_regroups_twice():

@@ -22,6 +22,7 @@ from medoid.protocol.grid import Grid
 T = TypeVar("T")
 _MANY_SLICES = 30_000
 _MOST_READERS = 8  # of the same rows. More would overload the few that hold them once they are regrouped
+_BYTES_TO_ADD, _LEAST_FAN_IN = 16 << 20, 6
 _MOST_CALLED = 256  # machines. Past that, first packets and handshakes cost far more than a call
 _SECONDS, _CALL_SECONDS, _SLICE_SECONDS, _BYTE_SECONDS = 0.01, 1.5e-3, 2e-4, 2.5e-8
 
@@ -59,21 +60,23 @@ class Hops:
         """Adds up on each machine, then in each row, and then ends."""
         (last,), count = end.tasks, len(self._source.tasks)
         replies, held = Pull(self._source.name, (0, self._source.size), name="replies"), dict(self._held)
-        level = 0
-        while count > FAN_IN:
-            if level == 0 and count >= 3 * len(held):  # else it would cost more than it saves
-                groups = list(held.items())
-            else:
-                hub = self._grid.column(self._hub % self._grid.width)
+        level, hub = 0, self._grid.column(self._hub % self._grid.width)
+        most = FAN_IN
+        if self._is_spread:  # all machines wait while one pulls
+            most = min(max(_BYTES_TO_ADD * count // max(self._size, 1), _LEAST_FAN_IN), FAN_IN)
+        while count > most:
+            is_local = level == 0 and count >= 3 * len(held)  # else it would cost more than it saves
+            groups = list(held.items())
+            if not is_local:
                 groups = [(hub[row], each) for row, each in self._by_row(held).items()]
                 if len(groups) == count:
                     groups = [(hub[0], [index for _, (index,) in groups])]
+            places = {index: place for place, own in held.items() for index in own}
             tasks, held = list[Task](), defaultdict(list)
-            for place, group in sorted(groups):
-                for number, some in enumerate(parts(group, -(-len(group) // FAN_IN))):
-                    held[place].append(len(tasks))
-                    pulls = (replace(replies, among=tuple(some)),)
-                    near = (self._crews[place],) * (number == 0 or group is self._held.get(place))
+            for centre, group in sorted(groups):
+                for some in parts(group, -(-len(group) // (FAN_IN if is_local else most))):
+                    held[place := centre if len(some) == len(group) else places[some[0]]].append(len(tasks))
+                    pulls, near = (replace(replies, among=tuple(some)),), (self._crews[place],)
                     tasks.append(
                         Task(index=len(tasks), pulls=pulls, memory=last.memory, seconds=_SECONDS, near=near)
                     )
