@@ -33,7 +33,7 @@ class StandIn:
 
     def __init__(self, play: Play, cores: int, pace: float) -> None:
         self._play, self._cores, self._pace = play, asyncio.Semaphore(cores), pace
-        self.move = self.release = self.greet = lambda *_: None
+        self.move = self.drop = self.release = self.greet = lambda *_: None
 
     async def run(self, order: Order, start: Start, tell: Callable[[Copied], None]) -> Done:
         began, (seconds, report) = time.monotonic(), self._play(order.stage, start.task)

@@ -69,7 +69,7 @@ async def node(tmp_path, monkeypatch):
         )
 
     async with running(board.run()):
-        yield SimpleNamespace(ask=ask, began=began, ended=ended, may_end=may_end, runs=runs)
+        yield SimpleNamespace(ask=ask, began=began, ended=ended, may_end=may_end, runs=runs, drop=tasks.drop)
         may_end.set()
 
 
@@ -81,6 +81,18 @@ async def test_it_is_stopped_and_a_later_caller_gets_it_anew(node, monkeypatch):
             patch.setattr(runner, "_UNCLAIMED_SECONDS", 0)
             first.cancel()
             await node.ended.wait()
+        node.may_end.set()
+        assert isinstance(await node.ask(), Done) and len(node.runs) == 2
+
+
+async def test_one_that_lost_a_race_is_stopped_at_once(node, monkeypatch):
+    monkeypatch.setattr(runner, "_UNCLAIMED_SECONDS", 1_000)
+    async with asyncio.timeout(30):
+        first = node.ask()
+        await node.began.wait()
+        first.cancel()
+        node.drop(ORDER, 0)
+        await node.ended.wait()
         node.may_end.set()
         assert isinstance(await node.ask(), Done) and len(node.runs) == 2
 

@@ -56,11 +56,11 @@ class Dispatcher:
         order = replace(first.order, **dict.fromkeys(LONG, b""))
         link.line.send(Run(order, {slip.number: slip.start for slip in slips}, first.beat, long))
 
-    def cancel(self, slip: Slip) -> None:
+    def cancel(self, slip: Slip, is_needless: bool = False) -> None:
         if link := slip.link:
             link.remove(slip)
             link.expect()
-            link.line.send(Cancel(slip.number))
+            link.line.send(Cancel(slip.number, is_needless))
 
     def move(self, slip: Slip, partition: PartitionRef) -> None:
         slip.start = replace(slip.start, partition=partition)

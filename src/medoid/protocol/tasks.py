@@ -137,6 +137,8 @@ class Run(msgspec.Struct, frozen=True, tag=True):
 
 class Cancel(msgspec.Struct, frozen=True, tag=True):
     slip: int
+    is_needless: bool = False
+    """Its job has gone on without it. Otherwise it runs on for a while, as another driver may ask for it."""
 
 
 class Move(msgspec.Struct, frozen=True, tag=True):

@@ -213,7 +213,7 @@ class Execution:
                         self._doubt(slip)  # it lost a race, and the next stage should know why
                         if not command.attempt.spare:
                             self._peers.suspect(command.attempt.node.url)
-                        self._crews.cancel(slip)
+                        self._crews.cancel(slip, is_needless=True)
                 self._crews_used.update(crew for _, crew in orders)
                 packed = dict[int, bytes]()
                 for attempts in orders.values():

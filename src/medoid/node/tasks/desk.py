@@ -39,7 +39,7 @@ class _Open(NamedTuple):
     """A slip that has not ended."""
 
     beat: float
-    cancel: Callable[[], object]
+    cancel: Callable[[bool], object]
     move: Callable[[PartitionRef], None]
 
 
@@ -57,7 +57,7 @@ class Desk:
             await self._line.carry(socket, self._take)
         finally:
             for each in self._open.values():
-                each.cancel()
+                each.cancel(False)
 
     def _take(self, commands: list[Command]) -> None:
         for command in commands:
@@ -68,8 +68,8 @@ class Desk:
                     for number, start in starts.items():
                         tell = partial(self._tell, command, time.monotonic(), number)
                         self._open[number] = self._start(order, start, tell, beat)
-                case Cancel(number) if number in self._open:
-                    self._open.pop(number).cancel()
+                case Cancel(number, is_needless) if number in self._open:
+                    self._open.pop(number).cancel(is_needless)
                 case Move(number, partition) if number in self._open:
                     self._open[number].move(partition)
                 case Greet(nodes):
@@ -84,7 +84,13 @@ class Desk:
     def _start(self, order: Order, start: Start, tell: Callable[[News], None], beat: float) -> _Open:
         if start.node == self._url:
             task = asyncio.create_task(self._run(order, start, tell))
-            return _Open(beat, task.cancel, partial(self._runner.move, order, start.task.index))
+
+            def cancel(is_needless: bool) -> None:
+                task.cancel()
+                if is_needless:
+                    self._runner.drop(order, start.task.index)
+
+            return _Open(beat, cancel, partial(self._runner.move, order, start.task.index))
         self._dispatcher.start(start.node, [slip := Slip(order, start, tell)])
         return _Open(beat, partial(self._dispatcher.cancel, slip), partial(self._dispatcher.move, slip))
 

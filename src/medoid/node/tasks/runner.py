@@ -85,6 +85,7 @@ class Runner:
         self._meter = Meter()
         self._computing: dict[str, asyncio.Task[int]] = {}
         self._callers = Counter[str]()
+        self._needless: set[str] = set()
         self._inboxes: dict[str, tuple[Inbox, asyncio.TimerHandle]] = {}
         self.release = self._cache.release
         self.outputs = self._exchange.of_crew
@@ -123,6 +124,12 @@ class Runner:
             self._partitions[key] = msgspec.structs.replace(
                 old, pieces=partition.pieces, joins=partition.joins
             )
+
+    def drop(self, order: Order, index: int) -> None:
+        """End a task as soon as nobody waits for it."""
+        if (key := output_key(order.digest, order.stage, index)) in self._computing:
+            self._needless.add(key)
+            self._computing[key].add_done_callback(lambda _: self._needless.discard(key))
 
     @contextlib.contextmanager
     def _waiting_for(self, key: str) -> Iterator[None]:
@@ -312,13 +319,22 @@ class Runner:
     ) -> int:
         job, partition = order.unpack_job(), self._partitions.get(key, start.partition)
 
+        wanted_at = time.monotonic()
+
+        def is_wanted() -> bool:
+            nonlocal wanted_at
+            if key in self._callers:
+                wanted_at = time.monotonic()
+                return True
+            return key not in self._needless and time.monotonic() - wanted_at < _UNCLAIMED_SECONDS
+
         async def compute(read: bundles.Read | None) -> tuple[Kept, int, Sifted | None]:
             sifted = Sifted(self._cache, order.digest, job.rows, read) if read else None
             made = bundles.outputs(partial(run_task, job), job, order.stage, start.task, inputs, sifted)
             # A copy: the table may point into a share's file, which is checked only while the task runs,
             # or keep alive inputs that are far larger than itself.
             copy = partial(self._cache.copy_all, made)
-            return *await _in_thread(copy, is_quick, lambda: key in self._callers), sifted
+            return *await _in_thread(copy, is_quick, is_wanted), sifted
 
         async with turn:
             output, peak, sifted = await (
@@ -380,7 +396,7 @@ async def _in_thread(
         os.setpriority(os.PRIO_PROCESS, thread, min(19, niceness))
 
     # A thread of its own: niceness cannot be taken back, and an idle node should have no threads.
-    stop, wanted_at = threading.Event(), time.monotonic()
+    stop = threading.Event()
     pool, quick, peak = ThreadPoolExecutor(1, initializer=STOP.set, initargs=(stop,)), is_quick(), 0
     try:
         renice(thread := await asyncio.wrap_future(pool.submit(threading.get_native_id)), quick)
@@ -391,9 +407,7 @@ async def _in_thread(
                 peak = max(peak, psutil.Process().memory_info().rss)
             if quick and not (quick := is_quick()):
                 renice(thread, quick)
-            if is_wanted():
-                wanted_at = time.monotonic()
-            elif time.monotonic() - wanted_at > _UNCLAIMED_SECONDS:
+            if not is_wanted():
                 stop.set()
     finally:
         pool.shutdown(wait=False)
