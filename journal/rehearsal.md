@@ -70,3 +70,19 @@ Stand-in nodes had shown none of this, because they call nobody. 800 real nodes 
 One box has one disk, which seems to bound its import, and no network. It cannot tell whether a machine of one core and 4 GB carries its share of the full size, which is 2.5M rows:
 how long it needs to import them with its own disk, whether it answers pings while its only core is busy, and whether two hops work over a real network.
 The hops begin at 48 machines, so 52 workers are the fewest that still use them with a rack of four cut off. They get 130M x 64 in 650 partitions.
+
+They ran 4961c6a, on AMD Zen 5 with VNNI, with TLS over a tunnel that uses the machine's own core. It cost 14 core-hours. One run each, unless several are shown.
+
+| Step | Seconds | What it showed |
+|---|---|---|
+| Import of 17 GB | 77 | A machine was busy for 48 s, and its node for 23.5 of those. Bytes on the wire are dear here |
+| k = 50,000 | 58, 55, 63, 49 | 1,630 to 1,730 CPU s, which would fill 32 s. A partition's leaf takes 0.69 CPU s and its scoring 1.5 |
+| k = 1,000 | 11.3 | The leaves cost twice as much as the scoring. The independent check gave the same value, to the last bit |
+| k = 100 of 400,000 rows | 3.2, 3.8, 4.2 | The root pulls for 0.55 s and runs for 1.0 to 1.5. The filter costs 20 ms a partition in each of two stages |
+| Twelve of those, with a machine paused part-way | 8 to 17 | |
+| 600 jobs an hour, with that machine paused | up to 25 for k up to 1,000 | |
+| k = 50,000, with a rack cut off during it | 64 | The same IDs |
+| `match` against 10,000 rows; `dedup` at 0.95 | 4.8; 144 | `dedup` moved 67 GB in its largest stage |
+
+The first three main jobs ran beside the compaction that follows an import, which went on for over five minutes and made stragglers. With only 650 partitions the leaves send as much as they do with 10,000, so each machine
+relayed 120 MB, and the hop cost more than it saved. Neither had shown on one box.

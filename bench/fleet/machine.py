@@ -63,14 +63,15 @@ async def meter(log: Path, data: Path) -> None:
     me = psutil.Process()
     with log.open("a", buffering=1) as lines:
         while True:
-            cpu, net = psutil.cpu_times(), psutil.net_io_counters()
+            # A tunnel passes each byte through several interfaces, so only the busiest counts.
+            cpu, net = psutil.cpu_times(), max(psutil.net_io_counters(pernic=True).values())
             now = {"at": time.time(), "busy": sum(cpu) - cpu.idle - cpu.iowait, "iowait": cpu.iowait}
             now |= {"sent_mb": net.bytes_sent / 1e6, "disk_mb": shutil.disk_usage(data).used / 1e6}
             now["free_mb"] = psutil.virtual_memory().available / 1e6
             for child in me.children():
                 try:
                     family = child, *child.children(recursive=True)
-                    now[child.cmdline()[3]] = sum(sum(each.cpu_times()[:2]) for each in family)
+                    now[child.cmdline()[3]] = sum(sum(each.cpu_times()[:4]) for each in family)
                 except (psutil.Error, IndexError):  # it has ended
                     continue
             print(json.dumps({name: round(value, 1) for name, value in now.items()}), file=lines)
