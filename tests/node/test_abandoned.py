@@ -1,6 +1,7 @@
 """A task that nobody waits for ends, and gives its memory back."""
 
 import asyncio
+import contextlib
 import threading
 from types import SimpleNamespace
 
@@ -9,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from medoid.errors import Busy
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Request
 from medoid.jobs.tasks import Job, Output, Task
@@ -16,7 +18,7 @@ from medoid.kernels import reference
 from medoid.kernels._native import loops
 from medoid.kernels.threads import map_in_threads
 from medoid.net.loops import running
-from medoid.node.box.board import Board
+from medoid.node.box.board import Board, Need
 from medoid.node.tasks import runner
 from medoid.protocol.tasks import Done, Order, Start, pack_rows
 from medoid.rows.schema import Schema
@@ -69,7 +71,16 @@ async def node(tmp_path, monkeypatch):
         )
 
     async with running(board.run()):
-        yield SimpleNamespace(ask=ask, began=began, ended=ended, may_end=may_end, runs=runs, drop=tasks.drop)
+        yield SimpleNamespace(
+            ask=ask,
+            began=began,
+            ended=ended,
+            may_end=may_end,
+            runs=runs,
+            drop=tasks.drop,
+            run=tasks.run,
+            board=board,
+        )
         may_end.set()
 
 
@@ -109,3 +120,12 @@ async def test_it_goes_on_for_a_caller_that_has_come_back(node, monkeypatch):
             await asyncio.sleep(0.5)
         node.may_end.set()
         assert (await second).cached and len(node.runs) == 1
+
+
+@pytest.mark.parametrize("seconds", [0.1, 5])
+async def test_a_box_that_long_work_fills_takes_a_second_attempt_only_if_it_is_brief(node, seconds):
+    async with asyncio.timeout(30), node.board.turn(Need(0, threads=2, quick=False)):
+        node.may_end.set()
+        start = Start("n", Task(index=0, seconds=seconds), None, [], threads=1, spare=True)
+        with pytest.raises(Busy) if seconds > 1 else contextlib.nullcontext():
+            assert isinstance(await node.run(msgspec.structs.replace(ORDER, quick=True), start, print), Done)

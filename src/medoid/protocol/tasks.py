@@ -121,7 +121,7 @@ class Start(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sources: list[Source | bytes]
     threads: int
     spare: bool
-    """The task runs elsewhere too, so a box with no idle core turns it down as Busy."""
+    """The task runs elsewhere too, so a box with enough to do turns it down as Busy."""
 
 
 class Run(msgspec.Struct, frozen=True, tag=True):

@@ -8,6 +8,8 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import cache, partial
 
+from xxhash import xxh3_64_intdigest
+
 from medoid.coordinator.data.levelling import level
 from medoid.jobs.tasks import Stage, Task
 from medoid.protocol.grid import Grid
@@ -63,6 +65,7 @@ class Placement:
         """`paces` says how many times slower than usual some boxes have been in this job."""
         self.paces = defaultdict(lambda: 1.0, paces)
         self._moved: dict[int, NodeInfo] = {}
+        self._salt = salt
         self._nodes = fleet.nodes
         self._is_up = is_up
         self._is_ailing = is_ailing
@@ -212,6 +215,8 @@ class Placement:
         candidates = (node for name in holders if (node := self._nodes.get(name)) and usable(node))
         if again:
             chosen = min(candidates, key=lambda node: self._loads[node.box], default=None)
+        elif self.is_wide:  # or in every job the same box would stand in for one that is down
+            chosen = min(candidates, key=self._lot, default=None)
         else:
             chosen = next(candidates, None)
         # Any node can fetch a partition from holders that run another algorithm, or lack the memory.
@@ -224,6 +229,9 @@ class Placement:
             boxes = itertools.chain.from_iterable(by_load)
             chosen = next(filter(None, (self._next_on(box, usable) for box in boxes)), None)
         return chosen
+
+    def _lot(self, node: NodeInfo) -> int:
+        return xxh3_64_intdigest(f"{self._salt} {node.box}".encode())
 
     def well(self, names: Sequence[str]) -> list[NodeInfo]:
         return [node for name in names if (node := self._nodes.get(name)) and self._is_well(node)]

@@ -15,6 +15,7 @@ from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Bytes, Done, Source
 
 _RECENT = 2  # tasks, which show a box's pace now
+_SAMPLED = 256  # tasks
 _TELLING = 0.1  # CPU seconds of a task
 
 
@@ -183,6 +184,9 @@ class StageRun:
             return None
         self.durations.sort()
         return self.durations[min(len(self.durations) - 1, len(self.slots) // 2)]
+
+    def usual_wait(self) -> float:
+        return statistics.median_low([each[3] for each in self.times[-_SAMPLED:]] or [0])
 
     def record(self, slot: Slot, attempt: Attempt, done: Done, now: float) -> None:
         trace = self.trace

@@ -14,8 +14,8 @@ def may_be_late(stage: StageRun, now: float) -> bool:
 
 def late_slots(running: Sequence[Slot], now: float) -> Iterator[Slot]:
     """The slowest first, while there is room for extra attempts. Those that the caller starts take room."""
-    usual = {stage: stage.usual_duration() for stage in {slot.stage for slot in running}}
-    late = [slot for slot in running if _is_late(slot, usual[slot.stage], now)]
+    limits = {stage: _limit(stage) for stage in {slot.stage for slot in running}}
+    late = [slot for slot in running if _is_late(slot, limits[slot.stage], now)]
     extra = sum(len(slot.attempts) - 1 for slot in running) if late else 0
     for slot in sorted(late, key=lambda slot: slot.attempts[-1].started):
         if extra >= max(2, len(slot.stage.slots) // 10):
@@ -25,10 +25,16 @@ def late_slots(running: Sequence[Slot], now: float) -> Iterator[Slot]:
         extra += len(slot.attempts) - attempts
 
 
-def _is_late(slot: Slot, usual: float | None, now: float) -> bool:
+def _limit(stage: StageRun) -> float | None:
+    """Of a task's usual time, only its own work counts twice."""
+    usual = stage.usual_duration()
+    return None if usual is None else 1 + 2 * usual - min(stage.usual_wait(), usual)
+
+
+def _is_late(slot: Slot, limit: float | None, now: float) -> bool:
     last = slot.attempts[-1]
     estimate = max(last.box_seconds, last.task.seconds / last.threads)
-    limit = _by_estimate(estimate, len(slot.stage.slots)) if usual is None else 1 + 2 * usual
+    limit = _by_estimate(estimate, len(slot.stage.slots)) if limit is None else limit
     return now - last.started >= len(slot.attempts) * limit
 
 

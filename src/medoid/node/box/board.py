@@ -176,6 +176,10 @@ class Board:
         """Whether every core has work, or is about to."""
         return bool(self._rows["threads"][self._live()].sum() >= self._cores)
 
+    def has_quick_queue(self) -> bool:
+        rows = self._rows[self._live()]
+        return bool((rows["quick"] & (rows["state"] != RUNNING)).any())
+
     def keep(self, memory: int) -> None:
         """Declare the bytes of the tables that this node keeps between tasks."""
         self._kept = memory

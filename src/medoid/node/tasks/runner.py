@@ -63,6 +63,7 @@ log = logging.getLogger(__name__)
 _QUICK_NICENESS, _LONG_NICENESS = 6, 14
 _SPARE_THREADS_FROM = 0.25
 """Seconds. A box's cores differ by half in speed, so the last tasks of a stage need those that come free."""
+_BRIEF = 0.5  # seconds of a quick task. Beside a long job no core is ever idle for its second attempt
 _UNCLAIMED_SECONDS = 30  # for which a task, its inputs or its output wait for a caller to come back
 
 
@@ -112,7 +113,8 @@ class Runner:
                 await asyncio.wait([self._computing[key]])
             if output := self._cache.get(key, order.job):
                 return _done(output, cached=True)
-            if start.spare and self._board.is_full():
+            is_brief = order.quick and start.task.seconds < _BRIEF
+            if start.spare and (self._board.has_quick_queue() if is_brief else self._board.is_full()):
                 raise Busy(f"the box of {name} has no core to spare")
             outcome = await self._flights.run(key, lambda: self._with_room(key, order, start, tell))
         self._cache.get(key, order.job)  # makes the output last
