@@ -55,10 +55,12 @@ def narrowed(codes: Codes, axes: Codes, threads: int) -> Codes:
     return Codes.concatenate(map_in_threads(of_block, range(0, max(len(codes), 1), _BLOCK), threads))
 
 
-def enough_axes(axes: Codes, rows: Codes, sites: Codes, threads: int, least: int = 0) -> tuple[Codes, float]:
+def enough_axes(
+    axes: Codes, rows: Codes, sites: Codes, threads: int, least: int = 0, regret: float = _REGRET
+) -> tuple[Codes, float]:
     """The first axes on which the rows still find good sites, or none; and what they make of near distances.
 
-    A wrong choice of site may add only a small part of what dropping three sites in four would.
+    A wrong choice of site may add only the part `regret` of what dropping three sites in four would.
     """
     rows, sites = (
         each[spread(np.arange(len(each)), most)]
@@ -73,7 +75,7 @@ def enough_axes(axes: Codes, rows: Codes, sites: Codes, threads: int, least: int
     for width in (width for width in WIDTHS if least <= width <= len(axes)):
         seen = search.distances(narrowed(rows, axes[:width], threads), narrowed(sites, axes[:width], threads))
         seen[is_same] = seen.max()
-        if total(true[np.arange(len(rows)), seen.argmin(axis=1)]) - best < _REGRET * (fewer - best):
+        if total(true[np.arange(len(rows)), seen.argmin(axis=1)]) - best < regret * (fewer - best):
             return axes[:width], (total(seen.min(axis=1)) or best) / best
     return axes[:0], 1.0
 

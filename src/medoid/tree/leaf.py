@@ -17,7 +17,7 @@ from medoid.greedy.race import raced_shortlist
 from medoid.greedy.shortlist import first_cut, possible_hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
-from medoid.kernels.axes import enough_axes
+from medoid.kernels.axes import enough_axes, main_axes, narrowed
 from medoid.kernels.codes import Codes, Space, spread, total
 from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
@@ -29,6 +29,7 @@ from medoid.tree.tuning import TUNING
 _STAND_IN_COPIES = 32  # stand-ins hide their own clusters, so the leaves send this many leaves' worth of them
 _MOSTLY = 0.95  # of the rows: if so many may be picked, the others are only screened out afterwards
 _LEAST_CUT = 50_000  # rows
+_FEW_AXES, _LOOSE_REGRET = 128, 0.35
 
 
 class LeafBudget(msgspec.Struct, frozen=True, array_like=True):
@@ -91,12 +92,14 @@ def coreset(
 
     # A share that is sent whole still needs a good set, to tell what one is worth.
     count = budget.picks if budget.picks < size else size // 4 + 1
-    screen, searched = screen or Screen.of(np.ones(size, bool)), replace(demand, codes=rough)
+    is_gauge = budget.picks >= size >= _LEAST_CUT and problem.objective.smooth and space is frame.space
+    among = _rougher(frame, demand, rough, threads) if is_gauge else rough
+    screen, searched = screen or Screen.of(np.ones(size, bool)), replace(demand, codes=among)
     if 0 < len(own := np.flatnonzero(screen.is_open)) < _MOSTLY * size:
-        lists = leaf_picks(problem, rough[own], searched.among(own, size), count, budget.leaves)
+        lists = leaf_picks(problem, among[own], searched.among(own, size), count, budget.leaves)
         picks, finalist, sites = (own[each] for each in lists)
     else:
-        picks, finalist, sites = leaf_picks(problem, rough, searched, count, budget.leaves)
+        picks, finalist, sites = leaf_picks(problem, among, searched, count, budget.leaves)
     picks, finalist, sites = screen.mended(rough, threads, picks, usual := finalist, sites)
     # A share that sends every row that passes hides no hub, however little those earn.
     tried = finalist if len(picks) == count else usual
@@ -150,9 +153,24 @@ def _on_axes(frame: Frame, demand: Demand, threads: int) -> tuple[Codes | None, 
     axes, ratio = enough_axes(axes, demand.drawn(512).codes, codes, threads, len(axes))
     if not len(axes):
         return None, codes
-    # Scaled, so that losses keep their meaning.
-    placed, factor = frame.placed(codes, threads), np.float32(1 / math.sqrt(ratio))
-    return placed, Codes(placed.values, placed.scale * factor, placed.norm * (factor * factor))
+    placed = frame.placed(codes, threads)
+    return placed, _rescaled(placed, ratio)
+
+
+def _rougher(frame: Frame, demand: Demand, rough: Codes, threads: int) -> Codes:
+    """For picks that only show how well the rows can be served."""
+    codes, most = demand.codes, min(rough.values.shape[1] // 2, 2 * _FEW_AXES)
+    if most < _FEW_AXES:
+        return rough
+    axes = frame.axes[:most] if len(frame.axes) else main_axes(codes, threads, most)
+    axes, ratio = enough_axes(axes, demand.drawn(512).codes, codes, threads, _FEW_AXES, _LOOSE_REGRET)
+    return _rescaled(narrowed(codes, axes, threads), ratio) if len(axes) else rough
+
+
+def _rescaled(narrow: Codes, ratio: float) -> Codes:
+    """So that losses keep their meaning, if squared distances there are that many times the true ones."""
+    factor = np.float32(1 / math.sqrt(ratio))
+    return Codes(narrow.values, narrow.scale * factor, narrow.norm * (factor * factor))
 
 
 def leaf_picks(

@@ -86,7 +86,8 @@ def offers(
 
     sites = np.arange(len(codes))
     homes = int(np.count_nonzero(is_home))
-    has_enough = homes >= least_rows and homes * _MOST_VISITORS > len(demand)
+    # Many jobs sample just that many, and chance should not decide for their regions.
+    has_enough = 4 * homes >= 3 * least_rows and homes * _MOST_VISITORS > len(demand)
     is_easy = problem.objective.smooth and not hubs.radius and has_enough
     if (listed := int(count * TUNING.listed_per_offer[is_easy])) < len(codes):
         # Every row needs some pairs, and where visitors are many their cells alone would take them all.
