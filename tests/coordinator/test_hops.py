@@ -8,8 +8,10 @@ from msgspec.structs import replace
 from bench.model import stages
 from medoid.coordinator.jobs.bundling import Bundler, Runs
 from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.hops import Hops
 from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
+from medoid.jobs.tasks import Pull, Stage, Task
 from medoid.protocol.grid import neighbours
 from medoid.protocol.tasks import Done, Lost
 from tests.support.simulation import Simulation, make_nodes
@@ -53,6 +55,16 @@ def test_large_sums_are_added_a_few_at_a_time_along_the_grid():
         if each.stage.startswith("score.") and not each.stage.startswith("score.1"):
             (source,) = each.sources
             assert len(source.crews) <= 6 and set(source.crews) <= {each.node.crew, *greeted[each.node.crew]}
+
+
+def test_a_shuffle_of_every_row_takes_its_hop_in_cells_that_fit_their_memory():
+    def task(index):
+        return Task(index=index, pulls=(Pull("route", (0, 10_000), (index, index + 1)),), memory=900 << 20)
+
+    route = Stage(name="route", round=1, tasks=tuple(Task(index=index) for index in range(10_000)))
+    hops = Hops(route, [1 + index % 800 for index in range(10_000)], range(1, 801), "", size := 1200 << 30)
+    cells = hops.toward(Stage(name="cover", round=2, tasks=tuple(map(task, range(20_000)))), 1).first.tasks
+    assert 3 * size / len(cells) < min(each.memory for each in cells)
 
 
 def test_no_machine_regroups_twice():

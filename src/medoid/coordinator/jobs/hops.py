@@ -23,6 +23,7 @@ T = TypeVar("T")
 _MANY_SLICES = 30_000
 _MOST_READERS = 8  # of the same rows. More would overload the few that hold them once they are regrouped
 _BYTES_TO_ADD, _LEAST_FAN_IN = 16 << 20, 6
+_CELL_BYTES = 200 << 20  # if the pullers are more than the machines, as when every row travels
 _MOST_CALLED = 256  # machines. Past that, first packets and handshakes cost far more than a call
 _SECONDS, _CALL_SECONDS, _SLICE_SECONDS, _BYTE_SECONDS = 0.01, 1.5e-3, 2e-4, 2.5e-8
 
@@ -124,7 +125,8 @@ class Hops:
         ]
         count = -(-len(firsts) // len(rows))
         if self._is_spread:  # twice the machines that the pullers need, so that slow ones can be left out
-            count = min(2 * count, grid.width)
+            waves = -(-self._size // (_CELL_BYTES * len(rows) * grid.width))
+            count = max(min(2 * count, grid.width), min(count, waves * grid.width))
         pulls = (pull for task in stage.tasks for pull in task.pulls if pull.stage == source.name)
         left = {pull.buckets for pull in pulls if pull.buckets} - wanted.keys()
 

@@ -10,7 +10,7 @@ from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Job, Pull, Stage, Task
 
 MAP = Pull("map", (0, 1), name="map")
-_SMALL_PIECE = 8 << 10
+_SMALL_PIECE = 32 << 10
 _PRODUCTS = 3e11  # a second
 _OTHERS_IN_MAP = 2_048  # rows, besides the centres
 
@@ -26,7 +26,7 @@ def rows_bytes(job: Job, rows: int) -> int:
 
 
 def in_small_pieces(size: int, senders: int, pullers: int) -> bool:
-    """Outputs that join may take a second hop, which pays only then."""
+    """Outputs that join may take a second hop, which can pay only then."""
     return size < _SMALL_PIECE * senders * pullers
 
 
