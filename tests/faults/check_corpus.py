@@ -1,4 +1,4 @@
-"""The promises of annotations, `--save-as`, `dedup`, `match` and transfers.
+"""The promises of annotations, `--save-as`, `dedup`, `match`, `downsample` and transfers.
 
 The arithmetic is plain float64, written from docs/dedup.md and docs/annotations.md.
 Each check yields complaints.
@@ -30,15 +30,15 @@ def check_verdicts(shape, rows, against, op):
         return
     if op["rounds"] > 3:
         yield f"it took {op['rounds']} rounds"
-    if op["kind"] == "dedup":
-        yield from _check_dedup(rows, eligible, op)
-    else:
+    if op["kind"] == "match":
         yield from _check_match(rows, eligible, against, op)
+    else:
+        yield from _check_kept(rows, eligible, op)
     if _by_id(found) != _by_id(in_process(shape, rows, against, op)):
         yield f"in process, {request} gives other verdicts"
 
 
-def _check_dedup(rows, eligible, op):
+def _check_kept(rows, eligible, op):
     found, request = op["verdicts"], op["request"]
     if len(found["id"]) != eligible.sum():
         yield f"only {len(found['id'])} of {eligible.sum()} rows have a verdict"
@@ -49,7 +49,12 @@ def _check_dedup(rows, eligible, op):
         yield from complaints
         return
     own, theirs = (np.searchsorted(rows.numbers, found[name]) for name in ("id", "representative"))
-    if min(found["similarity"]) < request["threshold"]:
+    if op["kind"] == "downsample":
+        if not abs(op["kept"] - request["keep"] * eligible.sum()) <= 0.5:
+            yield f"it keeps {op['kept']} of {eligible.sum()} rows, which is not a share of {request['keep']}"
+        if not abs(op["assigned_value"] / np.maximum(found["similarity"], 0).sum() - 1) <= TOLERANCE:
+            yield "its assigned_value is not the sum of its similarities"
+    elif min(found["similarity"]) < request["threshold"]:
         yield f"a row is dropped for one at a cosine of {min(found['similarity'])}"
     if "prefer" in request:
         worth = np.nan_to_num(np.asarray(rows.attributes()[request["prefer"]], float), nan=-np.inf)
@@ -153,6 +158,24 @@ def check_import(op):
         yield "the client read the files, though they lie in a location"
     if op["unfinished"]:
         yield f"it is done, and the imports {op['unfinished']} are unfinished"
+
+
+def check_export(op):
+    """Until all its files are there, none may be, or else the one at which readers stop."""
+    parts = op["listing"]
+    if parts != [f"part-{at:05}-of-{len(parts):05}.parquet" for at in range(len(parts))]:
+        yield f"it is done, and its folder has {parts}"
+    for names in op["listings"]:
+        if "UNFINISHED-EXPORT.parquet" not in names and set() < set(names) & set(parts) < set(parts):
+            yield f"while it ran, its folder looked whole with just {names}"
+    if not op["transfer"]:
+        yield "the client wrote the files, though they lie in a location"
+
+
+def check_extract(rows, op):
+    due = np.column_stack([rows.numbers, rows.versions])[model.passing(op["request"]["where"], rows)]
+    if op["pairs"] != due.tolist() or op["names"] != ["$id", *op["request"]["columns"]]:
+        yield f"its {len(op['pairs'])} rows of {op['names']} are not the {len(due)} that were asked for"
 
 
 def _by_id(columns):

@@ -31,7 +31,7 @@ from tests.faults.user import ending_of
 _CALLS = (
     *("create", "drop", "listing", "import", "insert", "delete"),
     *("snapshot", "delete_snapshot", "export", "select", "score", "refusal", "keep", "purged", "expect"),
-    *("dedup", "match", "saved", "entries", "discard", "cancelled"),
+    *("dedup", "match", "downsample", "extract", "saved", "entries", "discard", "cancelled"),
 )
 _NOTES = (
     *("history", "shrunk", "collection", "user", "backup", "fault"),
@@ -41,7 +41,7 @@ _OPTIONS = (
     *("where", "weight", "given", "exclude", "balance", "stratify", "candidates", "represent", "min_gain"),
     *("merge_capacity", "candidates_ids", "represent_ids", "avoid", "prefer", *model.ON_A_CLUSTER),
 )
-_VERDICTS = "dedup", "match"
+_VERDICTS = "dedup", "match", "downsample"
 
 
 @dataclass(frozen=True)
@@ -52,7 +52,8 @@ class Violation:
     one that is refused though only one machine failed; "late", for something that nobody has asked for;
     "purge", for what a purge has left; "splits", for a wrong partition count; "export", for files with
     another digest; "expect", for a job or a token that is not as its user left it; "dedup", "match",
-    "save-as" and "transfer", for those; "shed", for a write that was stored despite its 429; or "history"."""
+    "downsample", "save-as" and "transfer", for those; "shed", for a write that was stored despite its 429;
+    or "history"."""
     op: int
     complaint: str
 
@@ -149,6 +150,8 @@ def _check_corpus(ops, report):
             )
         if "new_rows" in op:
             complaints["transfer"] = check_corpus.check_import(op)
+        if "listings" in op:
+            complaints["transfer"] = check_corpus.check_export(op)
         if shed and op["kind"] == "export":
             complaints["shed"] = (
                 f"it holds insert {each}" for each in np.intersect1d(op["versions"], shed)[:1]
@@ -221,7 +224,9 @@ def _check_collection(shape, ops, report):
                 report.add("2", op, f"snapshot {op['snapshot']} has changed since operation {first['op']}")
     takings, repeats = [], 0
     for op in (
-        op for op in done if op["kind"] in ("snapshot", "select", "score", "refusal", "reading", *_VERDICTS)
+        op
+        for op in done
+        if op["kind"] in ("snapshot", "select", "score", "refusal", "reading", "extract", *_VERDICTS)
     ):
         if "snapshot" not in op:  # it was refused as it was submitted
             for complaint in check_refusal(None, op):
@@ -232,7 +237,9 @@ def _check_collection(shape, ops, report):
             report.add("history", op, f"the rows of snapshot {name} were never read")
             continue
         for key, known in ("snapshot_digest", digests), ("partitions", counts):
-            if key in op and known.setdefault(name, op[key]) != op[key]:
+            if (op["kind"] not in ("reading", "extract") or op.get(key)) and known.setdefault(
+                name, op[key]
+            ) != op[key]:
                 report.add("2", op, f"the digest or the partition count of snapshot {name} has changed")
         if (
             not (shape.split_at or shape.annotates)
@@ -252,7 +259,7 @@ def _check_collection(shape, ops, report):
         if op["kind"] == "reading":
             continue
         results[name, _joined(op)].append(op)
-        if op["kind"] in ("refusal", *_VERDICTS):
+        if op["kind"] in ("refusal", "extract", *_VERDICTS):
             continue
         first = answers.setdefault((name, _question(op)), op)
         repeats += first is not op and op["recompute"]
@@ -317,6 +324,9 @@ def _check_snapshot(work, earlier):
     if results and "with rows" in results[0]:
         notes, *entries = results[0]["with rows"]
         rows = rows.joined(notes.make(*entries))
+    for op in (op for op in results if op["kind"] == "extract"):
+        for complaint in check_corpus.check_extract(rows, op):
+            report.add("export", op, complaint)
     for op in (op for op in results if op["kind"] in _VERDICTS):
         for complaint in check_corpus.check_verdicts(shape, rows, _against(shape, op), op):
             report.add(op["kind"], op, complaint)

@@ -1,4 +1,4 @@
-"""The workload with annotations, verdicts, and files that the nodes read, beside the usual users."""
+"""The workload with annotations, verdicts, and files that the nodes read and write."""
 
 import dataclasses
 import functools
@@ -53,7 +53,7 @@ class Corpus(Workload):
         loaded = model.Shape(f"{self._prefix}-loaded", _TEAM, 11_000, 64, 2, traffic=0, split_at=1_500)
         self._spawn(self._repeat, Loader(self, loaded, self._folder / "in"), "loader")
         for number, act in enumerate(
-            [self.annotate, self.read_joined, self.judge, self.judge, self.build_on]
+            [self.annotate, self.read_joined, self.judge, self.judge, self.build_on, self.ship]
         ):
             self._spawn(self._curate, number, act)
 
@@ -128,11 +128,27 @@ class Corpus(Workload):
         user.discard(name)
         return 4.0
 
+    def ship(self, rng, user):
+        def recorded(shape):
+            return rng.choice([name for name, is_read in self._seen[shape.name].copy().items() if is_read])
+
+        request, notes = {}, self._notes[user.shape.name]
+        if rng.random() < 0.4:
+            request = {"where": rng.choice([*model.FILTERS, *model.NOTE_FILTERS]), "columns": ["version"]}
+            request |= (
+                {"with_": f"{notes.name}@{recorded(notes)}"} if request["where"] in model.NOTE_FILTERS else {}
+            )
+        way = rng.choice(["attended", "detached", "resumed"])
+        user.export_by_nodes(recorded(user.shape), self._folder / self._new_name(), way, request)
+        return 2.0
+
     def _draw_verdicts(self, rng, user):
         shape, request = user.shape, {"seed": rng.randrange(1000)}
         if rng.random() < 0.5:
             request["where"] = rng.choice([*model.FILTERS, *model.NOTE_FILTERS])
-        if (kind := rng.choice(["dedup", "match"])) == "dedup":
+        if (kind := rng.choice(["dedup", "match", "downsample"])) == "downsample":
+            request["keep"] = rng.choice([0.137, 0.613])
+        elif kind == "dedup":
             request["threshold"] = rng.choice([0.8, 0.95, 0.999])
             request |= rng.choice([{}, {"prefer": "clicks"}, {"prefer": "note_day"}])
         else:

@@ -1,15 +1,27 @@
-"""Users of annotations and of the jobs that give verdicts, with every call recorded."""
+"""Users of annotations, of the jobs that give verdicts and of exports by the nodes."""
 
 import functools
+import os
 import time
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 import medoid
 from tests.faults import model
 from tests.faults.user import JOB_LIMIT, User, outcome, reads_of, until_done
 
-_FIGURES = "snapshot", "snapshot_digest", "partitions", "algorithm", "points", "rows", "kept", "rounds"
+_FIGURES = (
+    "snapshot",
+    "snapshot_digest",
+    "partitions",
+    "algorithm",
+    "points",
+    "rows",
+    "kept",
+    "rounds",
+    "assigned_value",
+)
 
 
 class Annotator(User):
@@ -48,7 +60,7 @@ class Curator(User):
         )
 
     def verdicts(self, kind, request, snapshot=None, cancel_after=None):
-        """`dedup` or `match`. `against` is [shape, snapshot or None], or [numbers, version] to send."""
+        """A match's `against` is [shape, snapshot or None], or [numbers, version] to send."""
         with self._operation(kind, request=_recorded(request), asked=snapshot, recompute=False) as reply:
             options, other = dict(request), self.shape
             if kind == "match":
@@ -84,6 +96,55 @@ class Curator(User):
             glimpses.append(self.client.collection(name).snapshot().rows)
         except (medoid.NotFound, medoid.Conflict, medoid.Unavailable):
             return
+
+    def export_by_nodes(self, snapshot, folder, way, request):
+        """Run again into the same folder until it is whole. With a `request` it is an "extract"."""
+        options, listings = {"snapshot": snapshot} | request, set()
+
+        def look(_=None):
+            listings.add(tuple(sorted(os.listdir(folder))) if folder.exists() else ())
+
+        def submit():
+            return self.client.submit_export(self.shape.collection, folder, **options)
+
+        def attempt():
+            fields = {"request": request, "asked": snapshot} if request else {"files": True}
+            with self._operation(
+                "extract" if request else "export", snapshot=snapshot, way=way, **fields
+            ) as reply:
+                if way == "resumed" and not listings:
+                    transfer = submit()
+                    while transfer.info.state == "running" and not transfer.info.rows:
+                        transfer.poll(0.05)
+                    look(transfer.cancel())
+                if way == "detached":
+                    done = self.client.transfer(submit().id).wait(look)
+                else:
+                    done = self.client.export(self.shape.collection, folder, progress=look, **options)
+                reply |= {"transfer": done.transfer, "listings": list(listings)}
+                # A node that was paused may yet make an empty `_unfinished`.
+                reply["listing"] = sorted(
+                    str(each.relative_to(folder)) for each in folder.rglob("*") if each.is_file()
+                )
+                table = pq.read_table(folder).rename_columns({"id": "$id"})
+                if request:
+                    pairs = (
+                        self.shape.numbers(table["$id"].to_pylist()).tolist(),
+                        table["version"].to_pylist(),
+                    )
+                    reply |= {
+                        "pairs": sorted(map(list, zip(*pairs, strict=True))),
+                        "names": table.column_names,
+                    }
+                    reply["reads"] = (
+                        [["with", *request["with_"].split("@"), None]] if "with_" in request else []
+                    )
+                else:
+                    self._record_rows(reply, table.rename_columns({"vector": "$vector"}))
+                    reply["snapshot_digest"] = self._access.digest(folder)
+            return reply
+
+        return until_done(attempt)
 
     def saved_picks(self, result, name):
         with self._operation("saved", of=result["op"]) as reply:

@@ -33,6 +33,7 @@ def shrunk():
         ),
         tuned(GREEDY, exact_pairs=1 << 16, least_pairs=1 << 22, least_rows=4096, few_picks=30),
         mock.patch("medoid.jobs.dedup.plan.REGION_ROWS", 128),
+        mock.patch("medoid.jobs.downsample.plan.REGION_ROWS", 128),
         mock.patch("medoid.jobs.regions.numbering._RANGE_ROWS", 1000),
         mock.patch.object(settle, "_MOST_EDGES", 100_000),
         mock.patch.object(merge, "_MOST_EDGES", 100_000),

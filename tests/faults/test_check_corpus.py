@@ -12,6 +12,7 @@ from tests.faults.checker import check
 
 ROWS = model.Shape("rows", "team", 400, 8, 2, traffic=0)
 NOTES = dataclasses.replace(ROWS, name="notes", dim=0, annotates="rows")
+PARTS = ["part-00000-of-00002.parquet", "part-00001-of-00002.parquet"]
 
 
 class Script:
@@ -45,6 +46,7 @@ class Script:
         against = ROWS.make(*request["against"]) if kind == "match" else None
         found = check_corpus.in_process(ROWS, rows, against, {"kind": kind, "request": request})
         figures = {"points": len(rows.numbers), "rows": len(found["id"]), "kept": sum(found.get("kept", ()))}
+        figures["assigned_value"] = np.maximum(found["similarity"], 0).sum()
         self.job(kind, tag, request, verdicts=found, saved=copy.deepcopy(found), glimpses=[], **figures)
 
     def select(self, tag, rows, request):
@@ -69,6 +71,11 @@ def good():
     script.verdicts("dedup", "dedup", joined, {"threshold": 0.9, "prefer": "note_day", "with_": "notes"})
     for option, value in ("above", 0.9), ("below", 0.9), ("top", 20):
         script.verdicts("match", option, rows, {option: value, "against": [[7, 8, 9], 0]})
+    script.verdicts("downsample", "downsample", rows, {"keep": 0.25})
+    pairs = np.column_stack([rows.numbers, rows.versions])[:100].tolist()
+    request = {"with_": "notes@new", "where": "note_day is null", "columns": ["version"]}
+    folder = {"listing": PARTS, "listings": [[], [PARTS[0], "UNFINISHED-EXPORT.parquet"]], "transfer": "t"}
+    script.job("extract", "extract", request, pairs=pairs, names=["$id", "version"], **folder)
     entries = {"id": [1, 2, 3, 4], "representative": [1, 1, 3, 4]}
     before = script.add("entries", name="unique", entries=entries)
     entries = {"id": [3, 4], "representative": [3, 4]}
@@ -128,6 +135,12 @@ def dropped_first(found):
         ("import", lambda op: op.update(rows=0, known_files=3), "transfer", "brought 0"),
         ("import", lambda op: op.update(transfer=None), "transfer", "the client read"),
         ("import", lambda op: op.update(unfinished=["1"]), "transfer", "unfinished"),
+        ("downsample", lambda op: op["request"].update(keep=0.26), "downsample", "not a share"),
+        ("downsample", lambda op: op.update(assigned_value=400), "downsample", "assigned_value"),
+        ("extract", lambda op: op["pairs"].pop(), "export", "its 99 rows"),
+        ("extract", lambda op: op["names"].append("vector"), "export", "that were asked for"),
+        ("extract", lambda op: op.update(listing=PARTS[:1]), "transfer", "its folder has"),
+        ("extract", lambda op: op.update(listings=[PARTS[:1]]), "transfer", "looked whole"),
         ("insert", lambda op: op.update(shed=True, error="Busy"), "shed", "holds insert"),
     ],
 )
