@@ -24,6 +24,7 @@ class Corpus(Workload):
     def __init__(self, recorder, access, folder, **options):
         super().__init__(recorder, access, **options)
         self._folder, self._names = folder, itertools.count()
+        self._kinds = itertools.cycle(["dedup", "match", "downsample"])
         self._notes = {
             shape.name: dataclasses.replace(
                 shape, name=f"{shape.name}-notes", team=_TEAM, dim=0, annotates=shape.name, grows_to=0
@@ -53,7 +54,7 @@ class Corpus(Workload):
         loaded = model.Shape(f"{self._prefix}-loaded", _TEAM, 11_000, 64, 2, traffic=0, split_at=1_500)
         self._spawn(self._repeat, Loader(self, loaded, self._folder / "in"), "loader")
         for number, act in enumerate(
-            [self.annotate, self.read_joined, self.judge, self.judge, self.build_on, self.ship]
+            [self.annotate, self.read_joined, *[self.judge] * 3, self.build_on, self.ship]
         ):
             self._spawn(self._curate, number, act)
 
@@ -146,7 +147,7 @@ class Corpus(Workload):
         shape, request = user.shape, {"seed": rng.randrange(1000)}
         if rng.random() < 0.5:
             request["where"] = rng.choice([*model.FILTERS, *model.NOTE_FILTERS])
-        if (kind := rng.choice(["dedup", "match", "downsample"])) == "downsample":
+        if (kind := next(self._kinds)) == "downsample":
             request["keep"] = rng.choice([0.137, 0.613])
         elif kind == "dedup":
             request["threshold"] = rng.choice([0.8, 0.95, 0.999])

@@ -161,7 +161,7 @@ def run(args, steps):
         rig.wait_healthy()
         workload.start()
         rng, backups = random.Random(f"faults {seed}"), Backups(rig, workload)
-        if args.racks:
+        if args.racks and args.dead >= 2:
             rig.kill_for_good([rig.seats("node", rack)[-1] for rack in rng.sample(MACHINES, 2)])
             rig.wait_healthy()
         while args.racks and len(rig.dead) < args.dead:
