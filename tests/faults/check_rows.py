@@ -18,7 +18,7 @@ class Writes:
 
     def __init__(self, ops):
         self.ops = ops
-        self.versions = np.array([op["op"] for op in ops])
+        self.versions = np.array([op.get("version", op["op"]) for op in ops])
         self.start = np.array([op["start"] for op in ops])
         self.acknowledged = np.array([op["end"] if succeeded(op) else math.inf for op in ops])
         self.done = self.acknowledged.copy()

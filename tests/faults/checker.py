@@ -139,7 +139,7 @@ def _link(ops, shapes, report):
 
 def _check_corpus(ops, report):
     """What needs no snapshot's rows."""
-    shed = [op["op"] for op in ops if op.get("shed")]
+    shed = [op.get("version", op["op"]) for op in ops if op.get("shed")]
     for op in filter(succeeded, ops):
         complaints = {}
         if "glimpses" in op and "saved" in op:
@@ -402,7 +402,7 @@ def tally(ops):
             counts.update(name for name in op["request"].get("columns", ()) if name == "vector")
         if "partitions" in op:
             partitions.setdefault(op["collection"], set()).add(op["partitions"])
-    counts["shed"] = sum("shed" in op for op in ops)
+    counts["shed"] = sum(op.get("shed", 0) for op in ops)
     counts["split"] = sum(len(seen) - 1 for seen in partitions.values())
     return counts
 

@@ -229,7 +229,7 @@ def overload(rig, seats, rng):
 
 def flood(rig, seats, rng):
     """Through one coordinator, or through all."""
-    return rig.workload.flood(rng.choice([rig.urls, [rng.choice(rig.urls)]]), rig.ca_file, rng)
+    return rig.workload.flood(rng.choice([rig.urls, [rng.choice(rig.urls)]]), rig.ca_file)
 
 
 @contextlib.contextmanager

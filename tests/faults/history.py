@@ -24,7 +24,7 @@ class Recorder:
         self._file = Path(path).open("w", buffering=1)  # noqa: SIM115
         self._lock = threading.RLock()
         self._ops = itertools.count(1)
-        self._zero = time.monotonic()
+        self.zero = time.monotonic()
         self._last_rows = {}
         self.note("history", format=FORMAT, unix_time=time.time())
 
@@ -32,7 +32,7 @@ class Recorder:
         self._file.close()
 
     def now(self):
-        return round(time.monotonic() - self._zero, 6)
+        return round(time.monotonic() - self.zero, 6)
 
     def note(self, kind, **fields):
         self._write({"op": next(self._ops), "kind": kind, "start": self.now(), "end": self.now(), **fields})

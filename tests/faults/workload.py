@@ -117,9 +117,8 @@ class Workload:
         self.shapes.append(self.flooded)
         self._seen[self.flooded.name], self._jobs[self.flooded.name] = {}, []
 
-    def flood(self, urls, ca_file, rng):
-        user = self.user(self.flooded, patience=0.3)
-        return flooding(user, urls, self._access.token(self.flooded.team), ca_file, rng)
+    def flood(self, urls, ca_file):
+        return flooding(self.recorder, self.flooded, urls, self._access.token(self.flooded.team), ca_file)
 
     def is_stopping(self):
         return self._stop.is_set()
