@@ -62,7 +62,7 @@ def test_a_shuffle_of_every_row_takes_its_hop_in_cells_that_fit_their_memory():
         return Task(index=index, pulls=(Pull("route", (0, 10_000), (index, index + 1)),), memory=900 << 20)
 
     route = Stage(name="route", round=1, tasks=tuple(Task(index=index) for index in range(10_000)))
-    hops = Hops(route, [1 + index % 800 for index in range(10_000)], range(1, 801), "", size := 1200 << 30)
+    hops = Hops(route, [1 + index % 800 for index in range(10_000)], [*range(1, 801)], "", size := 1200 << 30)
     cells = hops.toward(Stage(name="cover", round=2, tasks=tuple(map(task, range(20_000)))), 1).first.tasks
     assert 3 * size / len(cells) < min(each.memory for each in cells)
 
