@@ -22,7 +22,9 @@ from medoid.kernels.objectives import Cosine
 def timed(name: str, run: Callable[[], medoid.Result]) -> medoid.Result:
     started, cpu = time.perf_counter(), time.process_time()
     result = run()
-    framing = [stage for stage in result.trace if stage.name in ("draw", "frame")]  # a snapshot's work
+    framing = [
+        stage for stage in result.trace if stage.name.startswith(("draw", "frame"))
+    ]  # a snapshot's work
     seconds = time.perf_counter() - started - sum(stage.seconds for stage in framing)
     cpu += sum(stage.cpu_seconds for stage in framing)
     stages = ", ".join(f"{s.name} {s.seconds:.2f}" for s in result.trace if s.round and s.seconds > 0.05)

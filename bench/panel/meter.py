@@ -41,7 +41,9 @@ def metered(points, k: int, generating: Callable[[], float] = float, **request) 
         cpu = time.process_time() - began - (generating() - made[0])
     stages, pulled = Counter(), Counter()
     for i, stage in enumerate(result.trace):
-        stages["frame" if stage.name == "draw" else stage.name] += stage.cpu_seconds - (made[i + 1] - made[i])
+        stages["frame" if stage.name.startswith(("draw", "frame")) else stage.name] += stage.cpu_seconds - (
+            made[i + 1] - made[i]
+        )
     for stage, size, _ in tasks:
         pulled[stage] += size
     return result, {

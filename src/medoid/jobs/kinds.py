@@ -25,7 +25,6 @@ KINDS: dict[str, Kind] = {
     "describe": describe.KIND,
     "spacing": spacing.KIND,
     "frame": framing.KIND,
-    "frame-input": framing.INPUT,
     "dedup": dedup.KIND,
     "downsample": downsample.KIND,
     "match": match.KIND,

@@ -68,7 +68,7 @@ def run_task(
     frame = {"frame": inputs.table(_FRAME.name)} if _FRAME.name in inputs.pulled else {}
     share = inputs.share if inputs.share is None else _scaled(inputs.share, VECTOR, power)
     inputs = replace(inputs, share=share, attachments={**inputs.attachments, **frame})
-    if stage_name in framing.STAGES:
+    if stage_name.partition(".")[0] in framing.STAGES:
         return framing.run_task(job, stage_name, task, inputs)
     own = tuple((name, math.ldexp(gamma, -2 * power)) for name, gamma in job.request.group_parameters or ())
     request = msgspec.structs.replace(

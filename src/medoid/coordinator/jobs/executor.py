@@ -8,6 +8,7 @@ import secrets
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping
 from functools import partial
+from typing import Any
 
 import msgspec
 import pyarrow as pa
@@ -35,7 +36,7 @@ class Executor:
         self._admission = Admission()
         self._framing: dict[Execution, Snapshot] = {}
         self.crews = Crews(context)
-        self.frame = Frames(data, partial(self._all, _SYSTEM)).of
+        self.frame = Frames(data, partial(self._all, _SYSTEM, "frame")).of
 
     @contextlib.asynccontextmanager
     async def execute(self, work: Work) -> AsyncIterator[Execution]:
@@ -81,6 +82,7 @@ class Executor:
         snapshot: Snapshot,
         request: Request,
         lists: Mapping[str, tuple[str, int]],
+        options: Mapping[str, Any] = {},
     ) -> AsyncGenerator[Output, None]:
         """The outputs of a job's last stage. `lists` has the blob and the length of each list of IDs."""
         name = f"query-{secrets.token_hex(8)}"
@@ -90,6 +92,7 @@ class Executor:
             schema=snapshot.schema,
             rows=snapshot.rows,
             attachments={part: length for part, (_, length) in lists.items()},
+            options=dict(options),
         )
         blobs = {part: blob for part, (blob, _) in lists.items()}
         work = Work(
@@ -105,5 +108,7 @@ class Executor:
             async for output in execution.outputs():
                 yield output
 
-    async def _all(self, team: str, kind: str, snapshot: Snapshot) -> list[Output]:
-        return [output async for output in self.stream(team, kind, snapshot, Request(), {})]
+    async def _all(
+        self, team: str, kind: str, snapshot: Snapshot, options: Mapping[str, Any] = {}
+    ) -> list[Output]:
+        return [output async for output in self.stream(team, kind, snapshot, Request(), {}, options)]

@@ -1,11 +1,12 @@
-"""Frames. Snapshots with the same lowest rows share one, and one that is idle may be dropped."""
+"""Frames. Snapshots with the same sample share one, and one that is idle may be dropped."""
 
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 from msgspec.structs import replace
 
 from medoid.catalog.data import BLOBS, SNAPSHOTS, File
-from medoid.catalog.layout import digest_of, frame_name
+from medoid.catalog.layout import frame_name
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.errors import NotFound, Unavailable
@@ -14,9 +15,11 @@ from medoid.jobs.tasks import Output
 from medoid.net.loops import SingleFlight
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import encode_table
+from medoid.storage.container import Bytes
 
-Compute = Callable[[str, Snapshot], Awaitable[list[Output]]]
+Compute = Callable[[Snapshot, dict[str, Any]], Awaitable[list[Output]]]
 _OURS = f"{ALGORITHM_VERSION}-"
+_MOST_KNOWN = 64
 
 
 class Frames:
@@ -33,10 +36,12 @@ class Frames:
         return await self._flights.run((snapshot.uid, snapshot.name), lambda: self._obtain(snapshot))
 
     async def _obtain(self, snapshot: Snapshot) -> str:
-        key, frame, made = f"{snapshot.uid}/{snapshot.name}", "", None
+        key, frame = f"{snapshot.uid}/{snapshot.name}", ""
+        made: Bytes = b""
         while stored := await SNAPSHOTS.get(self._etcd, key):
             known = stored.record.frame
-            frame = frame or (known if known.startswith(_OURS) else await self._identify(snapshot))
+            if not (frame := frame or known).startswith(_OURS):
+                frame, made = await self._make(snapshot, await self._recent(snapshot))
             name, when = frame_name(snapshot.uid, frame), [SNAPSHOTS.unchanged(stored)]
             note = [] if frame == known else [SNAPSHOTS.put(key, replace(stored.record, frame=frame))]
             blob = await BLOBS.get(self._etcd, name)
@@ -45,7 +50,7 @@ class Frames:
                 # Writing its record again tells expiry that it is in use.
                 outcome = await self._etcd.txn(when, [*note, BLOBS.put(name, blob.record)])
             else:
-                made = made or encode_table((await self._compute("frame", snapshot))[0].table)
+                made = made or (await self._make(snapshot, []))[1]
                 async with self._blobs.staged({name: made}) as (in_time, named):
                     outcome = await self._etcd.txn(when + in_time, note + named)
             if outcome.succeeded:
@@ -60,5 +65,13 @@ class Frames:
             return False
         return True
 
-    async def _identify(self, snapshot: Snapshot) -> str:
-        return _OURS + digest_of([output.report for output in await self._compute("frame-input", snapshot)])
+    async def _recent(self, snapshot: Snapshot) -> list[str]:
+        ours = frame_name(snapshot.uid, _OURS)
+        blobs = sorted(await BLOBS.scan(self._etcd, ours), key=lambda each: each.revision)
+        return [each.key.removeprefix(ours) for each in blobs[-_MOST_KNOWN:]]
+
+    async def _make(self, snapshot: Snapshot, known: list[str]) -> tuple[str, Bytes]:
+        """Its name and, unless its sample has one of the `known` digests, its bytes."""
+        (output,) = await self._compute(snapshot, {"known": known})
+        digest = output.report.decode()
+        return _OURS + digest, b"" if digest in known else encode_table(output.table)

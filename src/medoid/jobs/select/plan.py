@@ -59,7 +59,7 @@ def _picker(job: Job) -> ModuleType:
 
 
 def _sure_stages(job: Job) -> Iterator[Stage]:
-    yield from filter(None, [framing.next_stage(job, {}), _picker(job).next_stage(job, {})])
+    yield from filter(None, [*framing.stages(job), _picker(job).next_stage(job, {})])
     if is_plain(job.request):
         yield route.least_root(job, needs.sure_candidates(job))
     yield from needs.of_scoring(job)
