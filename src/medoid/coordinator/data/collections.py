@@ -22,7 +22,7 @@ from medoid.catalog.data import (
     in_the_way,
     name_bucket,
 )
-from medoid.catalog.etcd import Etcd, Op
+from medoid.catalog.etcd import Entry, Etcd, Op
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import TABLES, Stored
 from medoid.catalog.used_names import joined
@@ -46,7 +46,15 @@ class Collections:
 
     async def get(self, name: str, uid: str | None = None) -> Stored[Collection]:
         """With `uid`, only that collection, and never a later one of its name."""
-        found, restore = (await self._etcd.txn((), [COLLECTIONS.read(name), RESTORE.read("")])).reads
+        return (await self.get_with(name, uid, []))[0]
+
+    async def get_with(
+        self, name: str, uid: str | None, more: list[Op]
+    ) -> tuple[Stored[Collection], list[list[Entry]]]:
+        """And with more reads in the same trip."""
+        found, restore, *reads = (
+            await self._etcd.txn((), [COLLECTIONS.read(name), RESTORE.read(""), *more])
+        ).reads
         # Half restored, it may have purged rows, and new files would bear the empty catalog's name.
         none_unfinished(progress := RESTORE.one(restore))
         if progress and not self._knows_restore:  # or a caller who has waited for it would get an old ticket
@@ -60,7 +68,7 @@ class Collections:
             raise NotFound(
                 f"collection {name!r} has been dropped, and the one that has its name now is another"
             )
-        return stored
+        return stored, reads
 
     async def all(self) -> list[tuple[Collection, Head]]:
         """Less any that is dropped meanwhile."""

@@ -49,6 +49,10 @@ class Layouts:
             self._latest[uid] = file.name, layout
         return layout
 
+    def in_memory(self, uid: str, head: Head) -> Layout | None:
+        name, layout = self._latest.get(uid, ("", None))
+        return layout if head.layout and head.layout.name == name else None
+
     def forget_all_but(self, uids: set[str]) -> None:
         self._latest = {uid: latest for uid, latest in self._latest.items() if uid in uids}
 

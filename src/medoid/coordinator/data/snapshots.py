@@ -30,7 +30,7 @@ from medoid.catalog.data import (
     SnapshotRecord,
     in_the_way,
 )
-from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.etcd import Compare, Entry, Op
 from medoid.catalog.holds import Identity
 from medoid.catalog.jobs import JobRecord, Source
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
@@ -54,6 +54,7 @@ from medoid.rows.digest import rows_digest
 from medoid.rows.schema import ID, Schema
 
 MAX_JOINED = 8
+_REMEMBERED = 1000
 _WIDE = 512  # bytes of a schema that is not repeated in each snapshot's record
 _RETIRED_SINCE = {
     RETIRED_BY_PURGE: "held purged rows, and was retired",
@@ -117,6 +118,8 @@ class Snapshots:
         self._collections = collections
         self._quota = quota
         self.mirror = Mirror(context.etcd, SNAPSHOTS)
+        self._automatic: dict[str, str] = {}
+        """Each collection's last automatic snapshot, which the next is likely to be."""
         self._schemas: Cache[Schema] = Cache(50_000, lambda schema: len(schema.attributes))
         self._manifests: Cache[Manifest] = Cache(500_000, lambda manifest: len(manifest.rows) + 100)
         self._refs: Cache[list[PartitionRef]] = Cache(50_000, lambda refs: len(refs) + 100)
@@ -128,12 +131,16 @@ class Snapshots:
         self, collection: str, name: str | None, partial: bool = False, uid: str | None = None, team: str = ""
     ) -> Snapshot:
         """The named snapshot or, without a name, one for `team` with every write acknowledged so far."""
-        found = (await self._collections.get(collection, uid)).record
-        record = (
-            await self.create(found, None, partial, team=team)
-            if name is None
-            else await self.get(found, name)
-        )
+        last = self._collections.recent.get(collection)
+        guess = uid or (last.record.uid if last else "")
+        asked = self._first_look(guess, None) if name is None else [SNAPSHOTS.read(f"{guess}/{name}")]
+        stored, reads = await self._collections.get_with(collection, uid, asked)
+        if (found := stored.record).uid != guess:
+            return await self.take(collection, name, partial, found.uid, team)
+        if name is None:
+            record = await self._create(found, None, partial, secrets.token_hex(8), team, reads)
+        else:
+            record = await self._undeleted(found, name, SNAPSHOTS.one(reads[0]))
         return await self.open(found, record)
 
     async def annotated(self, snapshot: Snapshot, names: Sequence[str], partial: bool, team: str) -> Snapshot:
@@ -165,16 +172,24 @@ class Snapshots:
         )
 
     async def cited(self, collection: str, uid: str, name: str) -> Snapshot:
-        found = await COLLECTIONS.get(self._etcd, collection)
+        reads = (
+            await self._etcd.txn((), [COLLECTIONS.read(collection), SNAPSHOTS.read(f"{uid}/{name}")])
+        ).reads
+        found, stored = COLLECTIONS.one(reads[0]), SNAPSHOTS.one(reads[1])
         if found is None or found.record.uid != uid:
             raise NotFound(f"the collection {collection!r} was dropped")
-        stored = await SNAPSHOTS.get(self._etcd, f"{uid}/{name}")
         if stored is None:
             raise await self._gone(collection, uid, name)
         return await self.open(found.record, stored.record)
 
     async def get(self, collection: Collection, name: str) -> SnapshotRecord:
-        stored = await SNAPSHOTS.get(self._etcd, f"{collection.uid}/{name}")
+        return await self._undeleted(
+            collection, name, await SNAPSHOTS.get(self._etcd, f"{collection.uid}/{name}")
+        )
+
+    async def _undeleted(
+        self, collection: Collection, name: str, stored: Stored[SnapshotRecord] | None
+    ) -> SnapshotRecord:
         if stored is None or stored.record.deleted:
             raise await self._gone(collection.name, collection.uid, name)
         return stored.record
@@ -240,19 +255,22 @@ class Snapshots:
         """Name the present. Automatic snapshots of one epoch are one snapshot."""
         if name is not None and name.startswith(AUTOMATIC):
             raise BadRequest(f"names that start with {AUTOMATIC!r} are kept for automatic snapshots")
-        uid, request_id = collection.uid, request_id or secrets.token_hex(8)
+        reads = (await self._etcd.txn((), self._first_look(collection.uid, name))).reads
+        return await self._create(collection, name, partial, request_id or secrets.token_hex(8), team, reads)
 
-        def look(name: str) -> list[Op]:
-            key, under = f"{uid}/{name}", uid + "/"
-            return [
-                HEADS.read(uid),
-                SNAPSHOTS.read(key),
-                RETIRED.read(key),
-                IMPORTS.read_under(under, limit=1),
-            ]
+    def _first_look(self, uid: str, name: str | None) -> list[Op]:
+        return [*_look(uid, name or self._automatic.get(uid, "")), BATCHES.read_under(uid + "/", limit=1)]
 
-        found = await self._etcd.txn((), [*look(name or ""), BATCHES.read_under(uid + "/", limit=1)])
-        *reads, waiting = found.reads
+    async def _create(
+        self,
+        collection: Collection,
+        name: str | None,
+        partial: bool,
+        request_id: str,
+        team: str,
+        first_look: Sequence[list[Entry]],
+    ) -> SnapshotRecord:
+        uid, reads, waiting = collection.uid, first_look, first_look[-1]
         while True:
             head, known = HEADS.one(reads[0]), SNAPSHOTS.one(reads[1])
             if head is None:
@@ -269,13 +287,17 @@ class Snapshots:
                     f"import {unfinished.key.partition('/')[2]} into {collection.name!r} is unfinished: "
                     "run it again to finish it, abandon it, or ask for a partial snapshot (--partial)"
                 )
-            if known and (renewed := await self._renew(known)):
-                return renewed
-            if waiting:
+            if is_new := bool(waiting):
                 head, waiting = await self._sealer.seal(collection), []
             record = _record(collection, name, head.record, await self._clock.now(), request_id, team)
             key = f"{uid}/{record.name}"
-            if name or not await SNAPSHOTS.get(self._etcd, key):  # taking one again costs nothing
+            if not name:
+                self._automatic = (
+                    {**self._automatic, uid: record.name} if len(self._automatic) < _REMEMBERED else {}
+                )
+            if known and known.key == key and (renewed := await self._renew(known)):
+                return renewed
+            if name or is_new or not await SNAPSHOTS.get(self._etcd, key):  # taking one again costs nothing
                 await self._quota.reserve(
                     team if team and not name else collection.owner, catalog=RECORD_BYTES, jobs=0
                 )
@@ -284,8 +306,10 @@ class Snapshots:
             when = [HEADS.unchanged(head), SNAPSHOTS.absent(key)]
             when += [RETIRED.absent(key)] if name else []
             when += [] if partial else [IMPORTS.none_under(uid + "/")]
-            outcome = await self._etcd.txn(when, [SNAPSHOTS.put(key, record)], look(record.name))
+            outcome = await self._etcd.txn(when, [SNAPSHOTS.put(key, record)], _look(uid, record.name))
             if outcome.succeeded:
+                if is_new and (layout := self._layouts.in_memory(uid, head.record)):
+                    self._manifests.put((uid, record.epoch), Manifest.of(layout))
                 return record
             reads = outcome.reads
 
@@ -384,6 +408,11 @@ class Snapshots:
             return records.decode(bytes(await self._blobs.read(manifest_name(uid, epoch))), Manifest)
 
         return await self._manifests.get((uid, epoch), read)
+
+
+def _look(uid: str, name: str) -> list[Op]:
+    key = f"{uid}/{name}"
+    return [HEADS.read(uid), SNAPSHOTS.read(key), RETIRED.read(key), IMPORTS.read_under(uid + "/", limit=1)]
 
 
 def _joining(own: Snapshot, others: list[Snapshot]) -> Snapshot:
