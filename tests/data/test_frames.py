@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 import pyarrow as pa
+import pytest
 
 import medoid
 from medoid.catalog.data import BLOBS
@@ -11,8 +12,10 @@ from medoid.catalog.layout import FRAMES
 from medoid.catalog.tables import Mirror
 from medoid.coordinator.steward import expiry
 from medoid.coordinator.steward.stock import Stocktaker
+from medoid.rows.ipc import decode_table
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, hash_ids
 from tests.data.helpers import coordinator
+from tests.support.snapshot import Snapshot
 
 ROWS, DIM, PARTITIONS = 100_000, 8, 5
 
@@ -74,4 +77,21 @@ def test_a_filtered_job_has_a_frame_made_only_if_it_reads_one(cluster):
         options = {"where": where, "merge_capacity": 20_000}
         assert points.select(20, **options).ids == alone.select(20, **options).ids
         assert len(frames(cluster, points)) == made
+    points.drop()
+
+
+@pytest.mark.parametrize("partitions", [3, 40])  # a voter has one partition, or several
+def test_a_frame_that_several_nodes_fit_is_that_of_one_process(cluster, partitions):
+    alone, stages = Snapshot(1 << 18, partitions, dim=72, vector_type="float16"), []
+    points = cluster.client().create_collection("wide", 72, vector_type="float16", partitions=partitions)
+    points.insert(alone.ids, alone.vectors)
+    points.snapshot("v1")
+
+    async def stored():
+        async with coordinator(cluster) as data:
+            (blob,) = await BLOBS.scan(data.context.etcd, FRAMES + points.info.uid)
+            return decode_table(await data.blobs.read(blob.key))
+
+    assert asyncio.run(stored()).equals(alone.run(alone.job("frame"), on_stage=stages.append).table)
+    assert [len(stage.tasks) for stage in stages[1:]] == [1, 2, 1, 2, 1]
     points.drop()

@@ -144,7 +144,8 @@ def _table(views: Sequence[Frame]) -> pa.Table:
 
 def _packed(views: Sequence[Sequence[np.ndarray | None]]) -> pa.Table:
     rows = [[np.asarray(each).tobytes() for each in arrays] for arrays in views]
-    return pa.table({"arrays": pa.array(rows, pa.list_(pa.binary()))})
+    units = pa.array([True, False][: len(views)], pa.bool_())
+    return pa.table({"unit": units, "arrays": pa.array(rows, pa.list_(pa.binary()))})
 
 
 def _arrays(table: pa.Table, view: int) -> list[pa.Buffer]:

@@ -292,9 +292,9 @@ class Snapshots:
             record = _record(collection, name, head.record, await self._clock.now(), request_id, team)
             key = f"{uid}/{record.name}"
             if not name:
-                self._automatic = (
-                    {**self._automatic, uid: record.name} if len(self._automatic) < _REMEMBERED else {}
-                )
+                if len(self._automatic) > _REMEMBERED:
+                    self._automatic.clear()
+                self._automatic[uid] = record.name
             if known and known.key == key and (renewed := await self._renew(known)):
                 return renewed
             if name or is_new or not await SNAPSHOTS.get(self._etcd, key):  # taking one again costs nothing
