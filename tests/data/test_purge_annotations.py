@@ -217,6 +217,7 @@ def test_a_dropped_parent_can_be_purged_by_its_owner_alone(cluster, steward, tmp
     owner, stranger = (team_client(cluster, team=team) for team in ("owner", "stranger"))
     (parent := owner.create_collection("gone", 2)).insert([1, 2, 3], [[1, 0], [0, 1], [1, 1]])
     stranger.collection("gone").annotate("stays").insert([1, 2, 3, 4], representative=[1, 1, 3, 4])
+    back_up(cluster, backup := tmp_path / "backup.json")
     parent.drop()
     for client, name in (stranger, "gone"), (owner, "never"):
         with pytest.raises(NotFound):
@@ -233,3 +234,6 @@ def test_a_dropped_parent_can_be_purged_by_its_owner_alone(cluster, steward, tmp
     owner.dropped_collection("gone").delete([3], purge=True)
     steward.until()
     assert [list(entries(cluster, name)) for name in ("stays", "gone", "new")] == [[4], [3], [3]]
+    lose_catalog_without(cluster)
+    cluster.run("catalog", "restore", backup)
+    assert [list(entries(cluster, name)) for name in ("stays", "gone")] == [[4], [2]]

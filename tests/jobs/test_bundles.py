@@ -131,6 +131,7 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     report = msgspec.msgpack.encode(figures(job, reports)) if figures else reports[0]
     assert (table, report) == (right.table, right.report)
     assert all(stage.done == stage.tasks for stage in trace)
+    assert "link.2" not in [stage.name for stage in trace]  # two stages share the first
     assert max(stage.tasks for stage in trace) >= PARTITIONS
     if name == "direct" and not large:  # its filter is narrow
         assert sorted(reads) == list(range(PARTITIONS))

@@ -5,7 +5,7 @@ Short tasks on neighbouring partitions become one, and `hops` go between the sta
 
 import itertools
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Generator, Iterator, Sequence
 
 import msgspec
@@ -57,14 +57,17 @@ class Bundler:
         self._reports.clear()
 
     def _all_stages(self) -> Generator[Stage, None, None]:
-        sources, numbers = dict[str, Hops](), Counter[str]()
+        sources, made = dict[str, Hops](), defaultdict[str, list[tuple[Task, ...]]](list)
         while planned := self._plan(self._reports):
             stage = self._bundled(planned)
             for name, source in sources.items():
-                if hop := source.toward(stage, numbers[name] + 1):
-                    numbers[name] += 1
+                hop = source.toward(stage, len(made[name]) + 1)
+                if hop and hop.first.tasks in made[name]:  # an earlier stage pulled the same
+                    hop = source.toward(stage, made[name].index(hop.first.tasks) + 1)
+                elif hop:
+                    made[name].append(hop.first.tasks)
                     yield hop.first
-                    stage = hop.then
+                stage = hop.then if hop else stage
             yield stage
             self._reports[stage.name] = [
                 each

@@ -102,7 +102,7 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
             name="cover", round=2, tasks=tasks, joins=in_small_pieces(64 * points, len(loads), ranges)
         )
     if "choose" not in reports:
-        return Stage(name="choose", round=3, tasks=tuple(map(choosing, range(ranges))))
+        return Stage(name="choose", round=3, tasks=tuple(map(choosing, range(ranges))), joins=True)
     if (chosen := numbering.total(reports["choose"])) != points:
         raise Error(f"{chosen:,} rows came back of {points:,}, so the job gives no answer")
     if "settle" not in reports:
