@@ -61,3 +61,12 @@ def test_each_pick_is_nearly_the_best_on_every_kernel(stride, octaves, k, monkey
         assert gain == pytest.approx(gains[pick], rel=1e-5, abs=0) and gain > 0.937 * gains.max()
         served = np.maximum(served, matrix[pick])
     assert len(picks.index) == k or (matrix <= served).all()
+
+
+def test_only_an_earlier_and_clearly_better_edge_outdoes_another():
+    rows, gains = (
+        np.array([2**31, 3, 2**31, 3, 2**31, 4, 3], np.uint32),
+        np.float32([1, 1, 0.9, 9, 0.8, 0.1, 2]),
+    )
+    assert np.flatnonzero(edge_wire.is_outdone(rows, gains)).tolist() == [4, 6]
+    assert not len(edge_wire.is_outdone(rows[:0], gains[:0]))

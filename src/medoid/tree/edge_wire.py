@@ -14,6 +14,7 @@ from medoid.kernels import reference_search
 from medoid.kernels._native import loops
 from medoid.kernels.reference_search import DROPPED_BITS, LEVEL, LEVEL_BITS, gains_at, steps_of
 from medoid.tree.packing import best_first
+from medoid.tree.tuning import TUNING
 from medoid.tree.wire import blobs, unblob
 
 _CLOSE = np.float32(15 / 16)  # each pick gains at least so much of what the best would
@@ -32,6 +33,18 @@ def columns(counts: np.ndarray, rows: np.ndarray, gains: np.ndarray) -> dict[str
     steps[long] &= LEVEL
     words = np.insert(steps << LEVEL_BITS | levels, long, jumps)
     return {"edges": blobs(words, np.diff(starts + long.searchsorted(starts))), "alone": pa.array(alone)}
+
+
+def is_outdone(rows: np.ndarray, gains: np.ndarray) -> np.ndarray:
+    """Marks each edge whose row gains clearly more from an earlier offer: about two in five.
+
+    If the root passes that offer over, it is nearly always for one that serves the same rows.
+    """
+    keys = np.sort(rows.astype(np.uint64) << 32 | np.arange(len(rows), dtype=np.uint64))
+    order, best = keys.astype(np.uint32), np.empty(len(rows), np.uint32)
+    # The bits of a gain sort as it does.
+    best[order] = np.maximum.accumulate(keys >> 32 << 32 | gains.view(np.uint32)[order])
+    return gains < np.float32(TUNING.outdone) * best.view(np.float32)
 
 
 @dataclass(frozen=True)

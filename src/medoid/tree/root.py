@@ -85,10 +85,13 @@ def of_edges(
     return offers[np.append(index, by_worth[~np.isin(by_worth, index, kind="table")])[:k]]
 
 
+def may_swap(rows: int) -> bool:
+    """With more sampled rows swaps take as long as all the rest, and gain 0.002 of the gap."""
+    return rows <= 1.25 * TUNING.small_rows
+
+
 def _by_edges(edges: Edges, rows: int, k: int, threads: int) -> Picks:
-    # With more rows swaps take as long as all the rest, and gain 0.002 of the gap.
-    most, is_sparse = 1.25 * TUNING.small_rows, rows > _SPARSE * len(edges.words)
-    if rows > most and not is_sparse:
+    if not ((is_sparse := rows > _SPARSE * len(edges.words)) or may_swap(rows)):
         return edges.greedy(rows, k)
     graph = edges.graph()
     if is_sparse:
@@ -100,5 +103,5 @@ def _by_edges(edges: Edges, rows: int, k: int, threads: int) -> Picks:
         graph = replace(graph, loss=graph.loss * np.float32(scale))
     state = np.ones(rows, np.float32), np.zeros(rows, np.float32)
     picks = graph.greedy(*state, k, threads)
-    picks = picks if rows > most else swapped(graph, *state, picks.index, k, threads)
+    picks = swapped(graph, *state, picks.index, k, threads) if may_swap(rows) else picks
     return replace(picks, gain=picks.gain / scale)

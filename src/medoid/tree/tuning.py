@@ -64,6 +64,8 @@ class Tuning:
     """On top of those. At k = 1,000, four times as many gain 0.001 of the gap."""
     offers_per_place: float = 1.5
     """A region may deserve far more of the pool than its due."""
+    outdone: float = 0.85
+    """Of what an earlier offer gains a row. A root without swaps gets no weaker edge. At 1 it loses 0.002."""
     listed_per_offer: tuple[float, float] = (1.5, 2.2)
     """On a merger's shortlist: if all its rows judge, and if only its own do, with less effort."""
 

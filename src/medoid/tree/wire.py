@@ -167,6 +167,10 @@ class Numbering(msgspec.Struct, frozen=True, array_like=True):
     most: int
     """The rows of any one."""
 
+    @property
+    def size(self) -> int:
+        return self.leaves * self.most
+
     def __call__(self, numbers: np.ndarray) -> np.ndarray:
         place = numbers // np.uint32(self.leaves)
         leaf = numbers - place * np.uint32(self.leaves)

@@ -63,9 +63,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     pulls = [
         Pull("merge", (index, index + 1), (0, count), name="offers") for index, count in enumerate(taken)
     ]
-    order = RootOrder(
-        (sum(taken), edges), leaves.count("candidates"), len(leaves.reports) * leaves.numbering.most
-    )
+    order = RootOrder((sum(taken), edges), leaves.count("candidates"), leaves.numbering.size)
     cost = leaves.costs.root_of_graph(sum(taken), edges, leaves.count("sampled"))
     reason = (
         f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a "

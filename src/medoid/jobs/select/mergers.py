@@ -15,7 +15,7 @@ from medoid.jobs.select.leaves import TRIAL, LeafReport, Leaves
 from medoid.jobs.select.leaves import stage as leaf_stage
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
 from medoid.rows.ipc import encode_table
-from medoid.tree import edge_wire, merge, wire
+from medoid.tree import edge_wire, merge, root, wire
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.frame import Frame
 from medoid.tree.packing import Load, deal
@@ -75,7 +75,10 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
         table, counts = candidates[offers.index].to_table(), offers.counts
         table = table.append_column("facts", wire.blobs(offers.facts, np.ones(len(table), np.int64)))
         if job.request.routing == "region":
-            for name, column in edge_wire.columns(offers.counts, offers.rows, offers.gains).items():
+            gains = offers.gains
+            if not (self.wanted.radius or root.may_swap(self.numbering.size)):
+                gains = gains * ~edge_wire.is_outdone(offers.rows, gains)
+            for name, column in edge_wire.columns(offers.counts, offers.rows, gains).items():
                 table = table.append_column(name, column)
             counts = edge_wire.Edges.of(table).counts
             # The root always takes the first offer.
