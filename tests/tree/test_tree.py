@@ -188,7 +188,19 @@ def test_a_root_with_edges_alone_closes_most_of_the_gap(corpus, objective):
     assert through.value >= whole.value - 0.2 * (whole.value - whole.random_value_estimate)
 
 
-def test_a_root_with_edges_alone_keeps_clusters_that_the_stand_ins_already_cover():
+@pytest.mark.parametrize("objective", OBJECTIVES, ids=["cosine", "rbf", "coverage"])
+def test_a_root_with_too_many_rows_for_swaps_loses_little(corpus, objective, monkeypatch):
+    points = medoid.Points(corpus, partitions=4, threads=2)
+    usual = points.select(200, merge_capacity=4000, **objective)
+    monkeypatch.setattr("medoid.tree.root.may_swap", lambda rows: False)
+    quick = points.select(200, merge_capacity=4000, **objective)
+    assert quick.ids != usual.ids and quick.finalist == "root"
+    assert quick.value >= usual.value - 0.05 * (usual.value - usual.random_value_estimate)
+
+
+@pytest.mark.parametrize("swaps", [True, False])
+def test_a_root_with_edges_alone_keeps_clusters_that_the_stand_ins_already_cover(swaps, monkeypatch):
+    monkeypatch.setattr("medoid.tree.root.may_swap", lambda rows: swaps)
     rng = np.random.default_rng(3)
     cluster = (500 * rng.random(20_000) ** 2).astype(int)
     vectors = (rng.normal(size=(500, 32))[cluster] + 0.1 * rng.normal(size=(20_000, 32))).astype(np.float32)
