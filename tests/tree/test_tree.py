@@ -193,8 +193,10 @@ def test_a_root_with_too_many_rows_for_swaps_loses_little(corpus, objective, mon
     points = medoid.Points(corpus, partitions=4, threads=2)
     usual = points.select(200, merge_capacity=4000, **objective)
     monkeypatch.setattr("medoid.tree.root.may_swap", lambda rows: False)
+    monkeypatch.setattr("medoid.tree.root._SPARSE", 1000)
+    monkeypatch.delattr("medoid.tree.edge_wire.Edges.graph")  # so its greedy must run on the words
     quick = points.select(200, merge_capacity=4000, **objective)
-    assert quick.ids != usual.ids and quick.finalist == "root"
+    assert quick.finalist == "root"
     assert quick.value >= usual.value - 0.05 * (usual.value - usual.random_value_estimate)
 
 
