@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from types import SimpleNamespace
 
 from medoid.net.ailing import Ailing
 
@@ -33,13 +34,15 @@ async def test_a_machine_that_loses_packets_is_ailing_until_it_loses_none():
     assert "a1" not in await network.after_a_slow_call("a1")
 
 
-async def test_a_thousand_slow_calls_start_few_examinations():
+async def test_a_thousand_slow_calls_start_few_examinations(monkeypatch):
+    clock = itertools.count(1, 0.01)
+    monkeypatch.setattr("medoid.net.ailing.time", SimpleNamespace(monotonic=lambda: next(clock)))
     network = Network()
     for number in range(1000):
         network.ailing.suspect(f"d{number}")
         while network.ailing._examinations:
             await asyncio.sleep(0)
-    assert 0 < len(network.ailing._not_before) < 100
+    assert 0 < len(network.ailing._not_before) < 300
 
 
 async def test_none_is_ailing_when_all_are_slow_now_and_then():

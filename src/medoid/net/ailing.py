@@ -14,7 +14,8 @@ _LATE = 0.15  # seconds; TCP sends a lost packet again after 0.2 at the soonest
 _TIMES = 4  # the usual time, which comes on top
 _PINGS, _LATE_PINGS = 20, 3
 _AT_ONCE = 4
-_NEW_EVERY = 5.0  # seconds, after the first few. Under load every peer is slow, and pings would add to that
+# Under load every peer is slow, and pings would add to that. So examinations in vain get a share of the time.
+_SHARE, _BURST, _MOST_CHARGED = 0.05, 30.0, 10.0  # and seconds of rest: that may be owed, and for one
 _MOST_AILING = 16  # more looks like load
 _AGAIN_IF_AILING, _AGAIN_IF_WELL = 2.0, 5.0  # seconds
 
@@ -28,7 +29,7 @@ class Ailing:
         self._usual: dict[str, float] = {}
         self._prompt = deque[str](maxlen=32)
         self._not_before: dict[str, float] = {}
-        self._next_new = 0.0
+        self._rest_until = 0.0
         self._quickest = math.inf
         self._examinations: dict[str, asyncio.Task[None]] = {}
 
@@ -50,10 +51,9 @@ class Ailing:
         now = time.monotonic()
         if len(self._examinations) == _AT_ONCE or now <= self._not_before.get(url, 0):
             return
-        if self._ailing.isdisjoint([url, *self._kin(url)]):
-            if now < self._next_new or len(self._ailing) >= _MOST_AILING:
-                return
-            self._next_new = max(self._next_new, now - 2 * _AT_ONCE * _NEW_EVERY) + _NEW_EVERY
+        is_spent = self._rest_until > now + _BURST or len(self._ailing) >= _MOST_AILING
+        if is_spent and self._ailing.isdisjoint([url, *self._kin(url)]):
+            return
         self._not_before[url] = math.inf
         self._examinations[url] = asyncio.create_task(self._examine(url))
 
@@ -62,6 +62,7 @@ class Ailing:
             examination.cancel()
 
     async def _examine(self, url: str) -> None:
+        began = time.monotonic()
         try:
             is_ailing = await self._has_late_pings(url)
         finally:
@@ -75,6 +76,8 @@ class Ailing:
                 self.suspect(other)
         else:
             self._ailing.discard(url)
+            charged = min((time.monotonic() - began) / _SHARE, _MOST_CHARGED)
+            self._rest_until = max(self._rest_until, began) + charged
 
     async def _has_late_pings(self, url: str) -> bool:
         own, late, late_controls = {url, *self._kin(url)}, 0, 0
