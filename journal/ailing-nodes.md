@@ -20,6 +20,9 @@ Three late ones make the node ailing. At 30% loss that happens in 96% of examina
 Pings cannot see a slow disk. For that, a writer compares the copies of one file, which are the same work at the same time. A node that comes last by 20 ms three times in a row is passed over for 5 s.
 That holds only for files that may go to any triple. Its segments still go to it, or repair would have to bring them. A snapshot thus waits for a slow disk, up to the 0.2 s after which a spare is asked.
 
+Examinations were not free under load. In an import on 49 nodes and 4 cores their pings took three times as long as the real calls. Now one ends as soon as two control pings are late,
+those in vain get a twentieth of the time, and at most 16 nodes are ailing, beside their neighbours. A fixed budget of one every 5 s came first; I dropped it because ordinary slow calls could use it up.
+
 ## Measured
 
 `python -m tests.faults.ailing`: one node of eight loses 30% of its packets for 25 s, counted from the first second. One run on three cores of a busy box, with no run of 0.4.0 beside it. Seconds, as the median and the worst:

@@ -31,7 +31,13 @@ The machines that vouch and those that a restore tells must overlap.
 
 A machine whose ports refuse connections counts as stopped, since that is all an operator could check before `--skip-lost`.
 
-With no location a restore tells all but one, so two would do. Half are asked, which also covers most uses of `--skip-lost`.
+With no location a restore at first told all but one, and half were asked, to cover most uses of `--skip-lost` too. Neither works among 800. Two are always down. And while there are changes,
+each coordinator called all 800 every second, and cancelled the slower half, which closed their connections.
+
+Now a restore does without a sixteenth, and one machine more must vouch: 51 of 800, of 76 that are asked. Up to 16 machines it is still half. The price is that `--skip-lost` is covered less in a large cluster.
+
+The machines that are away must not hide a purge either. Trusting those that the roll knew to be dead is unsound, since they may have come back, taken the next roll, and died again.
+So each roll is copied to one machine more than may be away before it is committed, and garbage collection leaves those copies alone. That costs 51 copies for each change of membership while a backup is kept.
 
 The word is checked when the reply is ready. For a write the question is sent as it arrives, and again once the word is 1 s old, so it runs beside the write. An idle cluster asks no more than before.
 

@@ -22,7 +22,7 @@ With 800, one machine more or fewer moves 0.99 of its share, 160 fewer 1.18, and
 The cost that I expected was a dead machine's work: it has only two other holders for each of its triples. Taking the next holder does double the fullest machine's share.
 But the triples form a graph with short paths, so the two can pass some of their own partitions on. `level` does that with augmenting paths, and is optimal for the fullest machine.
 With it the trade-off nearly vanishes. What is left is repair: a dead machine's three places go to three machines, so each takes in a third of it.
-At 2B x 768 that is 3.8 GB, or 40 s at the 100 MB/s that repair allows itself (calculated), after a wait of 60 s. Spreading it wider would need more triples.
+At 2B x 768 that is 3.8 GB, or 40 s at the 100 MB/s that repair allows itself (calculated), after a wait of 60 s. On one core it allows a quarter of that, since a job is as slow as its slowest machine. Spreading it wider would need more triples.
 
 ## Which design
 

@@ -11,7 +11,7 @@ and the nodes would ask 640 times a second whether they had been displaced. `hea
 |---|---|---|
 | Survey | One node of each machine asks its neighbours. Whoever is missing from its answer is asked directly, so a failed relay costs time and no more | Nodes pushing their inventories: garbage collection needs them to be later than its reading of the catalog |
 | Metrics | The steward writes what it found to the catalog, when that changes | A cache in each coordinator, which still asks every node |
-| `status` | Still asks afresh, since a drain depends on it. Above 1,024 nodes its pings go by machine too | |
+| `status` | Asks afresh. Above 1,024 nodes its pings go by machine, and the copies are the steward's count if the same disks answer. A drain always asks afresh | |
 | Displacement | A node that surveys reach asks every 5 minutes | |
 | Connections | Above 1,024 nodes only one node of a machine is kept warm. A pool keeps idle connections up to a quarter of the process's descriptors | aiohttp's `limit`, which bounds only those in use |
 
@@ -29,4 +29,29 @@ and the nodes would ask 640 times a second whether they had been displaced. `hea
 | A joining node waits 5 s before it pings its coordinator. The script also polled `/metrics` in place of `status` | A quarter went to serving calls. My guess was the pings of waiting nodes | All 6,400 in about 3.5 minutes, with a third of a core for each coordinator |
 
 In the last 15 s of that run the coordinators used 0.16 to 0.19 cores, with no collection. They held 6,800 descriptors, not 1,600, since the starved relays had failed and each node had been asked directly.
-`status` did not answer within its 15 s there. One cause is real: a first survey that was cancelled began again from nothing. It now runs on. The script has not been run to its end at this size.
+`status` did not answer within its 15 s there. One cause is real: a first survey that was cancelled began again from nothing. It now runs on.
+
+## What was still quadratic
+
+On 32 quiet cores 6,252 had joined after 200 s. Part of that was the script's: all machines had one address, and so displaced each other's TLS sessions. It also waited for a snapshot, whose frame its nodes cannot make.
+Each machine now has its own address, and 24,000 segments are planted. The rest was real.
+
+- **Displacement fed on itself.** Only a survey through a relay counted as being asked. So with one node a machine, or whenever surveys were late, every node made a handshake with a coordinator every 10 s, which made surveys later.
+- A node is recorded before it listens. Each coordinator called it at once, took it for down, and later made a handshake with it and its neighbours. During a rush of joins those calls now wait.
+- A slow relay had its eight nodes asked directly. It is now asked twice first.
+- A round counted each file's copies five times, and compaction could spend a sixth of a core on finding nothing to do.
+
+One run each, with everything on four cores of a busy box. The changes were made together, so their gains cannot be told apart.
+
+## Machines that keep failing
+
+`python -m bench.attrition` has 50 machines on four cores, one of them killed, and one more paused for good each minute, between two operations. One run. Mean seconds, and the worst:
+
+| | All up | Minute 1 | 2 | 3 |
+|---|---|---|---|---|
+| Job | 3.24, 3.69 | 3.27, 3.74 | 3.39, 4.27 | 3.00, 3.39 |
+| Snapshot | 0.98, 1.24 | 0.97, 1.18 | 1.07, 1.87 | 0.98, 1.45 |
+
+A drain then took 14 s. The machines share their cores, so this shows waiting, and not the lost capacity, which [triples.md](triples.md) calculates.
+
+Sixteen idle nodes of an empty cluster take 0.030 to 0.033 cores in all, beside 0.034 to 0.035 on 0.4.0.
