@@ -4,6 +4,7 @@ A query, such as a description or a job's assignments, has no record, and lasts 
 """
 
 import contextlib
+import logging
 import secrets
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping
@@ -25,6 +26,8 @@ from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.request import Request
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.describe import Description
+
+log = logging.getLogger(__name__)
 
 _SYSTEM = ""  # no team has this name
 
@@ -52,7 +55,14 @@ class Executor:
             try:
                 yield execution
             finally:
-                self._framing.pop(execution, None)
+                if self._framing.pop(execution, None):
+                    stages = ", ".join(f"{each.name} {each.seconds:.2f}" for each in execution.driver.trace)
+                    log.info(
+                        "a frame of %s took %.2f s: %s",
+                        work.snapshot.collection,
+                        time.monotonic() - asked,
+                        stages,
+                    )
                 for stage in execution.driver.trace:
                     self._data.usage.add(
                         work.team,
