@@ -45,6 +45,8 @@ A job took 1.24 s, of which the root slept 0.6, and 0.49 to 0.64 CPU s of the co
 
 ## A model of 800 machines
 
+[eight-hundred-machines.md](eight-hundred-machines.md) goes on from here, with the real plan. The benchmarks' options and defaults have changed since.
+
 `python -m bench.model` runs the real driver on a simulated clock, for 2 cores a machine and 20,000 CPU s, which would fill 12.5 s. It assumes 1 ms a call and 0.2 ms a slice.
 It has no bandwidth, no first packets, no broadcast, and neither the plan's time nor the encoding of orders. So a real run will be slower. The rows are in the order of building.
 
