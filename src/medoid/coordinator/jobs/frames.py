@@ -28,6 +28,8 @@ class Frames:
         self._blobs = data.blobs
         self._replicas = data.replicas
         self._peers = data.context.peers
+        self._members = data.context.members
+        self._snapshots = data.snapshots
         self._compute = compute
         self._flights = SingleFlight[str]()
 
@@ -50,6 +52,8 @@ class Frames:
                 # Writing its record again tells expiry that it is in use.
                 outcome = await self._etcd.txn(when, [*note, BLOBS.put(name, blob.record)])
             else:
+                if blob and not made:
+                    await self._check_reach(snapshot)
                 made = made or (await self._make(snapshot, []))[1]
                 async with self._blobs.staged({name: made}) as (in_time, named):
                     outcome = await self._etcd.txn(when + in_time, note + named)
@@ -64,6 +68,13 @@ class Frames:
         except (Unavailable, NotFound):
             return False
         return True
+
+    async def _check_reach(self, snapshot: Snapshot) -> None:
+        """A job that must wait for a partition says so. The frame's holders may be back by then too."""
+        down = {node.name for node in self._members.down()}
+        for each in await self._snapshots.partitions(snapshot):
+            if each.rows and each.holders and down.issuperset(each.holders):
+                raise Unavailable(f"partition {each.index} (on {', '.join(each.holders)}) is out of reach")
 
     async def _recent(self, snapshot: Snapshot) -> list[str]:
         ours = frame_name(snapshot.uid, _OURS)
