@@ -24,7 +24,8 @@ On some networks a first packet also waits for seconds, which alone exceeded the
 | A first contact | The call has 1.5 s before a ping, and the ping 4 s. A coordinator keeps its connections, so a job's driver notices a pause as soon as before |
 | A call that has run long | It is pinged after a quarter of its age, and survives silence of half, up to 10 s. The peer still counts as down for new work |
 | Many silent peers | 250 pings a second, the longest overdue first |
-| A ping that is given up | It stays open until it is 12 s old. Its answer takes the verdict back, and lengthens the patience |
+| A ping that is given up | It stays open until it is 30 s old. Its answer takes the verdict back, and lengthens the patience |
+| Four peers have answered pings late within 20 s | The patience is 15 s, and each call gets four times its limit. Counting silent peers instead would fire when a rack is cut off |
 | Two machines silent in a survey | The new ones are pinged again before anything is repaired |
 
 The cost is that a node which has never called a paused peer waits 5.5 s for it, and not 1.9, unless a spare attempt wins first.

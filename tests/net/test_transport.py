@@ -159,6 +159,20 @@ async def test_a_call_that_runs_out_of_time_does_not_give_up_a_peer_that_answers
     assert peers.is_up(server.url)
 
 
+async def test_a_call_gets_more_time_while_several_peers_answer_late(server, peers, monkeypatch):
+    async with peers.watching(server.url, 100) as deadline:
+        limit = deadline.when()
+        for other in "abcd":  # all at once, as after a pause
+            peers._overload.note_late_answer(other)
+        assert not peers._overload.is_on()
+        monkeypatch.setattr("medoid.net.overload._APART", -1)
+        for other in "abcd":
+            peers._overload.note_late_answer(other)
+        while deadline.when() == limit:
+            await asyncio.sleep(0.05)
+        assert deadline.when() == limit + 300
+
+
 async def test_callers_share_a_run_until_the_last_one_leaves():
     flights, runs = SingleFlight(), []
 

@@ -187,7 +187,8 @@ class Members:
         return None if (await self._etcd.txn(when, writes)).succeeded else self._etcd.revision
 
     async def former_name(self, first: NodeInfo, _: object = None) -> str:
-        await self.refresh()
+        if not self.is_rush:  # or each new machine would have all the members indexed again
+            await self.refresh()
         names = [
             node.name
             for node in (each.record for each in self._stored)

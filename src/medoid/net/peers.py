@@ -29,6 +29,7 @@ from medoid.errors import Error, Unauthorized, Unavailable, from_status
 from medoid.net.addresses import Address
 from medoid.net.ailing import Ailing
 from medoid.net.hangups import if_open
+from medoid.net.overload import Overload
 from medoid.net.security import Security
 from medoid.net.server import PING
 from medoid.net.wire import SLICE, Body, Bulk, M, R, Rpc, read_body
@@ -39,6 +40,7 @@ _PING_RARE_AFTER = 5.0  # the pings of thousands of joining nodes would leave no
 PATIENCE = 1.5
 _FIRST_PATIENCE = 4.0  # a handshake comes first, and on some networks a first packet takes seconds
 _MOST_PATIENCE = 6.0
+_OVERLOAD_PATIENCE, _OVERLOAD_TIMES = 15.0, 4  # seconds; and times a call's own limit
 _GRACE, _MOST_GRACE = 0.5, 10.0  # of the time that a call had run when its peer fell silent; seconds
 _PINGS_A_TICK = 25
 _SILENT_AFTER = 0.25  # of the patience
@@ -143,6 +145,9 @@ class Peers:
         self._awaited: dict[str, _Peer] = {}
         self._wake = asyncio.Event()
         self._slow_answer = 0.0, 0.0
+        self._overload = Overload()
+        self._extensions: dict[asyncio.Timeout, float] = {}
+        """The seconds that each call would get on top, under overload."""
         self._overdue: set[str] = set()
         self._next_retry = 0.0
         self._down: set[str] = set()
@@ -208,10 +213,13 @@ class Peers:
         try:
             async with asyncio.timeout(timeout) as deadline:
                 self.expect(url, deadline, ping_after, began)
+                if timeout:
+                    self._extensions[deadline] = (_OVERLOAD_TIMES - 1) * timeout
                 try:
                     yield deadline
                 finally:
                     self.stop_expecting(url, deadline)
+                    self._extensions.pop(deadline, None)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError, Unauthorized) as error:
             is_only_slow = deadline.expired() and self._peers[url].heard_at > began
             if not (is_only_slow or url in self._down):
@@ -347,6 +355,10 @@ class Peers:
                 self._wake.clear()
                 await self._wake.wait()
             await asyncio.sleep(_TICK)
+            while self._extensions and self._overload.is_on():
+                deadline, more = self._extensions.popitem()
+                if (when := deadline.when()) and not deadline.expired():
+                    deadline.reschedule(when + more)
             now, due = time.monotonic(), []
             for url, peer in list(self._awaited.items()):
                 peer.end_doomed_calls()
@@ -384,11 +396,12 @@ class Peers:
         """Or the first since its connections have lapsed. Until then TCP's probes keep the way open."""
         return time.monotonic() - self._peers[url].heard_at > self._keep_seconds
 
-    async def _await_late(self, ping: asyncio.Task[Any], waited: float) -> None:
+    async def _await_late(self, url: str, ping: asyncio.Task[Any], waited: float) -> None:
         """An answer shows that the patience was too short, and saves the next call a handshake."""
         began = time.monotonic()
         with contextlib.suppress(aiohttp.ClientError, OSError, Error, msgspec.DecodeError):
-            await asyncio.wait_for(ping, 2 * _MOST_PATIENCE - waited)
+            await asyncio.wait_for(ping, 2 * _OVERLOAD_PATIENCE - waited)
+            self._overload.note_late_answer(url)
             waited += time.monotonic() - began
             if self._overdue or waited < 2 * PATIENCE:  # or else it has more likely been paused
                 self._slow_answer = waited, time.monotonic()
@@ -401,7 +414,9 @@ class Peers:
         is_first = self._is_first_contact(url) and not was_down
         waited, tick, patience = 0.0, _TICK, _FIRST_PATIENCE if is_first else PATIENCE
         while waited < patience and not (await asyncio.wait([ping], timeout=tick))[0]:
-            patience = max(patience, self._patience())
+            patience = max(
+                patience, self._patience(), _OVERLOAD_PATIENCE * (self._overload.is_on() and not was_down)
+            )
             waited += tick
             tick = max(_TICK, min(waited / 3, patience - waited)) if url in self.silent else _TICK
             if url not in self._down and peer.answers == answers:
@@ -419,8 +434,10 @@ class Peers:
             and waited * _MARGIN >= self._patience()
         ):
             self._slow_answer = waited, time.monotonic()
+        if ping.done() and peer.answers > answers and waited > PATIENCE / 2 and not was_down:
+            self._overload.note_late_answer(url)
         if not ping.done() and (peer.late_ping is None or peer.late_ping.done()):
-            peer.late_ping = asyncio.create_task(self._await_late(ping, waited))
+            peer.late_ping = asyncio.create_task(self._await_late(url, ping, waited))
         else:
             ping.cancel()
         peer.quiet_since = time.monotonic()
