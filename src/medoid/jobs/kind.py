@@ -33,6 +33,8 @@ class Kind:
     """Other jobs wait for it, so it goes before them."""
     shows_paces: bool = False
     """It works all boxes alike, so its times tell the next job which are slow."""
+    moves_all_rows: bool = False
+    """Its outputs take several times the room of its snapshot, so few large ones run at once."""
     options: type[Options] | None = None
     """A struct with the fields that `Job.options` may have."""
     figures: Callable[[Job, Sequence[bytes]], dict[str, Any]] | None = None

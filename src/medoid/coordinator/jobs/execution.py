@@ -53,6 +53,7 @@ log = logging.getLogger(__name__)
 HAND_OVER_SECONDS = 3.0
 """For which work stands still at a coordinator that is cut off, before it is left to the others."""
 _BIG_PAIRS = 10**12  # points times picks
+_BIG_MOVE = 10**7  # rows
 _QUICK_SECONDS = 3.0
 """A job runs in the boxes' quick lanes while it has needed no more than this of each core."""
 _QUICK_PAIRS = 5 * 10**8  # for each core
@@ -92,7 +93,8 @@ class Work:
 
     @property
     def big(self) -> bool:
-        return self.pairs > _BIG_PAIRS
+        moved = sum(self.job.rows) * kind_named(self.job.kind).moves_all_rows
+        return self.pairs > _BIG_PAIRS or moved > _BIG_MOVE
 
     def quick_seconds(self, cores: int, cpu_seconds: float) -> float:
         """The most of a box that a quick stage may need. A filter may leave hardly any work."""

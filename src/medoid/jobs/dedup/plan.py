@@ -133,4 +133,6 @@ def _attributes(job: Job) -> set[str]:
     return columns_read(job.request) | ({job.options["prefer"]} if prefers(job) else set())
 
 
-KIND = Kind(next_stage, run_task, with_seed, _attributes, options=Options, figures=offers.figures)
+KIND = Kind(
+    next_stage, run_task, with_seed, _attributes, moves_all_rows=True, options=Options, figures=offers.figures
+)

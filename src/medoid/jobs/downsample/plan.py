@@ -124,4 +124,4 @@ def run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:
     return _TASKS[stage](job, task, inputs)
 
 
-KIND = Kind(next_stage, run_task, with_seed, options=Options, figures=assigning.figures)
+KIND = Kind(next_stage, run_task, with_seed, moves_all_rows=True, options=Options, figures=assigning.figures)
