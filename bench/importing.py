@@ -22,7 +22,7 @@ import psutil
 from joblib import Parallel, delayed
 
 import medoid
-from bench.cluster import local_cluster
+from bench.cluster import command, local_cluster
 from bench.corpus import Corpus
 from bench.scale import FILE_BYTES, write_file
 from medoid.cli.status import look
@@ -76,6 +76,7 @@ def main() -> None:
     parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--partitions", type=int, help="default: as for so many rows")
     parser.add_argument("--by-nodes", action="store_true", help="the nodes read the files")
+    parser.add_argument("--again", action="store_true", help="time an import that replaces every row")
     options = parser.parse_args()
     data = Corpus(int(options.gigabytes * 1e9 / (4 * options.dim)), options.dim)
     placing = ["--partitions", options.partitions] if options.partitions else ["--expected-rows", len(data)]
@@ -86,6 +87,11 @@ def main() -> None:
         size = sum(file.stat().st_size for share in shares for file in share.iterdir()) / 1e9
         if options.by_nodes:
             medoid.Client().allow_location(folder, team="admin")
+        left = 0
+        if options.again:
+            command("import", "big", *shares, *placing)
+            medoid.Client().collection("big").snapshot("v0")
+            left = stored_bytes()
         processes = {psutil.Process(each.pid): each.role for each in look().processes}
         at_rest = cpu_seconds(processes)
         time.sleep(IDLE_SECONDS)
@@ -106,11 +112,12 @@ def main() -> None:
         importing = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - sum(children[:2])
         idle = Counter({name: value * seconds / IDLE_SECONDS for name, value in (before - at_rest).items()})
         used = cpu_seconds(processes) - before - idle + Counter(importers=importing)
-        read = received(processes) - read
+        read, left = received(processes) - read, left or stored_bytes()
 
     print("CPU seconds a GB:", {name: round(value / size, 2) for name, value in sorted(used.items())})
     print(f"the coordinators received {read / size / 1e9:.2f} times the files' bytes")
-    print(f"the disks held at most {peak / size / 3e9:.2f} times three copies of the files")
+    print(f"the disks held at most {peak / size / 3e9:.2f} times three copies of the files,")
+    print(f"and {peak / left:.2f} times what one import leaves")
     print(f"{1000 * size / used['coordinator loops']:.0f} MB/s for each coordinator's core")
     print(f"{size:.1f} GB imported in {imported:.1f} s, and a ready snapshot after {seconds:.1f} s")
     print(f"{1000 * size / seconds:.0f} MB/s")

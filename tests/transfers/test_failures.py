@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import resource
 import threading
 
 import numpy as np
@@ -125,3 +126,28 @@ def test_a_file_that_changes_is_named(halted):
         halted.transfer.wait()
     assert not halted.client.import_files(halted.name, halted.paths).others_unfinished
     assert halted.collection.snapshot().rows == ALL
+
+
+def test_full_disks_are_named_and_it_resumes_once_there_is_room(cluster, halted):
+    def limit(size):
+        for slot in cluster.slots("node"):
+            resource.prlimit(cluster.pid(slot.name), resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    limit(1 << 20)
+    try:
+        halted.go_on.set()
+        with pytest.raises(medoid.Unavailable, match=r"(?s)its disk refused a write.*is unfinished"):
+            halted.transfer.wait()
+    finally:
+        limit(resource.RLIM_INFINITY)
+    done = halted.client.import_files(halted.name, halted.paths)
+    assert (done.rows, done.resumed, done.replaced) == (ALL, FIRST + PART, 0)
+    halted.check()
+
+
+def test_a_job_ends_while_the_nodes_wait_for_a_server(halted):
+    snapshot = halted.collection.snapshot(partial=True)
+    assert halted.collection.select(3, snapshot=snapshot.name).points == FIRST + PART
+    assert halted.transfer.poll().state == "running"
+    halted.go_on.set()
+    assert halted.transfer.wait().rows == ALL

@@ -1,7 +1,7 @@
 """How a collection's partitions are grouped into tablets. No result depends on it."""
 
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -26,12 +26,13 @@ def first_tablets(partitions: int, is_upgraded: bool) -> Sequence[Tablet]:
     return [Tablet(Span(0, partitions, partitions), (0,) * partitions, (0,) * partitions)]
 
 
-def with_large_ones_cut(layout: Layout) -> Layout:
+def with_large_ones_cut(layout: Layout, is_spared: Callable[[Tablet], bool]) -> Layout:
     """So that no file, and no step of a repair, grows with the collection."""
     tablets: list[Tablet] = []
     for tablet in layout.tablets:
         width = tablet.span.width
-        count = min(-(-tablet.size // USUAL_SIZE), width) if tablet.size > 2 * USUAL_SIZE else 1
+        is_cut = tablet.size > 2 * USUAL_SIZE and width > 1 and not is_spared(tablet)
+        count = min(-(-tablet.size // USUAL_SIZE), width) if is_cut else 1
         tablets += tablet.cut([(width + part) // count for part in range(count)])
     return replace(layout, tablets=tuple(tablets)) if len(tablets) > len(layout.tablets) else layout
 

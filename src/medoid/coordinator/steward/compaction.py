@@ -102,9 +102,18 @@ class Compaction:
     ) -> bool:
         uid, quiet = collection.uid, idle > _QUIET_AFTER
         layout = await self._layouts.load(uid, head)
+        since = self._waiting_since.pop(uid, time.monotonic())
+        is_bad_time = time.monotonic() < min(self._busy_at + _LULL, since + _LONGEST_WAIT)
+
+        def waits(tablet: Tablet, run: range) -> bool:
+            if importing or not can_wait(tablet, run):
+                return False
+            self._waiting_since[uid] = since
+            return is_bad_time
 
         def regrouped(now: Head, old: Layout) -> tuple[Head, Layout] | None:
-            new = old if importing else with_large_ones_cut(old)
+            # A cut that no merge follows would only make the layout longer.
+            new = with_large_ones_cut(old, lambda each: importing or waits(each, range(len(each.segments))))
             if old.tail_from and now.epoch == head.epoch and idle > _TAIL_WAITS * _QUIET_AFTER:
                 new = replace(new, tail_from=0)
             return None if new is old else (now, new)
@@ -154,9 +163,7 @@ class Compaction:
             merged.append(Merged(inputs, (output,) if built.versions else (), pruned))
             self._rewritten.append((time.monotonic(), uid, 0 if run.start else size))
 
-        work, now = [], time.monotonic()
-        since = self._waiting_since.pop(uid, now)
-        is_bad_time = now < min(self._busy_at + _LULL, since + _LONGEST_WAIT)
+        work = []
         room = max(_GARBAGE_SHARE * sum(tablet.size for tablet in layout.tablets), _LEAST_GARBAGE)
         used = sum(size for _, whose, size in self._rewritten if whose == uid)
         async for group in breathing(([each] for each in layout.tablets) if importing else in_groups(layout)):
@@ -170,10 +177,8 @@ class Compaction:
             else:
                 continue
             size = sum(tablet.segments[at].own_size for at in run)
-            if len(group) == 1 and not importing and can_wait(tablet, run):
-                self._waiting_since[uid] = since
-                if is_bad_time:
-                    continue
+            if len(group) == 1 and waits(tablet, run):
+                continue
             if (uid, tablet.span) not in self._resting and (run.start or not used or used + size <= room):
                 used += 0 if run.start else size
                 box = home_box(self._context.members, tablet)

@@ -22,7 +22,7 @@ from medoid.catalog.jobs import job_of_blob
 from medoid.catalog.layout import Segment, frame_name, mean_width
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
-from medoid.catalog.transfers import KNOWN_FILES
+from medoid.catalog.transfers import KNOWN_FILES, TRANSFERS
 from medoid.catalog.usage import LAST_ADMITTED, LEDGER, TALLIES, Kind, Ledger
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import collection_bytes
@@ -70,7 +70,8 @@ class _Count:
                 if keeper == owner or (uid, record.epoch) not in self.keepers:
                     self.keepers[uid, record.epoch] = keeper, record
 
-    async def add_jobs_and_blobs(self) -> None:
+    async def add_jobs_and_blobs(self, transfers: dict[str, str]) -> None:
+        """`transfers` has the team of each."""
         teams = {}
         async for job in breathing(self.stock.jobs):
             teams[job.key] = job.record.info.team
@@ -85,6 +86,8 @@ class _Count:
                     team = self.owners.get(uid)
                 case ["shared-frames", uid, _]:
                     team = self.framers.get(blob.key)
+                case ["transfers", name, _] | ["transfer-reports", _, name]:
+                    team = transfers.get(name)
                 case _:
                     continue
             self.record(team, blob)
@@ -111,12 +114,15 @@ class Accountant:
         self._clock = clock
         self._layouts = layouts
         self._mirrors = [Mirror(store, table) for table in _OF_OWNER]
+        self._transfers = Mirror(store, TRANSFERS)
 
     async def publish(self, stock: Stock, free_disk: int | None) -> None:
         collections = [stored.record for stored in await COLLECTIONS.scan(self._etcd)]
         count = _Count(stock, collections)
         await count.add_snapshots()
-        await count.add_jobs_and_blobs()
+        await count.add_jobs_and_blobs(
+            {each.key: each.record.team for each in await self._transfers.refresh()}
+        )
         await self._add_collections(count, collections)
         for stored in stock.dropped:
             count.record(None if isinstance(stored.record, str) else stored.record.owner, stored)

@@ -2,14 +2,18 @@
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 from medoid.coordinator.data.backlog import MOST_UNSEALED, stored_twice
 from medoid.errors import Unavailable
+from medoid.net.dealing import GivenUp
+from medoid.storage.disk import DISK_FULL, WRITE_REFUSED
 
 _LEAST = 128 << 20
 _LEAST_PARTS = 4
-_SEALS = 10
+_RETRIED_FOR = 30.0  # seconds from a seal's first failure
 
 
 class Waves:
@@ -44,9 +48,13 @@ class Waves:
 
     async def _seal_patiently(self) -> None:
         """A failure makes every node start its files again."""
-        for _ in range(_SEALS - 1):
-            with contextlib.suppress(Unavailable):
+        give_up = math.inf
+        while True:
+            try:
                 await self._seal()
                 return
+            except Unavailable as error:
+                if time.monotonic() > (give_up := min(give_up, time.monotonic() + _RETRIED_FOR)):
+                    is_full = DISK_FULL in str(error) or WRITE_REFUSED in str(error)
+                    raise (GivenUp(error) if is_full else error) from None
             await asyncio.sleep(1)
-        await self._seal()
