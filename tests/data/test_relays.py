@@ -32,7 +32,7 @@ def test_each_of_800_machines_pulls_from_a_few_dozen():
     assert max(len({each.file.urls for each in share}) for share in shares) <= 30
 
 
-@pytest.mark.parametrize("fault", [None, "relay is down", "relay forgets", "tablet fails"])
+@pytest.mark.parametrize("fault", [None, "relay is down", "no relay is up", "relay forgets", "tablet fails"])
 def test_the_rows_are_those_that_were_written_last(cluster, monkeypatch, fault):
     monkeypatch.setattr(relays, "WIDE", NODES)
     monkeypatch.setattr(epochs, "_RESTS", (0,))
@@ -47,7 +47,7 @@ def test_the_rows_are_those_that_were_written_last(cluster, monkeypatch, fault):
         async def call(url, rpc, message, *rest, **named):
             {GATHER: gathers, SEAL_SPAN: seals}.get(rpc, []).append((url, message))
             is_first_relay = rpc is GATHER and len(gathers) == 1
-            if fault == "relay is down" and is_first_relay:
+            if (fault == "relay is down" and is_first_relay) or (fault == "no relay is up" and rpc is GATHER):
                 raise Unavailable("it is down")
             attempts = sum(not order.span.first for _, order in seals)
             if fault == "tablet fails" and rpc is SEAL_SPAN and not message.span.first and attempts <= 4:
@@ -77,7 +77,7 @@ def test_the_rows_are_those_that_were_written_last(cluster, monkeypatch, fault):
     table = points.export(points.snapshot())
     points.check()
     assert set(table["a1"].drop_null().to_pylist()) == {1, 4, 7}
-    assert len(gathers) == NODES
-    assert sum(bool(order.batches) for _, order in seals) in ((2, 3, 4) if fault == "relay is down" else (0,))
+    assert len(gathers) == {"relay is down": NODES + 1, "no relay is up": 3 * NODES}.get(fault, NODES)
+    assert {bool(order.batches) for _, order in seals} == {fault == "no relay is up"}
     most = max(Counter(order.span for _, order in seals).values())
     assert most >= {"relay forgets": 2, "tablet fails": 5}.get(fault, 1)

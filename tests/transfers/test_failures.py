@@ -86,10 +86,16 @@ def busiest_machine(cluster, role, web):
 @pytest.mark.parametrize(("fault", "role"), [("kill", "reader"), ("pause", "reader"), ("pause", "driver")])
 def test_it_ends_while_a_machine_is_gone(cluster, halted, fault, role):
     getattr(cluster, fault)(machine := busiest_machine(cluster, role, halted.web))
+    nodes = [slot.name for slot in cluster.slots("node") if slot.machine == machine and fault == "pause"]
+    readers = [child for node in nodes for child in psutil.Process(cluster.pid(node)).children()]
     try:
+        for each in readers:
+            each.suspend()
         halted.go_on.set()
         ended = halted.transfer.wait()
     finally:
+        for each in readers:
+            each.resume()
         cluster.resume(machine)
     assert (ended.rows, ended.replaced) == (ALL, 0)
     halted.check()

@@ -17,7 +17,8 @@ import resource
 import socket
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NamedTuple, Self
@@ -42,6 +43,7 @@ _FIRST_PATIENCE = 4.0  # a handshake comes first, and on some networks a first p
 _MOST_PATIENCE = 6.0
 _OVERLOAD_PATIENCE, _OVERLOAD_TIMES = 15.0, 4  # seconds; and times a call's own limit
 _GRACE, _MOST_GRACE = 0.5, 10.0  # of the time that a call had run when its peer fell silent; seconds
+_BULK_GRACE = 20.0  # seconds
 _PINGS_A_TICK = 25
 _SILENT_AFTER = 0.25  # of the patience
 _MARGIN = 3  # times the slowest recent answer to a ping
@@ -59,9 +61,29 @@ class Unreachable(Unavailable):
     """A peer did not answer. The call may still take effect."""
 
 
+_least_grace = ContextVar("least_grace", default=0.0)
+
+
+@contextlib.contextmanager
+def patiently(is_wanted: bool = True) -> Iterator[None]:
+    """For bulk work on many machines, where slowness is far likelier than a failure, and retries add to it.
+
+    The block's calls, and those of the tasks that it starts, outlast a long silence and get more time.
+    """
+    token = _least_grace.set(_BULK_GRACE * is_wanted)
+    try:
+        yield
+    finally:
+        _least_grace.reset(token)
+
+
 class _Call(NamedTuple):
     ping_after: float
     began: float
+    least_grace: float = 0.0
+
+    def is_spared(self, heard_at: float) -> bool:
+        return bool(self.least_grace) and time.monotonic() < max(heard_at, self.began) + self.least_grace
 
 
 @dataclass
@@ -84,7 +106,8 @@ class _Peer:
     def end_doomed_calls(self) -> None:
         silence = time.monotonic() - self.heard_at
         for deadline in self.doomed:
-            if (call := self.calls.get(deadline)) and silence >= self.grace(call) and not deadline.expired():
+            call = None if deadline.expired() else self.calls.get(deadline)
+            if call and silence >= self.grace(call) and not call.is_spared(self.heard_at):
                 deadline.reschedule(0)
 
 
@@ -183,10 +206,11 @@ class Peers:
     ) -> tuple[R, memoryview]:
         """The reply and its bulk bytes. Raises Unreachable, or the error that the handler raised."""
         began, is_first = time.monotonic(), self._is_first_contact(url)
+        timeout = timeout and timeout + 3 * _least_grace.get()
         ping_after = PATIENCE if is_first else PING_AFTER  # or its handshake would queue behind the call's
         async with self.watching(url, timeout, _PING_RARE_AFTER if rpc.is_rare else ping_after):
             reply = await self._exchange(url, rpc, Body(message, bulk))
-        if not (rpc.is_rare or (is_first and time.monotonic() - began > _TICK)):
+        if not (rpc.is_rare or _least_grace.get() or (is_first and time.monotonic() - began > _TICK)):
             self._ailing.note(url, rpc.name, time.monotonic() - began)
         return reply
 
@@ -231,10 +255,11 @@ class Peers:
         self, url: str, deadline: asyncio.Timeout, ping_after: float = PING_AFTER, began: float = math.inf
     ) -> None:
         """The peer owes an answer. If it is given up, the deadline passes. Long work gets a grace."""
-        peer = self._peers[url]
+        peer, least_grace = self._peers[url], _least_grace.get()
+        ping_after = max(ping_after, least_grace / 2)
         if not peer.calls or ping_after < peer.ping_after():
             peer.quiet_since = time.monotonic()
-        peer.calls[deadline] = _Call(ping_after, began)
+        peer.calls[deadline] = _Call(ping_after, began, least_grace)
         self._awaited[url] = peer
         self._wake.set()
 

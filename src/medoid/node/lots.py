@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from medoid.errors import Busy, Unavailable
+from medoid.net.peers import patiently
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
 from medoid.node.shelf import Shelf
@@ -44,7 +45,7 @@ async def pull_lot(shelf: Shelf, lot: Lot, span: Span, size: int, has_vectors: b
     except Unavailable as error:
         if not lot.batches:
             raise
-        log.info("%s are sealed without a relay: %s", span.named, error)
+        log.info("%s are sealed without one of their relays: %s", span.named, error)
         return await shelf.work(writes.label, await pull(shelf, lot.batches, span, size), has_vectors)
     return [Ragged.unfolded(decode_table(each)) for each in cut(bulk, sizes)]
 
@@ -61,7 +62,9 @@ class Lots:
             if _LOTS_IN_MEMORY * order.size > self._board.most_for_files():
                 raise Busy("its box is short of memory")
             # Always the first holder, so that every epoch finds the connections of the last.
-            self._keep(order.name, await pull(self._shelf, order.batches, order.span, order.size, turn=0))
+            with patiently(order.is_patient):
+                pieces = await pull(self._shelf, order.batches, order.span, order.size, turn=0)
+            self._keep(order.name, pieces)
 
     async def read(self, asked: tuple[str, Span, bool], _: memoryview) -> WithBulk[list[int]]:
         name, span, has_vectors = asked

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from medoid.net.peers import patiently
 from medoid.net.server import HELD_WHOLE
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
@@ -67,9 +68,10 @@ class Segments:
         )
         size, sealing = order.size + len(bulk) + folded, Sealing(self._shelf, order, bulk)
         in_transit = _COPIES_IN_TRANSIT * min(size, HELD_WHOLE)
-        built = await self._make(
-            order, order.span, sealing.versions, size + _ROW_BYTES * order.rows, in_transit
-        )
+        with patiently(order.is_patient):
+            built = await self._make(
+                order, order.span, sealing.versions, size + _ROW_BYTES * order.rows, in_transit
+            )
         file = {
             name: getattr(built, name) for name in ("versions", "size", "digest", "holders", "tombstones")
         }

@@ -204,6 +204,8 @@ class Gather(msgspec.Struct, frozen=True):
     batches: list[BulkBatch]
     span: Span
     size: int
+    is_patient: bool
+    """As in `Seal`."""
 
 
 class Lot(msgspec.Struct, frozen=True, array_like=True):
@@ -226,6 +228,8 @@ class Seal(msgspec.Struct, frozen=True, kw_only=True):
     batches: list[BulkBatch]
     lots: list[Lot] = []
     """They have the tablet's rows of further bulk batches."""
+    is_patient: bool = False
+    """It is part of an import on many machines, so its calls are made `patiently`."""
     size: int
     """About how many bytes of the bulk batches are this tablet's."""
     rows: int = 0

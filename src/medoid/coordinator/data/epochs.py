@@ -28,6 +28,7 @@ from medoid.coordinator.data.tiers import to_fold
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of, breathing
+from medoid.net.peers import patiently
 from medoid.protocol.fetching import fetch_many, lay_out
 from medoid.protocol.files import SEAL_SPAN, Built, BulkBatch, Lot, Seal, Target
 from medoid.rows.digest import MODULUS
@@ -152,6 +153,8 @@ class Epochs:
         bulk_rows = sum(_most_rows(batch.record, collection.schema) for batch in pulled)
 
         ordered = set[Span]()
+        bands = bands_of(layout) if any(each.is_ranged for each in bulk) else []
+        is_patient = len(bands) > 1 and any(each.origin for each in bulk)
 
         async def build(
             tablet: Tablet, rows: list[Ragged], known: Bytes | None = None, pulls: Pulls | None = None
@@ -176,6 +179,7 @@ class Epochs:
                     schema=collection.schema,
                     batches=direct,
                     lots=lots,
+                    is_patient=is_patient,
                     size=int(share * bulk_size),
                     rows=int(share * bulk_rows) + sum(map(len, rows)),
                     inline=[len(table) for table in tables],
@@ -225,13 +229,14 @@ class Epochs:
             await seal_tablet(at, pulls)
 
         async def seal_band(band: list[int]) -> None:
-            async with self._relays.gathered(layout, band, bulk) as pulls:
+            async with self._relays.gathered(layout, band, bulk, is_patient) as pulls:
                 await all_of(seal_patiently(at, pulls) for at in band if at not in first)
 
         # The tablet that failed last time goes first, or every attempt would fill the disks in vain.
         await all_of(map(seal_tablet, first := [at for at in parts if layout.tablets[at].span == failed]))
-        if any(each.is_ranged for each in bulk) and len(bands := bands_of(layout)) > 1:
-            await all_of(map(seal_band, bands))
+        if len(bands) > 1:
+            with patiently(is_patient):
+                await all_of(map(seal_band, bands))
         else:
             await all_of(seal_tablet(at) for at in parts if at not in first)
         self._failed.pop(collection.uid, None)

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import random
 import secrets
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
@@ -23,6 +24,8 @@ from medoid.protocol.grid import WIDE
 from medoid.rows.placement import Span
 
 log = logging.getLogger(__name__)
+
+_TRIES = 3
 
 Pulls = tuple[list[BulkBatch], list[Lot]]
 """The batches that a tablet pulls from their holders, and the lots that have the others."""
@@ -53,22 +56,26 @@ class Relays:
 
     @contextlib.asynccontextmanager
     async def gathered(
-        self, layout: Layout, band: Sequence[int], batches: Sequence[BulkBatch]
+        self, layout: Layout, band: Sequence[int], batches: Sequence[BulkBatch], is_patient: bool
     ) -> AsyncIterator[Pulls]:
         """The lots are kept for the length of the block."""
         tablets, nodes, lots = [layout.tablets[at] for at in band], self._members.nodes, list[Lot]()
         span = Span(tablets[0].span.first, tablets[-1].span.stop, layout.partitions)
         homes = dict.fromkeys(nodes[name].url for each in tablets for name in each.homes[:1] if name in nodes)
-        urls = [url for url in homes if not any(self._peers.rank(url))]
+        urls = [url for url in homes if self._peers.is_up(url)]
+        urls = urls if 2 * len(urls) > len(homes) else list(homes)  # so many more likely seem down from load
 
         async def gather(url: str, share: list[BulkBatch]) -> None:
+            """Doing without it would multiply the calls, so others are asked first."""
             size = sum(each.file.size for each in share) * span.width // span.partitions
-            order = Gather(secrets.token_hex(8), share, span, size)
-            try:
-                await self._peers.call(url, GATHER, order, timeout=2 * deadline(size))
-                lots.append(Lot(url, order.name, share))
-            except Unavailable as error:
-                log.info("%s are sealed without a relay: %s", span.named, error)
+            order = Gather(secrets.token_hex(8), share, span, size, is_patient)
+            for _ in range(_TRIES):
+                try:
+                    await self._peers.call(url, GATHER, order, timeout=2 * deadline(size))
+                    return lots.append(Lot(url, order.name, share))
+                except Unavailable as error:
+                    log.info("a relay for %s has failed: %s", span.named, error)
+                    url = random.choice([each for each in urls if self._peers.is_up(each)] or urls)
 
         try:
             await all_of(

@@ -20,7 +20,9 @@ from medoid.coordinator.transfers.run import Run
 from medoid.coordinator.transfers.waves import Waves
 from medoid.errors import Error
 from medoid.net.loops import all_of, running
+from medoid.net.peers import patiently
 from medoid.protocol.files import Taken
+from medoid.protocol.grid import WIDE
 from medoid.protocol.transfers import BatchOrder, Reach
 from medoid.readers.headers import ShardHeader
 from medoid.readers.orders import READ_PART, Input, Part, ReadPart
@@ -117,7 +119,8 @@ class Feeds:
             await committing.aclose()
             async with self._gate:  # one start for each turn of the event loop, which also keeps the lease
                 await asyncio.sleep(0)
-            parts.append(part := await call(replace(order, batch=batch)))
+            with patiently(len(self._names) >= WIDE):
+                parts.append(part := await call(replace(order, batch=batch)))
             await committing.enter_async_context(self._commits)
             return part.taken, part.name
 

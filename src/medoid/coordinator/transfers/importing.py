@@ -19,6 +19,8 @@ from medoid.coordinator.data.imports import still_writing
 from medoid.coordinator.transfers.feeds import Feeds, part_bytes_for
 from medoid.coordinator.transfers.run import Run
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge
+from medoid.net.peers import patiently
+from medoid.protocol.grid import WIDE
 from medoid.protocol.transfers import Reach
 from medoid.readers.orders import EXAMINE, Examine, Examined, Input
 from medoid.readers.outdated import Outdated
@@ -93,7 +95,8 @@ class _Import:
                 known=known,
                 helpers=self._run.places() or {url: 1},
             )
-            return await self._data.context.peers.call(url, EXAMINE, order, timeout=None)
+            with patiently(len(order.helpers) >= WIDE):
+                return await self._data.context.peers.call(url, EXAMINE, order, timeout=None)
 
         return await self._run.dealer.run(examine_on, asked.paths[0])
 

@@ -12,10 +12,11 @@ from medoid.api.transfers import MAX_FILES
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, TooLarge
 from medoid.net.dealing import Dealer
 from medoid.net.loops import all_of
-from medoid.net.peers import Peers
+from medoid.net.peers import Peers, patiently
 from medoid.node.transfers.readers import Readers
 from medoid.node.transfers.worker import Worker
 from medoid.pool import Pool
+from medoid.protocol.grid import WIDE
 from medoid.readers.confinement import Confinement
 from medoid.readers.formats import Open, format_of
 from medoid.readers.headers import Header, ReaderHeader, ShardHeader, header_of, named
@@ -44,7 +45,8 @@ class Examiner:
     async def examine(self, order: Examine, _: memoryview) -> Examined:
         work = partial(_examine, order, self._worker.confined(order.reach))
         ask_all = partial(self._ask_all, order, Dealer(self._peers, lambda: order.helpers))
-        return await self._readers.asking(f"a file of {listed(order.paths, 3)}", work, ask_all)
+        with patiently(len(order.helpers) >= WIDE):
+            return await self._readers.asking(f"a file of {listed(order.paths, 3)}", work, ask_all)
 
     async def answer(self, asked: Ask, _: memoryview) -> list[Answer]:
         work = partial(_answer, asked, self._worker.confined(asked.reach))

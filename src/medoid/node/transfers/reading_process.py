@@ -104,9 +104,10 @@ def serve_calls() -> None:
     calls, heap = socket.socket(fileno=sys.stdin.fileno()), Heap()
     while True:
         if not select.select([calls], [], [], _SHRINK_AFTER)[0]:
-            heap.shrink()
+            if not any(each.name == "call" for each in threading.enumerate()):
+                heap.shrink()
         elif descriptors := socket.recv_fds(calls, 1, 1)[1]:
-            threading.Thread(target=_serve, args=descriptors, daemon=True).start()
+            threading.Thread(target=_serve, args=descriptors, name="call", daemon=True).start()
         else:
             os._exit(0)
 
