@@ -63,3 +63,16 @@ Gathering a share from several segments costs 8 to 20 ms, or 1 to 2% of a task o
 and `Live.parts` is gone. Moving each vector as one item gained nothing.
 
 A small job with no filter costs about 5 CPU s on every machine of 2.5M rows. No scheduling brings that under 5 s on one core.
+
+## Processes or threads
+
+One box of four cores, whose nodes ran all tasks. Seconds, three runs each, one setting after another. A larger box was not measured.
+
+| Nodes | 1 | 2 | 4 |
+|---|---|---|---|
+| k = 50,000 of 1.6M rows in 8 partitions | 18.8 to 19.3 | 17.9 to 19.3 | 17.9 to 18.9 |
+| k = 100 of the same | 2.2 to 2.4 | 2.0 | 1.8 to 2.0 |
+| the same, of the 1% that pass a filter | 0.83 to 0.91 | 0.61 to 0.67 | 0.52 to 0.67 |
+| k = 100 of 400,000 among 1M rows in 10,000 partitions | 6.8 to 7.0 | 3.7 to 4.0 | 2.5 to 2.9 |
+
+So the advice stays one node for each core.
