@@ -106,7 +106,7 @@ class Points:
         self.partitions = check_partitions(
             default_partitions(len(batch)) if partitions is None else partitions
         )
-        rows = with_attributes(check_rows(_in_chunks(batch), schema), schema)
+        rows = with_attributes(check_rows(_in_chunks(batch), schema, self._map), schema)
         if not is_table(vectors):
             is_bare = ids is None and not attributes
             for doubt in doubts(to_matrix(rows[VECTOR][:MAX_DIM]), len(rows) if is_bare else None):

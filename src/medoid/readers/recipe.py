@@ -1,6 +1,7 @@
 """From one shard to checked batches, by what was decided for the whole input."""
 
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -44,6 +45,13 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
         self, shard: Shard, first_row: int = 0, doubt: Callable[[str], object] | None = None
     ) -> Iterator[Batch]:
         """Only the input's first shard is given a `doubt`, which hears what its first rows may rather be."""
+        for check in self.checks(shard, first_row, doubt):
+            yield check()
+
+    def checks(
+        self, shard: Shard, first_row: int, doubt: Callable[[str], object] | None
+    ) -> Iterator[Callable[[], Batch]]:
+        """Each batch as it is read, for any thread to check."""
         columns: dict[str, AttributeType] = {
             name: kind
             for name, kind in self.schema.attributes.items()
@@ -51,16 +59,20 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
         }
         if self.id_column is not None:
             columns[self.id_column] = "string"
+
+        def check(start: int, piece: pa.Table) -> Batch:
+            batch = self._check(shard, first_row, start, piece)
+            if doubt and not start:
+                with reading(shard.name):
+                    bare_rows = None if columns else self.rows
+                    for text in doubts(to_matrix(batch.rows[VECTOR]), bare_rows, self.names_vectors):
+                        doubt(f"{shard.name}: {text}")
+            return batch
+
         start = 0
         for table in shard.tables(columns, self.batch_bytes // (self.vector_bytes + 64), self.id_column):
             for piece in self._within_size(table):
-                batch = self._check(shard, first_row, start, piece)
-                if doubt and not start:
-                    with reading(shard.name):
-                        bare_rows = None if columns else self.rows
-                        for text in doubts(to_matrix(batch.rows[VECTOR]), bare_rows, self.names_vectors):
-                            doubt(f"{shard.name}: {text}")
-                yield batch
+                yield partial(check, start, piece)
                 start += piece.num_rows
 
     def ids_of(self, shard: Shard) -> Iterator[pa.Table]:

@@ -2,8 +2,8 @@
 
 import os
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
-from concurrent.futures import Executor
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import Executor, Future
 from functools import cached_property
 from itertools import accumulate
 from typing import Any
@@ -237,17 +237,34 @@ class Source:
 
     def batches(self, file_index: int) -> Iterator[Batch]:
         """One file's rows in order. Several files may be read at once, from different threads."""
-        if (shard := self.files[file_index]).rows:
-            doubt = None if file_index else log.warning
-            yield from self.recipe.batches(shard, self._first_rows[file_index], doubt)
+        for check in self._checks(file_index):
+            yield check()
 
     def read_all(self) -> tuple[pa.Table, list[BadRow]]:
         """Every sound row, in order, and the rows skipped."""
         with Pool(_THREADS) as pool:
-            by_file = pool.map(lambda index: list(self.batches(index)), range(len(self.files)))
+            by_file = pool.map(self._read_file, range(len(self.files)))
             batches = [batch for batches in by_file for batch in batches]
         rows = joined(batch.rows for batch in batches) if batches else pa.table({})
         return rows, [row for b in batches for row in b.skipped]
+
+    def _checks(self, file_index: int) -> Iterator[Callable[[], Batch]]:
+        if (shard := self.files[file_index]).rows:
+            doubt = None if file_index else log.warning
+            yield from self.recipe.checks(shard, self._first_rows[file_index], doubt)
+
+    def _read_file(self, file_index: int) -> list[Batch]:
+        """Each batch is checked while the next is read."""
+        checked: list[Future[Batch]] = []
+        with Pool(1) as pool:
+            try:
+                for check in self._checks(file_index):
+                    if checked and checked[-1].exception():
+                        break
+                    checked.append(pool.submit(check))
+            finally:  # a bad row comes before a fault in reading on
+                batches = [each.result() for each in checked]
+        return batches
 
     def _ids(self, shards: list[Shard]) -> tuple[str | None, IdType]:
         if self.options.id_from_path is not None:

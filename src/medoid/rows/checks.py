@@ -11,6 +11,7 @@ from medoid.rows.attributes import attributes_of, cast_attribute, merge_attribut
 from medoid.rows.columns import check_distinct
 from medoid.rows.ids import id_fault, id_type_of, show_id, usable_ids
 from medoid.rows.origins import labelled, origin_of, origins_in
+from medoid.rows.placement import Map
 from medoid.rows.schema import ARROW_TYPES, HAVE_ORIGINS, ID, VECTOR, Schema, from_matrix
 from medoid.rows.vectors import (
     Fault,
@@ -55,12 +56,12 @@ def infer_schema(batch: pa.Table) -> Schema:
     )
 
 
-def check_rows(batch: pa.Table, schema: Schema) -> pa.Table:
+def check_rows(batch: pa.Table, schema: Schema, each: Map = map) -> pa.Table:
     """The batch as checked rows. One bad row refuses them all.
 
     Attributes of the schema take its types. New ones are kept: `attributes_of` the result lists them all.
     """
-    rows, bad = split_rows(batch, schema)
+    rows, bad = split_rows(batch, schema, each)
     first = next(bad, None)
     if first is not None:
         raise refusal(first, batch.num_rows - rows.num_rows)
@@ -71,10 +72,10 @@ def refusal(first: BadRow, count: int) -> BadRequest:
     return BadRequest(f"{first}" + (f" (the first of {count:,} bad rows in its batch)" if count > 1 else ""))
 
 
-def split_rows(batch: pa.Table, schema: Schema) -> tuple[pa.Table, Iterator[BadRow]]:
+def split_rows(batch: pa.Table, schema: Schema, each: Map = map) -> tuple[pa.Table, Iterator[BadRow]]:
     """The sound rows, checked as by `check_rows`, and the bad ones."""
     _check_names(batch, bool(schema.dim))
-    vectors, faults = _sound_vectors(batch, schema)
+    vectors, faults = _sound_vectors(batch, schema, each)
     ids = usable_ids(batch[ID], schema.id_type)
     kinds = {**attributes_of(batch.schema), **schema.attributes}
     names = sorted(kinds.keys() & set(batch.column_names))
@@ -104,13 +105,13 @@ def split_rows(batch: pa.Table, schema: Schema) -> tuple[pa.Table, Iterator[BadR
     return rows.add_column(1, VECTOR, vectors) if schema.dim else rows, bad_rows()
 
 
-def _sound_vectors(batch: pa.Table, schema: Schema) -> tuple[pa.ChunkedArray, np.ndarray]:
+def _sound_vectors(batch: pa.Table, schema: Schema, each: Map) -> tuple[pa.ChunkedArray, np.ndarray]:
     """And each row's Fault."""
     if not schema.dim:
         return pa.chunked_array([pa.nulls(len(batch))]), np.zeros(len(batch), np.uint8)
     if batch[VECTOR].null_count < batch.num_rows:
         vector_type_of(batch[VECTOR].type)
-    parts = [read_vectors(chunk, schema) for chunk in batch[VECTOR].chunks]
+    parts = list(each(lambda chunk: read_vectors(chunk, schema), batch[VECTOR].chunks))
     faults = np.concatenate([np.zeros(0, np.uint8), *(faults for _, faults in parts)])
     kind = pa.list_(ARROW_TYPES[schema.vector_type], schema.dim)
     return pa.chunked_array([from_matrix(matrix) for matrix, _ in parts], kind), faults
