@@ -1,4 +1,4 @@
-"""A `--save-as` that fails halfway, to a purge or a quota, leaves nothing in the way of the next."""
+"""A `--save-as` that fails to a purge, a cancel or a quota leaves nothing in the way of the next."""
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
@@ -55,6 +55,32 @@ async def test_no_part_is_saved_after_a_purge_has_searched_the_annotation(cluste
 
     (pick,) = crowd.points.select(1, save_as="raced").ids
     assert [each["representative"] for each in entries(client, "raced")] == [pick] * (len(crowd.names) - 1)
+
+
+@pytest.mark.parametrize("before", ["its annotation", "its end"])
+async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, name, before):
+    crowd, client = Crowd(cluster), cluster.client()
+
+    async def cancel_first(*arguments):
+        await asyncio.to_thread(client.job(name).cancel)
+        return await step(*arguments)
+
+    async with coordinator(cluster) as data, lease_held(data):
+        jobs = Jobs(data.context, data, executor := Executor(data.context, data))
+        owner, method = (jobs.catalog, "end") if before == "its end" else (data.collections, "add")
+        step = getattr(owner, method)
+        setattr(owner, method, cancel_first)
+        async with running(executor.crews.run()):
+            await jobs.submit(Submit(collection=crowd.name, job=name, k=1, save_as=name), "admin")
+            await asyncio.wait_for(jobs._runs[name].task, 300)
+    assert client.job(name).info.state == "cancelled"
+    if before == "its end":
+        with pytest.raises(medoid.Conflict, match="unfinished"):
+            entries(client, name)
+    else:
+        assert name not in [each.name for each in client.collections()]
+    crowd.points.select(2, save_as=name)
+    assert sum(each["kept"] for each in entries(client, name)) == 2
 
 
 def test_long_ids_count_against_the_quota_and_the_next_job_takes_the_name(cluster, steward):

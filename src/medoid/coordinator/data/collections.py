@@ -22,7 +22,7 @@ from medoid.catalog.data import (
     in_the_way,
     name_bucket,
 )
-from medoid.catalog.etcd import Entry, Etcd, Op
+from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import TABLES, Stored
 from medoid.catalog.used_names import joined
@@ -143,21 +143,21 @@ class Collections:
             matched_against=matched_against or UNSET,
         )
 
-    async def add(self, new: Collection, also: Sequence[Op] = ()) -> Collection:
+    async def add(self, new: Collection, also: Sequence[Op] = (), when: Sequence[Compare] = ()) -> Collection:
         """Returns it, or the one that an earlier copy of its request has made."""
         owner, schema = new.owner, new.schema
         if not await COLLECTIONS.get(self._etcd, new.name):
             await self._quota.reserve(owner, catalog=collection_bytes(schema))
         head, unrestored = Head(schema=schema), await no_restore(self._etcd)
         outcome = await self._etcd.txn(
-            [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}"), unrestored],
+            [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}"), unrestored, *when],
             [COLLECTIONS.put(new.name, new), HEADS.put(new.uid, head), OLD_SEGMENTS.put(new.uid, []), *also],
             [COLLECTIONS.read(new.name)],
         )
         if outcome.succeeded:
             return new
         if await no_restore(self._etcd) != unrestored:
-            return await self.add(new, also)
+            return await self.add(new, also, when)
         known = COLLECTIONS.one(outcome.reads[0])
         if known is None:
             raise Conflict(f"this request has created {new.name!r} before, and it has been dropped since")

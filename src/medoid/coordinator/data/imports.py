@@ -24,7 +24,7 @@ from medoid.catalog.data import (
     Import,
     Receipt,
 )
-from medoid.catalog.etcd import Etcd, Op, only_if
+from medoid.catalog.etcd import Compare, Etcd, Op, only_if
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import KNOWN_FILES
 from medoid.coordinator.context import Context
@@ -230,30 +230,35 @@ class Imports:
 
     async def finish(self, collection: Collection, import_id: str) -> ImportInfo:
         """Seal the import's rows, count those that replaced others, and let snapshots be taken again."""
-        key = _key(collection, import_id)
-        while stored := await IMPORTS.get(self._etcd, key):
-            if (parts := await self._parts_of(stored)) is None:
-                break
-            unsent = {f"{key}/{part}" for part in stored.record.lost_parts} - {part.key for part in parts}
-            if stored.record.lost_rows or unsent:
-                raise _rows_lost(import_id)
-            head = (await self._sealer.seal(collection)).record
-            done = msgspec.structs.replace(
-                stored.record,
-                rows=sum(part.record.rows for part in parts),
-                replaced=head.replaced.get(stored.record.number, 0)
-                + sum(part.record.repeated for part in parts),
-            )
-            lease = int((await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)}))["ID"])
-            self._quota.tally(collection.owner, RECORD_BYTES + stored.size)
-            last = max((part.revision for part in parts), default=0)
-            await self._etcd.txn(
-                [IMPORTS.unchanged(stored), PARTS.none_under(key + "/", written_after=last)],
-                [*_ending(collection, key, is_finished=True), FINISHED_IMPORTS.put(key, done, lease)],
-            )
-        if finished := await FINISHED_IMPORTS.get(self._etcd, key):
+        while last_step := await self.prepare_finish(collection, import_id):
+            await self._etcd.txn(*last_step)
+        if finished := await FINISHED_IMPORTS.get(self._etcd, _key(collection, import_id)):
             return _info(collection, finished.record)
         raise no_such_import(collection, import_id)
+
+    async def prepare_finish(
+        self, collection: Collection, import_id: str
+    ) -> tuple[list[Compare], list[Op]] | None:
+        """All of `finish` but its transaction, which is returned. None if the import has ended."""
+        stored = await IMPORTS.get(self._etcd, key := _key(collection, import_id))
+        if stored is None or (parts := await self._parts_of(stored)) is None:
+            return None
+        unsent = {f"{key}/{part}" for part in stored.record.lost_parts} - {part.key for part in parts}
+        if stored.record.lost_rows or unsent:
+            raise _rows_lost(import_id)
+        head = (await self._sealer.seal(collection)).record
+        done = msgspec.structs.replace(
+            stored.record,
+            rows=sum(part.record.rows for part in parts),
+            replaced=head.replaced.get(stored.record.number, 0) + sum(part.record.repeated for part in parts),
+        )
+        lease = int((await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)}))["ID"])
+        self._quota.tally(collection.owner, RECORD_BYTES + stored.size)
+        last = max((part.revision for part in parts), default=0)
+        return (
+            [IMPORTS.unchanged(stored), PARTS.none_under(key + "/", written_after=last)],
+            [*_ending(collection, key, is_finished=True), FINISHED_IMPORTS.put(key, done, lease)],
+        )
 
     async def abandon(self, collection: Collection, import_id: str, only_if_empty: bool = False) -> None:
         """Accept no more parts. Those that are committed stay."""

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from medoid.api.jobs import Failure, JobInfo, StageTrace
 from medoid.api.results import outline_of, reissued, rescored, result_table
 from medoid.catalog.data import BLOBS
-from medoid.catalog.etcd import Compare
+from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.jobs import (
     REASON,
     ROWS,
@@ -33,7 +33,7 @@ from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REFUSED, Requests
-from medoid.coordinator.jobs.saving import save
+from medoid.coordinator.jobs.saving import last_step, save
 from medoid.errors import BadRequest, Cancelled, Conflict, Error, NotFound, Unavailable, is_shortage
 from medoid.jobs import parameter
 from medoid.jobs.kinds import kind_named, resolve
@@ -56,6 +56,7 @@ async def end_job(
     record: JobRecord,
     outcome: pa.Buffer | Error,
     when: Sequence[Compare] = (),
+    also: Sequence[Op] = (),
 ) -> None:
     """Give a job its result or its failure, unless it has ended already, and let go of its snapshot."""
     error = outcome if isinstance(outcome, Error) else None
@@ -76,7 +77,7 @@ async def end_job(
         useless += [BLOBS.delete_under(job_blob(info, start)) for start in [AGAINST, *[ROWS] * bool(error)]]
     async with data.blobs.staged(files) as (in_time, named):
         ended = replace(record, info=info, paces={})
-        if await catalog.end(ended, [*in_time, *when], unpin + useless + named):
+        if await catalog.end(ended, [*in_time, *when], [*unpin, *useless, *named, *also]):
             data.usage.add(info.team, jobs=1, failed_jobs=int(info.state == "refused"))
 
 
@@ -151,7 +152,7 @@ class Run:
             async with asyncio.timeout(limit):
                 result = encode_table(await self._answer())
                 await self._patiently(lambda: self._data.quota.reserve(record.info.team, jobs=len(result)))
-                await self._patiently(lambda: end_job(self._catalog, self._data, record, result))
+                await self._patiently(lambda: self._end(result))
         except TimeoutError:
             stage = self.info.trace[-1]
             reason = self.info.waiting_for or f"{stage.done} of {stage.tasks} {stage.name} tasks were done"
@@ -169,6 +170,14 @@ class Run:
         if error:
             with contextlib.suppress(Unavailable):  # the record then says "running", and the job runs again
                 await end_job(self._catalog, self._data, record, error, when)
+
+    async def _end(self, result: pa.Buffer) -> None:
+        record, data = self._record, self._data
+        if not record.info.save_as:
+            return await end_job(self._catalog, data, record, result)
+        await end_job(self._catalog, data, record, result, *await last_step(data, record.info))
+        if (await data.context.etcd.txn(still_running(record.info), ())).succeeded:
+            raise Unavailable("its annotation changed while the job ended")
 
     async def _answer(self) -> pa.Table:
         table, info = await self._patiently(self._compute), self._record.info

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from medoid.api.collections import Write
 from medoid.api.jobs import JobInfo
 from medoid.catalog.data import COLLECTIONS, IMPORTS, SNAPSHOTS, Collection, Import, Relative
+from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.jobs import JOBS, JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
@@ -76,7 +77,16 @@ async def save(
         return True
 
     await execution.hand_over(write)
-    await data.imports.finish(stored.record, import_id)  # which passes if another driver has finished it
+
+
+async def last_step(data: Data, info: JobInfo) -> tuple[list[Compare], list[Op]]:
+    """What finishes the import. It must end the job too, or one that then fails would keep the name."""
+    annotation = (await data.collections.get(info.save_as or "")).record
+    import_id = import_id_of(annotation, _import_of(info))
+    if step := await data.imports.prepare_finish(annotation, import_id):
+        return step
+    await data.imports.finish(annotation, import_id)  # which passes only if another has finished it
+    return [], []
 
 
 async def _annotation(data: Data, record: JobRecord, nearest: IdType | None) -> Stored[Collection]:
@@ -97,7 +107,9 @@ async def _annotation(data: Data, record: JobRecord, nearest: IdType | None) -> 
     )
     new = replace(new, imports=1, noted_id_columns=[])
     importing = IMPORTS.put(f"{new.uid}/{import_id_of(new, begun)}", begun)
-    return await data.collections.get(name, (await data.collections.add(new, [importing])).uid)
+    return await data.collections.get(
+        name, (await data.collections.add(new, [importing], still_running(info))).uid
+    )
 
 
 def _import_of(info: JobInfo) -> Import:
