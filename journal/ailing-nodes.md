@@ -33,4 +33,6 @@ those in vain get a twentieth of the time, and at most 16 nodes are ailing, besi
 | Snapshot (10 and 6) | 0.73, 0.94 | 0.84, 4.6 |
 | Select (10 and 6) | 1.68, 1.84 | 1.81, 5.6 |
 
+With the budgets, two runs had medians of 1.35 and 1.49 s for a lossy select, beside 1.17 and 1.45. Their worst were 7.7 and 9.4 s, which is worse than above. The second shared an overloaded box.
+
 An earlier run, at a load of 135, had time for one select under the fault: 15 s against 8, and one snapshot: 10 s against 4. A slow disk has not been measured.

@@ -43,6 +43,17 @@ Each machine now has its own address, and 24,000 segments are planted. The rest 
 
 One run each, with everything on four cores of a busy box. The changes were made together, so their gains cannot be told apart.
 
+| Machines x nodes | With | Joined | Idle cores: the steward; the others | `status` |
+|---|---|---|---|---|
+| 800 x 1 | none of these | all in 63 s | 0.36; 0.14 | 1.7 s, and up to 8.8 with a silent rack |
+| 400 x 8 | only the last | 3,047 after 150 s | | |
+| 400 x 8 | all | all in 107 s | 0.13; 0.05 | 7 s, and timed out after a kill |
+| 800 x 8 | all | 5,477 after 195 s and rising, when it was stopped | | |
+
+So the target at 800 x 8 is unconfirmed: four cores cannot play that many. `status` was changed to use the steward's count after these runs, and has not been timed since.
+At 800 x 1 each coordinator held 2,500 descriptors, and `/metrics` took 0.08 s. The 17 killed machines were repaired within 90 s, and the silent rack within 130, each with its wait of 60.
+The longest stall was 0.29 s of CPU time, and 0.6 while nodes joined (1.6 at 800 x 8). The steward grew from 290 to 510 MB meanwhile, which I have not explained.
+
 ## Machines that keep failing
 
 `python -m bench.attrition` has 50 machines on four cores, one of them killed, and one more paused for good each minute, between two operations. One run. Mean seconds, and the worst:
@@ -54,4 +65,4 @@ One run each, with everything on four cores of a busy box. The changes were made
 
 A drain then took 14 s. The machines share their cores, so this shows waiting, and not the lost capacity, which [triples.md](triples.md) calculates.
 
-Sixteen idle nodes of an empty cluster take 0.030 to 0.033 cores in all, beside 0.034 to 0.035 on 0.4.0.
+Idle nodes were said to take twice the time of 0.4.0's. Sixteen in an empty cluster now take 0.030 to 0.033 cores in all, beside 0.034 to 0.035 on 0.4.0.
