@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 import medoid
 from bench import check
 from bench.corpus import Corpus
+from bench.generators.shapes import HeavyCloud
 from medoid.errors import BadRequest, Error
 from medoid.jobs import plan
 from medoid.jobs.select import by_region, direct, intake, leaves, route
@@ -217,3 +218,10 @@ def test_leaves_that_send_few_picks_lose_little(corpus, objective, distinct):
     whole, cut = (points.select(30, merge_capacity=capacity, **objective) for capacity in (None, 500))
     assert len(set(cut.ids)) == 30
     assert cut.value >= 0.97 * whole.value
+
+
+def test_leaves_with_far_fewer_rows_than_k_set_ceilings_that_picks_can_beat():
+    points = medoid.Points(HeavyCloud(30_000, 64, 3)[:], partitions=400, threads=2)
+    whole, through = (points.select(2000, merge_capacity=capacity) for capacity in (None, 10_000))
+    # It has 0.78 of that gain, and 0.28 if distances are taken to shrink as they begin to.
+    assert through.value >= whole.value - 0.3 * (whole.value - whole.random_value_estimate)

@@ -18,6 +18,7 @@ from medoid.tree.tuning import TUNING
 
 _PAIRS = 1000  # for each row. Half as many lose 0.013 of the gap
 _MOST_PICKS = 12_500  # past them the root has more edges and no better picks
+_FAR = 20  # times as many final picks as the leaf's. journal/routes.md has the trials
 _RANKS = 8
 _BLOCK = 2048
 _TINY = 1e-30
@@ -55,6 +56,8 @@ def ceilings(
     step = 1 + min(float(np.sort(steps, axis=None)[steps.size // 2]), 2) / 2  # for a rank of √2 times as much
     # A small share guesses from further away, and a low ceiling costs more than a high one.
     rank, wanted = 1.5, depth * len(picks) / k * min(math.sqrt(usual / len(picks)), 1.5)
+    # In round clouds distances shrink ever more slowly, and a far guess would lie below all that picks reach.
+    wanted *= math.sqrt(max(k / len(picks) / _FAR, 1))
     while rank > 1.19 * wanted:
         rank, stretch = rank / math.sqrt(2), stretch / step
     while rank < wanted / 1.19:
