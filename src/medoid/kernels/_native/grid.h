@@ -36,11 +36,9 @@ inline double quantile(std::vector<double> values, double share) {
   return *place;
 }
 
-constexpr int64_t kLargeBytes = 4 << 20;
-
 // Memory that begins on a cache line. Hits read codes at random, so large blocks ask for large pages.
 inline std::shared_ptr<int8_t> allocate(int64_t bytes) {
-  const int64_t unit = bytes < kLargeBytes ? 64 : 2 << 20, size = (bytes / unit + 1) * unit;
+  const int64_t unit = bytes < 4 << 20 ? 64 : 2 << 20, size = (bytes / unit + 1) * unit;
   void* start = std::aligned_alloc(unit, size);
   if (!start) throw std::bad_alloc();
 #if defined(MADV_HUGEPAGE)

@@ -14,12 +14,12 @@ constexpr int kWordParts = 4 / sizeof(Part);
 // negative, so wrapping can only lower it, and the bound holds. Few sums are large enough to wrap.
 #if defined(MEDOID_AVX2)
 constexpr bool kHalves = true;
-constexpr int64_t kSpan = 32;
+constexpr int64_t kSpan = 32, kMostCrossed = 64;  // words; dimensions that are summed in one half: see advance_crossed
 MEDOID_INLINE Ints plus(Ints a, Ints b) { return add_halves(a, b); }
 MEDOID_INLINE Ints minus(Ints a, Ints b) { return (Ints)_mm256_sub_epi16((__m256i)a, (__m256i)b); }
 #else
 constexpr bool kHalves = false;
-constexpr int64_t kSpan = 4096;
+constexpr int64_t kSpan = 4096, kMostCrossed = 0;
 MEDOID_INLINE Ints plus(Ints a, Ints b) { return a + b; }
 MEDOID_INLINE Ints minus(Ints a, Ints b) { return a - b; }
 #endif
@@ -48,7 +48,7 @@ constexpr int kShift = kWordParts == 4 ? kBox + 1 : 0;
 struct Picks {
   const Codes& codes;
   const int64_t first, last, rows = last - first + kAmxRows, stride = codes.stride / kWordParts;
-  const bool paired = pairing_pays() && codes.box == kSmallBox;
+  const bool paired = pairing_pays() && codes.box == kSmallBox, crossed = codes.width <= kMostCrossed;
   Rows ends{0};  // of each level, in words
   int levels, lowest;
   std::vector<int32_t> terms, paired_terms;  // [level][pick]: half the square, less what the products add of the pick alone
@@ -70,10 +70,6 @@ struct Picks {
       for (int level = lowest; level < levels; level++) errors[level] = std::max(errors[level], codes.error(place)[level - lowest]);
   }
 
-  // In dimensions: what a level costs, and what it rules out.
-  double cost(int level) const { return ends[level] * kWordParts; }
-  double strength(int level) const { return cost(level); }
-
   const int32_t* words(int64_t pick) const {
     const void* start = kWordParts < 4 ? static_cast<const void*>(widened_.data()) : codes.code(first);
     return static_cast<const int32_t*>(start) + (pick - first) * stride;
@@ -90,7 +86,8 @@ struct Picks {
       }
       low += (twice[0] + twice[1] + twice[4] + twice[5] + 1) >> 1, high += (twice[2] + twice[3] + twice[6] + twice[7] + 1) >> 1;
       pairs += products[0] + products[1] + products[2] + products[3];
-      terms[level * rows + pick] = kHalves ? uint16_t(low) | high << 16 : low + high;
+      terms[level * rows + pick] = crossed   ? uint16_t(low + high) * 0x10001u
+                                   : kHalves ? uint16_t(low) | high << 16 : low + high;
       if (paired) paired_terms[level * rows + pick] = low + high - pairs;
     }
   }

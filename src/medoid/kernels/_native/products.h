@@ -10,40 +10,7 @@ constexpr int kTileVectors = kLanes == 16 ? 4 : 2, kTilePoints = kTileVectors * 
 
 #define MEDOID_EACH_SUM MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++) MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++)
 
-// Puts a register of a tile's points in lanes, from the `first` on: each word, and the error on each rung, in a row of
-// `stride`. The tile begins at `places`, of which there are `count`. Past the end, the last repeats.
-MEDOID_INLINE void gather(const Codes& points, const int32_t* places, int64_t count, int first, const int8_t** codes,
-                          int32_t* words, int32_t* errors, int stride) {
-  const int32_t *rows[kLanes], *own_errors[kLanes];
-  for (int i = 0; i < kLanes; i++) {
-    const int64_t lane = first + i, place = places[std::min(lane, count - 1)], later = places[std::min(lane + kLanes, count - 1)];
-    prefetch(points.code(later), points.width), __builtin_prefetch(points.error(later));
-    rows[i] = reinterpret_cast<const int32_t*>(codes[lane] = points.code(place));
-    own_errors[i] = reinterpret_cast<const int32_t*>(points.error(place));
-    for (int64_t j = 0; kWordParts < 4 && j < points.width; j++)
-      reinterpret_cast<Part*>(words + j / kWordParts * stride + lane)[j % kWordParts] = points.code(place)[j];
-  }
-  if (kWordParts == 4) to_lanes(rows, points.width / 4, words + first, stride);
-  to_lanes(own_errors, points.widths.size(), errors + first, stride);
-}
-
-// Half a squared distance that no pair within reach attains, if the other terms round up by less than the slack.
-MEDOID_INLINE Ints bar_for(Floats reach, Floats error, int slack) {
-  constexpr int32_t kHighest = 1 << 29;  // beyond any sum, and still in range when doubled
-  const Floats steps = reach + error;
-  const Ints half = __builtin_convertvector(lesser(steps * steps * 0.500001f, splat(float(kHighest))), Ints);
-  return reach < 0 ? splat(-kHighest) : half + slack;
-}
-
 struct Tile {
-  using Picks = MEDOID_SET::Picks;
-  static constexpr int kPoints = kTilePoints;
-
-  struct Scratch : Amx {
-    explicit Scratch(const Picks& picks) : Amx(!picks.paired, kAmxRows) {}
-    void clear() {}
-  };
-
   const Picks& picks;
   int32_t* words;  // a row of its points for each word, and then for each level's terms and errors
   float* reaches;  // in steps; negative for a point that no pick matters to
@@ -51,12 +18,21 @@ struct Tile {
   const int8_t* codes[kTilePoints];
 
   static int64_t size(const Picks& picks) { return (picks.ends.back() + 2 * picks.levels) * kTilePoints; }
-  static int64_t least_run(const Picks&) { return 1; }
 
-  // Takes the first of the `count` points at `places`.
+  // Takes the first of the `count` points at `places`. Past the end, the last repeats.
   void pack(const Codes& points, const int32_t* places, int64_t count) {
     for (int first = 0; first < kTilePoints; first += kLanes) {
-      gather(points, places, count, first, codes, words, errors(picks.lowest), kTilePoints);
+      const int32_t *rows[kLanes], *own_errors[kLanes];
+      for (int i = 0; i < kLanes; i++) {
+        const int64_t lane = first + i, place = places[std::min(lane, count - 1)], later = places[std::min(lane + kLanes, count - 1)];
+        prefetch(points.code(later), points.width), __builtin_prefetch(points.error(later));
+        rows[i] = reinterpret_cast<const int32_t*>(codes[lane] = points.code(place));
+        own_errors[i] = reinterpret_cast<const int32_t*>(points.error(place));
+        for (int64_t j = 0; kWordParts < 4 && j < points.width; j++)
+          reinterpret_cast<Part*>(words + j / kWordParts * kTilePoints + lane)[j % kWordParts] = points.code(place)[j];
+      }
+      if (kWordParts == 4) to_lanes(rows, picks.ends.back(), words + first, kTilePoints);
+      to_lanes(own_errors, picks.levels - picks.lowest, errors(picks.lowest) + first, kTilePoints);
       Ints term{}, pairs{};
       for (int level = 0, step = 0; level < picks.levels; level++) {
         for (; step < picks.ends[level]; step++) {
@@ -69,11 +45,19 @@ struct Tile {
         store(terms(level) + first, term - pairs);
       }
     }
+#if defined(MEDOID_AVX2)
+    for (int32_t* at = words; picks.crossed && at < terms(0); at += kTilePoints) {
+      const Ints a = load(at), b = load(at + kLanes);
+      store(at, halves<0, 2>(a, b)), store(at + kLanes, halves<1, 2>(a, b));
+    }
+#endif
   }
 
+  // For a register: half a squared distance that no pair within reach attains, however that and the other terms round.
   MEDOID_INLINE Ints bar(int lane, int level) const {
-    const Floats error = (Floats)load(errors(level) + lane) + picks.errors[level];
-    return bar_for(load(reaches + lane), error, 2 + 2 * level + kHalves * picks.ends[level]);
+    const Floats reach = load(reaches + lane), steps = reach + (Floats)load(errors(level) + lane) + picks.errors[level];
+    const Ints half = __builtin_convertvector(lesser(steps * steps * 0.500001f, splat(float(kHighest))), Ints);
+    return reach < 0 ? splat(-kHighest) : half + (2 + 2 * level + kHalves * picks.ends[level]);
   }
 
   // Sets bit pick * kTilePoints + lane of the `marks` if that pair is below the bar, for `count` picks from `first` on.
@@ -84,6 +68,7 @@ struct Tile {
       return advance_by_amx(first, count, marks);
 #endif
 #if defined(MEDOID_AVX2)
+    if (picks.crossed) return advance_crossed(first, count, marks);
     Ints kept[kMostRun * kTileVectors];
     for (int from = 0, to = 0; from < level; from = to) {
       while (to < level && picks.ends[to + 1] <= picks.ends[from] + kSpan) to++;
@@ -100,6 +85,8 @@ struct Tile {
   MEDOID_INLINE int32_t* terms(int level) const { return words + (picks.ends.back() + level) * kTilePoints; }
 
  private:
+  static constexpr int32_t kHighest = 1 << 29;  // beyond any sum, and still in range when doubled
+
   MEDOID_INLINE int32_t* errors(int level) const { return terms(picks.levels + level); }
 
   template <int Paired>
@@ -178,6 +165,40 @@ struct Tile {
       MEDOID_UNROLL for (int i = 0; i < kAmxRows; i++)
         MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++)
           *to++ = _mm512_cmplt_epi32_mask((__m512i)(load(sums + i * kTilePoints + v * kLanes) + term[pick + i]), (__m512i)bars[v]);
+    }
+  }
+#endif
+
+#if defined(MEDOID_AVX2)
+  // For each of the 16 lanes of two registers, or else for its Neighbour: the low Half, the high, or each in turn.
+  template <int Neighbour, int Half, int... Lane>
+  static MEDOID_INLINE Ints halves(Ints a, Ints b, std::integer_sequence<int, Lane...> = {}) {
+    typedef int16_t Halves __attribute__((vector_size(32)));
+    if constexpr (!sizeof...(Lane)) return halves<Neighbour, Half>(a, b, std::make_integer_sequence<int, 16>{});
+    else return (Ints)MEDOID_SHUFFLE((Halves)a, (Halves)b, (2 * (Lane ^ Neighbour) + (Half < 2 ? Half : Lane % 2))...);
+  }
+
+  // A point has one half of each word in either register. So one swap and one addition give all 16 sums, in 16 bits.
+  __attribute__((noinline)) void advance_crossed(int64_t first, int count, volatile int32_t* marks) const {
+    const int64_t stride = picks.stride, stop = picks.ends[level];
+    const int32_t *const points = words, *rows = picks.words(first), *term = &picks.terms[level * picks.rows + first - picks.first];
+    const Ints a = load(terms(level)), b = load(terms(level) + kLanes), low = bar(0, level), high = bar(kLanes, level);
+    const Ints own = plus(halves<0, 0>(a, b), halves<0, 1>(a, b)) ^ int32_t(0x80008000);
+    const Ints bars = halves<0, 0>(low > 0xffff ? 0xffff : low, high > 0xffff ? 0xffff : high) ^ int32_t(0x80008000);
+    const Ints swap = Ints{0, 1, 2, 3, 0, 1, 2, 3} * 0x04040404 + 0x01000302;
+    const uint32_t done = (negative(low) | negative(high) << kLanes) * 0x10001;
+    for (const int32_t* end = term + count; term < end; term += kTilePicks, rows += kTilePicks * stride) {
+      Ints sums[kTilePicks * kTileVectors];
+      MEDOID_EACH_SUM sums[2 * i + v] = v ? splat(term[i]) : own;
+      multiply<0>(sums, points, rows, stride, 0, stop);
+      __m256i far[kTilePicks];
+      MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++) {
+        const Ints whole = plus(sums[2 * i], (Ints)_mm256_shuffle_epi8((__m256i)sums[2 * i + 1], (__m256i)swap));
+        far[i] = _mm256_cmpgt_epi16((__m256i)whole, (__m256i)bars);
+      }
+      // Unless the marks are volatile, GCC 12 takes these bits back into a vector to store them.
+      MEDOID_UNROLL for (int i = 0; i < kTilePicks; i += 2)
+        *marks++ = ~(_mm256_movemask_epi8(_mm256_permute4x64_epi64(_mm256_packs_epi16(far[i], far[i + 1]), 0xd8)) | done);
     }
   }
 #endif

@@ -2,7 +2,7 @@
 //
 // A tile of points takes all its pairs to one level. The few that pass there go on to the last level, one by one.
 #pragma once
-#include "tables.h"
+#include "products.h"
 
 MEDOID_BEGIN
 
@@ -23,15 +23,11 @@ inline double slower_work() { return has_amx() ? 2.5 : kLanes == 16 ? 1 : 0.4; }
 inline double check_cost(int64_t width) { return slower_work() * (300 + 20 * width); }
 
 // One thread's working set: a batch of points that stays in cache while the picks stream past.
-template <class Tile>
 class Screen {
-  using Picks = typename Tile::Picks;
-  static constexpr int kTilePoints = Tile::kPoints;
-
  public:
   Screen(const Codes& points, const Picks& picks, int64_t batch)
       : points_(points), picks_(picks), has_rungs_(picks.lowest + 1 < picks.levels),
-        longest_run_(std::clamp<int64_t>(kRunBytes / (kAmxRows * row_bytes(picks)), 1, kMostRun / kAmxRows) * kAmxRows),
+        longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kAmxRows * picks.ends.back()), 1, kMostRun / kAmxRows) * kAmxRows),
         words_(batch / kTilePoints * Tile::size(picks) + kAmxWords * kTilePoints), reaches_(batch),
         hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.last - picks.first) * kTilePoints]) {
     for (int64_t i = 0; i < batch / kTilePoints; i++)
@@ -40,7 +36,7 @@ class Screen {
 
   // Points in a batch: enough to pay for streaming the picks, unless that would leave threads idle.
   static int64_t batch_size(int64_t points, const Picks& picks, int threads) {
-    const int64_t most = std::clamp<int64_t>(kBatchBytes / (kTilePoints * row_bytes(picks)), 2, kMostTiles);
+    const int64_t most = std::clamp<int64_t>(kBatchBytes / (4 * kTilePoints * picks.ends.back()), 2, kMostTiles);
     return std::clamp<int64_t>(divide_up(points, int64_t{kTilePoints} * threads), 1, most) * kTilePoints;
   }
 
@@ -62,19 +58,15 @@ class Screen {
     // The first runs are short, so that a visitor can give up early.
     for (int64_t first = picks_.first, stop; first < picks_.last; first = stop) {
       const int64_t run = first < 8 ? std::max<int64_t>(first, 1) : (first / 32 + 1) * 8;
-      const int64_t usual = std::min({run, longest_run_, kFirstRun + 2 * (first - picks_.first)});
-      stop = std::min(picks_.last, first + std::max(usual, Tile::least_run(picks_)));
+      stop = std::min(picks_.last, first + std::min({run, longest_run_, kFirstRun + 2 * (first - picks_.first)}));
       Hit* end = hits_.get();
       for (int lane = 0; lane < lanes; lane += kTilePoints) {
-        scratch_.clear();
-        for (int64_t part = first; part < stop; part += longest_run_) {
-          const Hit* hit = end;
-          end = screen_tile(lane, part, std::min(longest_run_, stop - part), end);
-          for (; hit < end; hit++) visitor.foresee(places[hit->lane], hit->pick);
-          if (end - hits_.get() < kHitsAtOnce / 2 && (lane + kTilePoints < lanes || part + longest_run_ < stop)) continue;
-          decide(places, hits_.get(), visitor.sift(places, hits_.get(), end), visitor);
-          end = hits_.get();
-        }
+        const Hit* hit = end;
+        end = screen_tile(lane, first, stop - first, end);
+        for (; hit < end; hit++) visitor.foresee(places[hit->lane], hit->pick);
+        if (end - hits_.get() < kHitsAtOnce / 2 && lane + kTilePoints < lanes) continue;
+        decide(places, hits_.get(), visitor.sift(places, hits_.get(), end), visitor);
+        end = hits_.get();
       }
     }
   }
@@ -82,8 +74,6 @@ class Screen {
  private:
   static constexpr int64_t kBatchBytes = 384 << 10, kRunBytes = 192 << 10, kMostTiles = 1152 / kTilePoints, kFirstRun = 64;
   static constexpr double kFall = 5;  // each 1% more dimensions lets about so many per cent fewer pairs pass in vain
-
-  static int64_t row_bytes(const Picks& picks) { return picks.codes.width * sizeof(Part); }
 
   // The places by rising reach, roughly: a counting sort. A tile's farthest point decides how far it goes.
   template <class AnyVisitor>
@@ -107,7 +97,7 @@ class Screen {
     Tile& tile = tiles_[lane / kTilePoints];
     const int last = picks_.levels - 1, pairs = count * kTilePoints;
     const auto add = [&](uint32_t pair) { *hits++ = {int32_t(lane + pair % kTilePoints), int32_t(first + pair / kTilePoints)}; };
-    tile.mark(first, count, marks_.words, scratch_);
+    tile.mark(first, count, marks_.words, amx_);
     if (!has_rungs_) return marks_.each_set(pairs, add), hits;
     const int listed = marks_.list(pairs, listed_);
     const int kept = points_.box == kSmallBox ? check<Form::kSmallGaps>(tile, first, listed)
@@ -116,13 +106,9 @@ class Screen {
 
     // The next run goes a level further, or less far, if that would be cheaper. Both costs are in dimensions.
     const double misses = (listed - kept) * check_cost(points_.stride) / pairs;
-    const auto step = [&](int level) MEDOID_LAMBDA {  // up from it: what that costs, and divides the misses by
-      const double fall = kFall * (picks_.strength(level + 1) - picks_.strength(level)) / picks_.strength(tile.level);
-      return std::pair(picks_.cost(level + 1) - picks_.cost(level), 1 + fall + fall * fall / 2);
-    };
-    const auto [cost, fewer] = step(std::min(tile.level, last - 1));
-    const auto [saving, more] = step(std::max(tile.level - 1, picks_.lowest));
-    const int move = (misses - misses / fewer > cost) - (misses * more - misses < saving);
+    const int words = picks_.ends[last] - picks_.ends[last - 1], rung = words * kWordParts;
+    const double fall = kFall * words / picks_.ends[tile.level], factor = 1 + fall + fall * fall / 2;
+    const int move = (misses - misses / factor > rung) - (misses * factor - misses < rung);
     tile.level = std::clamp(tile.level + move, picks_.lowest, last);
     return hits;
   }
@@ -134,11 +120,9 @@ class Screen {
     const int64_t stride = points_.stride;
     int32_t terms[kTilePoints], kept = 0;
     const int last = picks_.levels - 1;
-    const int32_t* their_terms = nullptr;
-    if constexpr (Sum == Form::kProducts) their_terms = &picks_.terms[last * picks_.rows + first - picks_.first];
+    const int32_t* their_terms = &picks_.terms[last * picks_.rows + first - picks_.first];
     for (int lane = 0; lane < kTilePoints; lane += kLanes)
-      if constexpr (Sum == Form::kProducts) store(terms + lane, load(tile.terms(last) + lane) - tile.bar(lane, last));
-      else store(terms + lane, -2 * tile.bar(lane, last));
+      store(terms + lane, Sum == Form::kProducts ? load(tile.terms(last) + lane) - tile.bar(lane, last) : -2 * tile.bar(lane, last));
     store(listed_ + listed, Ints{});
     for (int next = 0; next < listed; next += kLanes) {
       const int32_t* pairs = listed_ + next;
@@ -168,7 +152,7 @@ class Screen {
   const Codes& points_;
   const Picks& picks_;
   const bool has_rungs_;
-  typename Tile::Scratch scratch_{picks_};
+  const Amx amx_{!picks_.paired, kAmxRows};
   const double per_step_ = 1 / points_.step;
   const int64_t longest_run_;
   Aligned<int32_t> words_;
@@ -181,18 +165,14 @@ class Screen {
 };
 
 // Screens the points at `places`, in batches over threads. Each thread has its own `make_visitor()`.
-template <class AnyTile = Tile, class MakeVisitor>
+template <class MakeVisitor>
 void screen(const Codes& points, const Rows& places, const Codes& picks, int64_t first, int64_t last, int threads,
             MakeVisitor make_visitor) {
   if (places.empty()) return;
-#if defined(MEDOID_AVX2)
-  if constexpr (!std::is_same_v<AnyTile, TabledTile>)
-    if (picks.width <= kMostTabled) return screen<TabledTile>(points, places, picks, first, last, threads, make_visitor);
-#endif
-  const typename AnyTile::Picks packed(picks, first, last, threads);
-  const int64_t count = places.size(), batch = Screen<AnyTile>::batch_size(count, packed, threads);
+  const Picks packed(picks, first, last, threads);
+  const int64_t count = places.size(), batch = Screen::batch_size(count, packed, threads);
   parallel(divide_up(count, batch), threads, [&](Tasks& tasks) {
-    const auto screen = std::make_unique<Screen<AnyTile>>(points, packed, batch);
+    const auto screen = std::make_unique<Screen>(points, packed, batch);
     auto visitor = make_visitor();
     for (int64_t task; tasks.next(task);)
       screen->run(&places[task * batch], std::min(batch, count - task * batch), visitor);

@@ -11,12 +11,6 @@ MEDOID_BEGIN
 
 inline double hit_cost(int64_t width) { return slower_work() * (3000 + 15 * width); }
 
-// Of ruling out as much as so many dimensions do, on a ladder of that width.
-inline double level_cost(int64_t dimensions, int64_t width) {
-  if (width > kMostTabled) return dimensions;
-  return dimensions - 0.6 * std::clamp<int64_t>(dimensions - kLeastTabled, 0, width - dimensions);
-}
-
 // Which widths would pay, judged by some points' distances to some picks on the first axes.
 class Trial {
  public:
@@ -48,7 +42,7 @@ class Trial {
           double spent = (rung + 1) * unit;
           firsts[i] = rung;
           for (int64_t first = 0; first < rung; first++)
-            if (const double cost = level_cost((first + 1) * unit, (rung + 1) * unit) + passing[first] * check_cost((rung + 1) * unit); cost < spent)
+            if (const double cost = (first + 1) * unit + passing[first] * check_cost((rung + 1) * unit); cost < spent)
               spent = cost, firsts[i] = first;
           // More will pass than that, early in the pass.
           costs[rung][i] = std::min<double>(spent + 3 * passed * hit_cost(full), full);
@@ -57,7 +51,7 @@ class Trial {
       }
     });
 
-    int64_t lowest = quantile(firsts, 0.125);
+    const int64_t lowest = quantile(firsts, 0.125);
     int64_t highest = -1;
     double least = kMostCost * full;
     for (int64_t top = lowest; top < rungs; top++) {
@@ -66,7 +60,6 @@ class Trial {
       if (cost < least) least = cost, highest = top;
     }
     if (highest < 0) return;
-    if ((highest + 1) * unit <= kMostTabled) lowest = std::min(lowest, std::max<int64_t>(kLeastTabled / unit - 1, 0));
     for (int64_t rung = lowest; rung <= highest; rung++) widths.push_back((rung + 1) * unit);
     for (int64_t i = 0; i < kPoints; i++) lengths.push_back(std::sqrt(accumulate<true>(x.row(i), x.row(i), widths[0])));
     length = quantile(lengths, 0.9);
@@ -111,8 +104,7 @@ class Sketch {
     if (trial.widths.empty()) return nullptr;
     const Axes axes(columns, trial.widths.back(), trial.widths[0]);
     const int box = pairing_pays() ? kSmallBox : kBox;
-    const double finest = axes.width <= kMostTabled ? points.grid.radius() / points.gridded.step / kTabledRadius : 0;
-    const float coarser = std::max({step_for(trial.length, trial.widths[0], box, 2.4), finest, 0.1});
+    const float coarser = std::max(step_for(trial.length, trial.widths[0], box, 2.4), 0.1);
     return std::make_unique<Sketch>(points.gridded, points.ladder(axes, open, trial.widths, coarser, box, threads),
                                     picks.gridded, picks.ladder(axes, later, trial.widths, coarser, box, threads),
                                     trial.longest_reach);
@@ -149,7 +141,6 @@ class Sketch {
 
  private:
   static constexpr double kTrialPairs = 1e6;  // for each axis: the least work that is worth a trial
-  static constexpr double kTabledRadius = 180;  // in steps, so that few sums wrap
   static constexpr int64_t kSlack = 8;        // misses that are put down to chance
 
   struct State {
