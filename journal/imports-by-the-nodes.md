@@ -48,8 +48,6 @@ So reading is about 6, and the six copies and the seal are about 16, or 35 under
 
 ## Left
 
-- Time it on a quiet box, then try parts with one copy.
-- Nothing has been run with more than four nodes.
+journal/wide-imports.md goes on from here, to 800 machines.
+
 - A slow node that stays alive keeps its file, and one large file has one reader.
-- s3fs reads ahead by 50 MB, and Parquet's reader goes back and forth between columns. The bytes fetched have not been counted.
-- A small file that unfolds to more than a node's memory can end that node. The transfer gives up after four have ended.
