@@ -219,7 +219,7 @@ async def simulate(folder: str, options: argparse.Namespace) -> None:
             work.append(fleet[name].run(peers, listener))
         async with running(*work):
             for some in np.array_split(list(fleet), 16):
-                await all_of(_join(fleet[name].config, peers, "stand-in") for name in some)
+                await all_of(_join(fleet[name].config, "stand-in") for name in some)
             await asyncio.to_thread(import_all, real, folder, options)
 
 

@@ -9,7 +9,7 @@ The import by the nodes had run on four nodes, and 2B rows were to be loaded on 
 
 The first guess for the 116 MB/s was something serial, such as one epoch at a time. But twelve nodes kept four cores 98% busy, at 62 MB/s on the disk and 71 on a tmpfs.
 Each byte is synced about seven times, as three batches and three segments with their keys. At 62 MB/s the one disk was 60% busy, shared with other work, and it takes 1.5 GB/s of plain synced writes at best.
-So the disk is the likely bound, which would also explain why clients and nodes got the same. A cluster has a disk for each machine. TMPFS
+So the disk is the likely bound, which would also explain why clients and nodes got the same. A cluster has a disk for each machine.
 
 ## The full size, by arithmetic
 
@@ -56,7 +56,9 @@ Against 800 stand-ins, whose cores need 22 s, one run each:
 
 Those three were not timed apart. In the first run half of the driver's time went on TLS handshakes with etcd, because each of hundreds of commits opened its own connections.
 The early epochs were small because an epoch may be 0.3 of its collection, and the sealer knew only what had arrived. It now reads the running transfers' sizes.
-SIM768
+
+2B x 768 on stand-ins of two cores took 252 s, on an overloaded box: 25,600 parts, 30 epochs of 107 GB, at most 13.7 GB on a node, and 153 CPU s and 320 MB on the driver. The stand-ins were 40% busy.
+Epochs follow each other, so gathering the next one's lots while this one is sealed is the next gain in time.
 
 ## Slowness must not make load
 
@@ -69,7 +71,6 @@ On 52 real nodes and four cores, with one killed and one paused at a third of th
 ## On real machines
 
 52 machines of one core, with the full size's 2.5M rows each, imported 17 GB in 77 s and 7 epochs. A machine was busy for 48 s, of which its node took 23.5, and the tunnel and the kernel the rest.
-REAL800
 
 ## The merges afterwards
 
