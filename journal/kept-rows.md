@@ -15,7 +15,7 @@ The root reads rows for three things. It looks for uncovered rows, to fill idle 
 | Every scoring machine runs the root itself, which frees a round | Three true rounds. But every machine pulls the offers with their edges, and on one box 32 nodes would each pick anew on one core. Not built |
 | Scoring checks the mergers' offers, and the root chooses afterwards | Only a subsequence of what was scored has known gains, so the root could not settle the borders |
 | A draft cover is scored while the mergers run, and the root gathers both | Three rounds, and bounded where k is ample. It needs a stage with two kinds of task. Not built |
-| The root reads partitions from their holders, and leaves keep nothing | No copy on any route, and less code here. It needs a new kind of pull, with a filter. Not built. It is the one that would also serve groups and targets |
+| The root reads partitions from their holders, and leaves keep nothing | No copy on any route, and less code here. It needs a new kind of pull. [Built later](#reading-from-storage), for the leaves that a sample will not serve |
 | **Leaves keep a sample, unless k may cover nearly all** | Built |
 
 ## The sample
@@ -36,8 +36,15 @@ A list must have 0.96 of greedy's value. No short list is worth much more than a
 On 1.6M x 64 with k = 12,500 and the median gain as the least, the job fell from 108 CPU s to 53, with the same length and value. The plain job takes 38 to 42. Our first bound, of 2%, did not apply there.
 Beside its own picks as given points that job takes 59 s, with 40 groups 25, and under `coverage` at 0.7, where a third of the rows are covered, 93. These are single runs in process. The sample has only been run scaled down, in tests.
 
+## Reading from storage
+
+Near `auto` no leaf can rule out an ample k ([why](bugs/kept-sample-misses-lone-rows.md)), so all copied every row. Yet the root reads none of them unless a pick seems idle.
+Such a leaf now leaves its bucket empty, and its root's order says where all the partitions are. A root that comes to an empty bucket reads that partition from its holders, and applies the
+job's filter, lists and weights itself. That serves plain jobs, targets and large groups, and in five kinds of job the picks are those that the copies gave. It has been run only scaled down, in tests, one of them on five machines.
+
+The sample stays, since it is drawn by weight and loss, and the first partitions are not. Rows that are under an eighth of their partition are still copied, or a root that did read them would fetch eight times as much.
+
 ## Still open
 
-- Where k may be ample, leaves copy every row and the root may read them all. A leaf cannot rule that out at a threshold as low as `auto`'s.
-- A least gain still runs all the mergers in its root. That work follows k and not the rows, but it is minutes on two cores at full size.
-- A large group or a target has one root, and no mergers.
+- Where k is in fact ample, the root reads every row.
+- A least gain still runs all the mergers in its root, and with groups or a small target the root scores every row that counts. [routes.md](routes.md#a-least-gain) has the designs.

@@ -76,7 +76,7 @@ A hundredth of the job's time now costs about 0.001 of the gain, however it is t
 
 It takes 1.5 to 1.7 s on one core, and 1.1 to 1.2 on two, against a target of 1. On two: greedy on 21M edges 0.42, ranking 0.32, the check 0.16, widening the edges 0.11.
 Memory could deliver the edges three times over in 0.04 s, so greedy is ten times from its roofline. A loop on the wire's own 3 bytes an edge, with a byte of state for each row, might get
-most of that. It would be a second greedy in C++, and was not built. A root with 400,000 rows and k = 100 takes 1.2 to 1.5 CPU s, of which the races' products are a third.
+most of that. It was built later: see [quicker-root.md](quicker-root.md). A root with 400,000 rows and k = 100 takes 1.2 to 1.5 CPU s, of which the races' products are a third.
 
 ## Ten thousand partitions
 

@@ -93,7 +93,8 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
     def stays_whole(load: Load) -> bool:
         """Each of its parts would read all the unrouted rows, and find that a third or more visit it."""
         routed = replace(intake := intake_of(load), rows=intake.rows - leaves.unrouted_rows)
-        return not is_in_turns(load) and routed.fits(leaves)
+        is_light = load.rows <= TUNING.merger_picks and not is_in_turns(load) and routed.fits(leaves)
+        return is_light or fits(load)
 
     loads = parted(mergers.loads_of(job, leaves, picks), picks, stays_whole)
     if 0 < 2 * len(loads) <= sizes.most_mergers:
