@@ -1,6 +1,7 @@
 """A new snapshot costs what has changed: it shares the frame of the last, unless its lowest rows differ."""
 
 import asyncio
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -95,3 +96,23 @@ def test_a_frame_that_several_nodes_fit_is_that_of_one_process(cluster, partitio
     assert asyncio.run(stored()).equals(alone.run(alone.job("frame"), on_stage=stages.append).table)
     assert [len(stage.tasks) for stage in stages[1:]] == [1, 2, 1, 2, 1]
     points.drop()
+
+
+async def test_a_known_snapshot_takes_one_trip_and_is_never_a_namesakes(cluster):
+    async with coordinator(cluster) as data:
+        for rows in 3, 5:
+            points = cluster.client().create_collection("again", 2)
+            points.insert(range(rows - 1), np.ones((rows - 1, 2)))
+            points.snapshot("v1")
+            assert (await data.snapshots.take("again", None)).rows == (rows - 1,)
+            points.insert([-1], [[1, 1]])
+            points.snapshot()
+            for name, expected in ("v1", rows - 1), (None, rows):
+                assert (await data.snapshots.take("again", name)).rows == (expected,)
+                with (
+                    mock.patch.object(data.clock, "refresh"),
+                    mock.patch.object(data.context.etcd, "call", wraps=data.context.etcd.call) as call,
+                ):
+                    assert (await data.snapshots.take("again", name)).rows == (expected,)
+                assert call.call_count == 1
+            points.drop()

@@ -158,7 +158,11 @@ def test_the_nodes_write_only_where_they_may(cluster, client, name, points, shar
 
 def test_a_running_export_holds_its_snapshot_and_its_folder(client, name, points, shared, go_on):
     assert client.submit_export(name, f"{shared}/").id == name
-    for act in lambda: client.submit_export(name, shared, columns=[]), lambda: points.delete_snapshot("v1"):
+    for act in (
+        lambda: client.submit_export(name, shared, columns=[]),
+        lambda: client.export(name, shared, write_by="client"),
+        lambda: points.delete_snapshot("v1"),
+    ):
         with pytest.raises(medoid.Conflict, match=f"transfer {name}"):
             act()
     client.transfer(name).cancel()
@@ -189,9 +193,9 @@ def test_a_detached_export_outlives_its_driver_and_a_node(cluster, client, name,
         cluster.kill(cluster.slots("node")[0].name)
         cluster.restart("coordinator")
         cluster.resume("node")
-        ended = transfer.wait()
+        ended = cli_json("transfers", "wait", transfer.id)
     finally:
         cluster.resume("node")
         cluster.up()
-    assert (ended.rows, ended.resumed, len(os.listdir(shared))) == (ROWS, 0, 1000)
+    assert (ended["rows"], ended["resumed"], len(os.listdir(shared))) == (ROWS, 0, 1000)
     assert np.array_equal(to_matrix(pq.read_table(shared).sort_by("id")["vector"]), X)

@@ -5,6 +5,7 @@ GET  /v1/locations         ?Whose -> list[LocationInfo]; an admin gets every tea
 POST /v1/locations/revoke  Revoke -> list[LocationInfo]
 """
 
+import posixpath
 import re
 from collections.abc import Container
 from typing import Annotated
@@ -60,6 +61,12 @@ def plain_url(path: str) -> str | None:
         host, rest = host.lower().removesuffix(_DEFAULT_PORTS[scheme]), re.sub("[?#].*", "", rest)
         spellings = [rest := unquote(rest), unquote(rest), unquote(unquote(rest))]  # proxies decode too
     return None if any(map(_LEADS_UP.search, spellings)) else f"{scheme}://{host}{rest}"
+
+
+def folder_url(path: str) -> str:
+    """Likewise without spare slashes. Empty if it has no such spelling."""
+    scheme, _, rest = (plain_url(path) or "").partition("://")
+    return scheme and f"{scheme}://{posixpath.normpath(rest)}"
 
 
 def origin_of(url: str) -> str:

@@ -15,7 +15,7 @@ import msgspec
 
 from medoid.api.export import Selecting
 from medoid.api.jobs import Failure
-from medoid.errors import BadRequest
+from medoid.errors import BadRequest, Conflict
 
 MAX_FILES = 100_000
 MAX_LISTED = 100_000
@@ -110,6 +110,10 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     notes: list[str] = []
     """What it reads, and then anything that it leaves out or doubts."""
     failure: Failure | None = None
+
+
+def folder_taken(by: TransferInfo) -> Conflict:
+    return Conflict(f"another export is writing to {by.folder}; let transfer {by.transfer} end, or cancel it")
 
 
 class KnownFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

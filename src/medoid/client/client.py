@@ -11,9 +11,9 @@ from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
 from medoid.api.export import Stamp
 from medoid.api.importing import NOTHING_WRITTEN, check_placing, describe_input, new_placing
 from medoid.api.jobs import JobInfo
-from medoid.api.locations import Allow, LocationInfo, Revoke, is_inside
+from medoid.api.locations import Allow, LocationInfo, Revoke, folder_url, is_inside
 from medoid.api.operations import Status, some_of
-from medoid.api.transfers import TransferInfo
+from medoid.api.transfers import TransferInfo, folder_taken
 from medoid.api.usage import DAYS, TeamUsage
 from medoid.client.annotating import import_entries
 from medoid.client.collection import Collection, checked_name, new_id
@@ -268,6 +268,13 @@ class Client:
                 if write_by or (transfer and transfer.info.rows):
                     raise
                 _log.warning(f"this client writes the files itself: {str(refusal).splitlines()[0]}")
+        for other in self.transfers() if write_by else ():
+            if (
+                other.state == "running"
+                and other.folder
+                and other.folder == folder_url(for_nodes(asked.folder))
+            ):
+                raise folder_taken(other)
         return export(self.collection, name, asked, self._transport.patience * PATIENCE_FACTOR, tell)
 
     def submit_export(self, name: str, folder: PathLike, **options: Unpack[ExportOptions]) -> Transfer:

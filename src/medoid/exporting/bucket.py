@@ -3,6 +3,7 @@
 A late delete could not be fenced. So nothing but the marker is ever deleted, and nothing is overwritten.
 """
 
+import errno
 import posixpath
 import tempfile
 from collections.abc import Callable
@@ -12,9 +13,10 @@ from typing import Any, BinaryIO
 from medoid.api.export import MARKER, Contents
 from medoid.errors import Conflict
 from medoid.exporting.destination import Destination
-from medoid.exporting.stores import plain_errors, store_errors, upload
+from medoid.exporting.stores import OF_ONE_MACHINE, plain_errors, store_errors, upload
 from medoid.readers.files import shown
 
+_OF_THE_SPOOL = *OF_ONE_MACHINE, errno.ENOSPC, errno.EROFS, errno.EFBIG
 _BLOCK = 1 << 16  # a footer is often all that is read
 
 
@@ -56,7 +58,7 @@ class Bucket(Destination):
                 self._unmark()
 
     def _create(self, name: str, write: Callable[[BinaryIO], object], is_wanted: Callable[[], bool]) -> bool:
-        with plain_errors(self._spool), tempfile.TemporaryFile(dir=self._spool) as file:
+        with plain_errors(self._spool, _OF_THE_SPOOL), tempfile.TemporaryFile(dir=self._spool) as file:
             write(file)
             file.seek(0)
             with store_errors(self.shown):

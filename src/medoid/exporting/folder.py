@@ -19,7 +19,7 @@ from typing import BinaryIO
 from medoid.api.export import MARKER, Contents
 from medoid.errors import Conflict
 from medoid.exporting.destination import DRAFTS, Destination
-from medoid.exporting.stores import plain_errors
+from medoid.exporting.stores import OF_ONE_MACHINE, plain_errors
 
 _CLAIM = ".claim-"
 _DRAFT = re.compile(r"part-[0-9]+-of-[0-9]+\.parquet((\.[0-9a-f]+)?\.tmp)?|\.(claim|marker)-[0-9a-f]+")
@@ -135,7 +135,7 @@ class Folder(Destination):
         if self._check:
             self._check(self._path)  # whose refusal does not say where a link leads
             self._check(str(real))
-        with plain_errors(self.shown), ExitStack() as stack:
+        with plain_errors(self.shown, OF_ONE_MACHINE if self._check else ()), ExitStack() as stack:
             try:
                 at = stack.enter_context(_descriptor(root, _PASSING, None))
                 for name in names:

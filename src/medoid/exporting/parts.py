@@ -22,6 +22,7 @@ from medoid.rows.schema import HASH, ID, VECTOR
 
 _GROUP_ROWS = 1 << 15
 _GROUP_VALUES = 1 << 23
+_CHECKSUM = "$checksum"
 _COUNT = b"medoid.export.count"
 
 Read = Callable[[range], Iterable[pa.Table]]
@@ -46,7 +47,7 @@ class Parts:
         return count
 
     def _apart(self, partitions: range) -> Iterator[tuple[int, Iterator[pa.Table]]]:
-        """Each partition's rows, with their hashes."""
+        """Each partition's rows, with their hashes and checksums."""
         none = self._contents.schema.arrow().empty_table()
 
         def pieces() -> Iterator[tuple[int, pa.Table]]:
@@ -73,7 +74,7 @@ class Parts:
                 stack.callback(writer.finish)  # or Arrow would try, after the file is closed
                 for rows in in_batches(tables, min(_GROUP_ROWS, _GROUP_VALUES // max(schema.dim, 1))):
                     writer.write(rows)
-                    count += Count(len(rows), total(checksums(rows)))
+                    count += Count(len(rows), total(rows[_CHECKSUM].to_numpy()))
                     self._tell(len(rows), False)
                 writer.note(_COUNT, msgspec.json.encode(count))
 
@@ -101,13 +102,14 @@ class Parts:
             for group in range(file.num_row_groups):
                 rows = file.read_row_group(group, use_threads=False).rename_columns(names)
                 stored = [each.cast(pa.float64()) if each.type == pa.float32() else each for each in rows]
-                count += Count(len(rows), total(checksums(self._hashed(pa.table(stored, rows.column_names)))))
+                rows = self._hashed(pa.table(stored, rows.column_names))
+                count += Count(len(rows), total(rows[_CHECKSUM].to_numpy()))
                 self._tell(len(rows), True)
             if count != noted and not self._contents.is_whole:  # a whole one has the snapshot's digest
                 raise Conflict("its rows have been changed; use a new folder")
         return msgspec.structs.replace(count, resumed=count.rows)
 
     def _hashed(self, rows: pa.Table) -> pa.Table:
-        if HASH in rows.column_names:
-            return rows
-        return rows.append_column(HASH, pa.array(hash_ids(rows[ID], self._contents.stamp.placement_key)))
+        if HASH not in rows.column_names:
+            rows = rows.append_column(HASH, pa.array(hash_ids(rows[ID], self._contents.stamp.placement_key)))
+        return rows.append_column(_CHECKSUM, pa.array(checksums(rows)))

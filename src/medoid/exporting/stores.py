@@ -1,17 +1,20 @@
 """Writing files under a URL, and saying why that failed."""
 
 import contextlib
+import errno
 import os
 import posixpath
 import re
 import secrets
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 from medoid.errors import BadRequest, Error, Unavailable
 from medoid.readers.files import PathLike, cause_of, may_pass, shown
 
+OF_ONE_MACHINE = errno.EIO, errno.ESTALE, errno.ENOTCONN, errno.ETIMEDOUT, errno.EMFILE, errno.ENOMEM
 UPLOAD_MEMORY = 128 << 20
+_OUT_OF_REACH = re.compile("Connect|Timeout")  # botocore's are not of Python's classes
 _S3_UPLOAD = {"max_concurrency": 2}  # of parts of 50 MiB
 
 
@@ -59,13 +62,15 @@ def store_errors(url: PathLike) -> Iterator[None]:
     except Error:
         raise
     except Exception as error:  # each protocol has errors of its own
-        kind = Unavailable if may_pass(error) else BadRequest
+        kind = Unavailable if may_pass(error) or _OUT_OF_REACH.search(type(error).__name__) else BadRequest
         raise kind(f"cannot write {shown(url)}: {cause_of(error, shown(url))}") from None
 
 
 @contextlib.contextmanager
-def plain_errors(path: PathLike) -> Iterator[None]:
+def plain_errors(path: PathLike, passing: Container[int | None] = ()) -> Iterator[None]:
+    """After an error with one of the `passing` numbers, another node may do better."""
     try:
         yield
     except OSError as error:
-        raise BadRequest(f"cannot write {path}: {error.strerror or error}") from None
+        kind = Unavailable if error.errno in passing else BadRequest
+        raise kind(f"cannot write {path}: {error.strerror or error}") from None

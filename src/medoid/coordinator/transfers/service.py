@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import posixpath
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -12,8 +11,8 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from medoid.api.jobs import Failure
-from medoid.api.locations import plain_url
-from medoid.api.transfers import TransferInfo
+from medoid.api.locations import folder_url
+from medoid.api.transfers import TransferInfo, folder_taken
 from medoid.catalog.backups import no_restore
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
@@ -36,7 +35,7 @@ from medoid.coordinator.transfers.exporting import ExportRequest, run_export
 from medoid.coordinator.transfers.importing import ImportRequest, run_import
 from medoid.coordinator.transfers.locations import Locations
 from medoid.coordinator.transfers.run import Report, Run
-from medoid.errors import Conflict, Error, NotFound, TooLarge, Unavailable
+from medoid.errors import Error, NotFound, TooLarge, Unavailable
 from medoid.net.dealing import GivenUp
 from medoid.net.loops import every, first_of
 from medoid.protocol.transfers import Reach
@@ -74,8 +73,7 @@ class Transfers:
     ) -> TransferInfo:
         """If the team is already exporting just that to the folder, the answer is that transfer."""
         await self.locations.reach(team, [folder], write=True)
-        origin, _, path = (plain_url(folder) or "").partition("://")
-        key = digest_of(folder := f"{origin}://{posixpath.normpath(path)}")
+        key = digest_of(folder := folder_url(folder))
         while not (stored := await TRANSFERS.get(self._etcd, name)):
             as_of = self._etcd.revision
             snapshot, selection = await take()
@@ -87,9 +85,7 @@ class Transfers:
                 other = await self.get(held.record.transfer)
                 if other.transfer == name or (held.record.tag, other.team) == (request.contents.tag, team):
                     return other
-                raise Conflict(
-                    f"another export is writing to {folder}; let transfer {other.transfer} end, or cancel it"
-                )
+                raise folder_taken(other)
             info = Transfer(
                 transfer=name,
                 kind="export",
