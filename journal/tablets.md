@@ -61,7 +61,7 @@ of a last stage cannot be fetched from a bundle. One more task now follows them.
 
 At 2 billion rows of 64 the fit takes 7.1 CPU seconds, on 524,288 rows. An insert lands among those once in 3,800 rows, so at 2,000 rows a second a frame lasts two seconds.
 No other sample would do better: if it follows from the rows alone, each of its rows changed it when it came. But a leaf with few eligible rows never reads the frame.
-So a filtered job on a snapshot without one first runs without it, and starts again if a task asks for it. A named snapshot and an unfiltered job still wait for the fit.
+So a filtered job on a snapshot without one first runs without it, and starts again if a task asks for it. A named snapshot and an unfiltered job still wait for the fit, which is now [spread over machines](fresh-frames.md).
 
 ## Figures
 
