@@ -297,7 +297,7 @@ class Snapshots:
                 self._automatic[uid] = record.name
             if known and known.key == key and (renewed := await self._renew(known)):
                 return renewed
-            if name or is_new or not await SNAPSHOTS.get(self._etcd, key):  # taking one again costs nothing
+            if name or not await SNAPSHOTS.get(self._etcd, key):  # taking one again costs nothing
                 await self._quota.reserve(
                     team if team and not name else collection.owner, catalog=RECORD_BYTES, jobs=0
                 )
