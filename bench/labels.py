@@ -42,6 +42,9 @@ def serve(plan: Plan, folder: Path) -> None:
 def cpu_seconds(processes: list[dict]) -> Counter:
     total = Counter()
     for process in processes:
+        if not psutil.pid_exists(process["pid"]):
+            log = Path(os.environ["MEDOID_DIR"], "logs", f"{process['name']}.log")
+            sys.exit(f"{process['name']} has ended:\n{log.read_text()[-3000:]}")
         total[process["role"]] += sum(psutil.Process(process["pid"]).cpu_times()[:2])
     return total
 

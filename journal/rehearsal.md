@@ -86,3 +86,15 @@ They ran 4961c6a, on AMD Zen 5 with VNNI, with TLS over a tunnel that uses the m
 
 The first three main jobs ran beside the compaction that follows an import, which went on for over five minutes and made stragglers. With only 650 partitions the leaves send as much as they do with 10,000, so each machine
 relayed 120 MB, and the hop cost more than it saved. Neither had shown on one box.
+
+## 800 labels again
+
+With seals in two hops (6df8e714) the import still did not end. Each node had a fiftieth of a core, so calls timed out, each band fell back to direct pulls, and that made all calls slower still.
+A real network's slow first packets could have done the same. Once an import's calls were patient and a failed relay was replaced (b9119f70), it took 75 s and 546 CPU s, with no warning.
+But in each of four such runs one to three nodes died of a corrupt heap. One run with 300 labels lost none.
+
+## The question for 800 machines
+
+Does 2B x 64 load, and where does the main job's time go? 52 machines showed what one machine needs for its share, and 800 labels that the bookkeeping ends.
+Neither can show what first packets to new peers cost, how much the slowest of 800 machines holds up each stage, or whether a coordinator keeps up while all work at full speed.
+Do nodes die of a corrupt heap there too, or only on the overloaded box? One core each is the least that holds the rows.

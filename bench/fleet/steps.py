@@ -56,6 +56,7 @@ def steps(plan: Plan, seconds: float, per_hour: int) -> dict[str, list]:
         "filtered": [*job, *narrow, "--repeats", 3],
         "twelve": [*job, *narrow, "--repeats", 12, "--at-once", 12],
         "fresh": ["bench.scale", "snapshot", fresh, *size, "--dtype", "float16", "--touch", 2_000],
+        "inserting": ["bench.fresh", COLLECTION],
         "traffic": ["bench.teams", SNAPSHOT, *size, "--seconds", seconds, "--per-hour", per_hour],
         "once": [*job, "-k", plan.k],
     }
