@@ -98,3 +98,5 @@ But in each of four such runs one to three nodes died of a corrupt heap. One run
 Does 2B x 64 load, and where does the main job's time go? 52 machines showed what one machine needs for its share, and 800 labels that the bookkeeping ends.
 Neither can show what first packets to new peers cost, how much the slowest of 800 machines holds up each stage, or whether a coordinator keeps up while all work at full speed.
 Do nodes die of a corrupt heap there too, or only on the overloaded box? One core each is the least that holds the rows.
+
+800 machines could not be had: the pool lent at most 500. So the run has 496 workers in 16 racks, with all 2B rows, which is 4.0M for each in place of 2.5M. Figures for 800 remain a prediction.
