@@ -38,7 +38,7 @@ Rows kept, by the size from which the sample makes a pile:
 | the same, 0.65 | 8,911 | 15,819 | 15,819 | 15,819 |
 | the same, 0.75 | 68,384 | 73,735 | 73,735 | 73,735 |
 
-**So 1.2 of greedy on any data is missed,** by 1.78 at worst here. With no clusters, a row's 20 neighbours live in 20 regions, and no region sees the gain of a pick. Counting visitors in the gains is the next thing to try.
+**So regions miss 1.2 of greedy,** by 1.78 at worst here. With no clusters, a row's 20 neighbours live in 20 regions, and no region sees the gain of a pick.
 A star whose hub is not in the sample should fail likewise. The test of such a threshold checks the cover and a loose size, and not 1.2.
 
 A chain seemed to miss too, 370 against 267. That yardstick broke ties in the chain's order, which is optimal. With random ties greedy keeps 362.
@@ -71,16 +71,31 @@ Up to 12 TB travel, and the piles and the map are one task each, of perhaps a mi
 
 A merge changed how outputs are named in one of two places, and jobs then made their last stage again for ever. An output that is missing four times now counts as a failure, and so has a time limit.
 
-## Downsampling: tried, not built
+## One region, where borders cost too much
 
-Greedy ran to the end in each region, on each row's 16 nearest among 1, 1/8, 1/64 and so on of the rows. One threshold on the gains then left k. Gap closed on 150,000 MiniLM rows at 1, 10, 30 and 50%,
-against the same greedy on all rows with 48 nearest, in one run:
+| Option | Why, or why not |
+|---|---|
+| Greedy on the edges of many regions, as [downsampling](downsample.md) does | It would still lack the pairs that no region saw. By a rough estimate 1.3 is left, and every offer needs an exact cosine. Not built |
+| Larger regions for everyone | Four times the CPU time or more, on data that loses 1% |
+| **Predict the loss, and use one region if it is over 1.15** | Chosen, for up to 2^43 multiplications: 370,000 rows of 64 numbers, or 150,000 of 384 |
 
-| Regions | Rows in greedy | | With swaps, given the neighbours' picks | CPU s |
-|---|---|---|---|---|
-| 128 | own | .77 .74 .67 .74 | .80 .79 .70 .78 | 2 |
-| 128 | own and visitors | .69 .79 .76 .83 | .82 .82 .78 .89 | 20 |
-| 18 | own | .78 .80 .75 .80 | .83 .84 .77 .83 | 6 |
-| 18 | own and visitors | .76 .85 .81 .87 | .86 .86 .86 .90 | 76 |
+The probes already meet all rows, so `probe` now runs before `route`, and counts each probe's copies at home and elsewhere. The formula was set before these runs, on 100,000 rows (the images 70,000):
 
-None reaches 0.9, and regions seven times larger gain only 0.05. The swaps would fit three rounds: route, send the gains to the visited regions, send offers. `jobs/regions/` has the sample, the map and the shuffle.
+| Data, threshold | Predicted | Regions against one | CPU s |
+|---|---|---|---|
+| Gaussian x 24: 0.5, 0.65, 0.72, 0.75 | 1.25, 2.04, 1.22, 1.06 | 1.11, 1.75, 1.29, 1.08 | 1 to 2, against 4 to 8 |
+| MiniLM: 0.5, 0.7, 0.85 | 1.33, 1.04, 1.00 | 1.20, 1.03, 1.00 | 4, against 15 to 53 |
+| ResNet-18: 0.8, 0.9 | 1.09, 1.01 | 1.12, 1.02 | 3, against 12 to 18 |
+| The corpus x 64: 0.5, 0.7 | 1.74, 1.03 | 1.46, 1.03 | 2, against 5 to 15 |
+
+There each pile counted as 1.4. That would send tight, separate piles to one task for nothing, so a pile now counts by how many of the piles' rows are near two heads. **Larger inputs still miss 1.2.**
+
+## At scale
+
+On 52 one-core machines, 130M x 64 took 144 s and 3,800 CPU s at 0.95, and `match` 4.8 s. `cover` had 91 s, `route` 17 and `choose` 12. The piles took 0.7 s and the map 2.5 s.
+
+So those two stay single tasks. The piles look at 131,072 rows at most. The map's cost grew as the sample times the centres. From 4,096 centres on, a step of k-means now tries only the 16 nearest cells of 64 centres.
+By count that is a twenty-fifth of the pairs at 2B rows. Its effect on the map's quality was not measured by itself.
+
+Running the real driver over the plans for 2B rows on 800 machines, with made-up reports, showed three faults. A hop put 1.5 GB through each cell, so cells now have about 200 MB. `settle` called 784 machines, so the claims take a hop.
+And `downsample` made each of its hops twice. Now no task calls over 57 machines or asks for over 1.4 GB.
