@@ -50,7 +50,7 @@ Borders, on 200,000 MiniLM rows in 400 regions and about 100 districts, at 1, 10
 | The visitors' picks are swapped first | .91 .89 .85 |
 
 Visitors skip the scales that have over 30 hubs for each kept row. At 1% that took `link` on a million rows from 93 to about 50 CPU s, for .982 against .979 on the text. Skipping from 8 cost .065 at 10%.
-Seven nearest in place of ten cost .006 at 1%, and saved little. The exact pass took 12 s for the probes against 300,000 kept rows, so now the codes find four and only those are measured. `assign` is no faster for it on 64 numbers: 14 s a million rows.
+Seven nearest in place of ten cost .006 at 1%, and saved little. A wrong guess blamed the probes' exact pass for `assign`'s 14 s a million rows. Measuring only the four that the codes find gained nothing: by count of pairs, the time is in the rows' own search.
 
 ## Where it stands
 
