@@ -90,13 +90,7 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
     def fits(load: Load) -> bool:
         return not margins and not is_in_turns(load) and intake_of(load).fits(leaves)
 
-    def stays_whole(load: Load) -> bool:
-        """Each of its parts would read all the unrouted rows, and find that a third or more visit it."""
-        routed = replace(intake := intake_of(load), rows=intake.rows - leaves.unrouted_rows)
-        is_light = load.rows <= TUNING.merger_picks and not is_in_turns(load) and routed.fits(leaves)
-        return is_light or fits(load)
-
-    loads = parted(mergers.loads_of(job, leaves, picks), picks, stays_whole)
+    loads = parted(mergers.loads_of(job, leaves, picks), picks, fits)
     if 0 < 2 * len(loads) <= sizes.most_mergers:
         loads = evened(loads, picks, demand)
     if not takes_turns:
@@ -116,11 +110,10 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
             turns, wanted = mergers.in_turns(capacity, sizes.k, picks[slice(*load.leaves), first], wanted)
             intake, pulls = replace(intake, turns=turns), [replace(pull, in_pieces=True) for pull in pulls]
         if not fits(load):
-            largest = int(visits[:, first:stop].sum(axis=1, dtype=np.int64).max())
-            intake, rows = intake.in_pieces(leaves, [leaves.routed(2 * first + 1, 2 * stop)], largest)
+            intake, rows = intake.in_pieces(leaves, rows, int(visits[:, first].max()))
         elif load.leaves == (0, len(counts)):
             pulls, rows = [leaves.routed(2 * first, 2 * stop).named("picks")], []
-        region = Region(load.buckets, len(demand), median_low(margins)) if margins else None
+        region = Region(first, len(demand), median_low(margins)) if margins else None
         order = MergeOrder(intake, wanted, leaves.numbering, load.buckets not in homes, region)
         work.append((pulls + rows, order))
         homes.add(load.buckets)
