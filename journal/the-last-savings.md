@@ -74,4 +74,32 @@ share of the gain in 15 searches of 18, and 0.31 to 0.78 in three. No fixed rule
 ceilings took 15 times their pairs. Letting `recentred` move a centre 32 times as far out, not 4, ends that. The leaves' work fell from 212 to 18 at 384 dimensions, and from 316 to 101 at 768.
 But the crowded cell is also a nearly exact search, and the gain fell by 0.005 and 0.014. So it stays.
 
-With 0.4.0's frame the mergers of the wider job had such cells too. With the new frame their work is 87 for 327, and **the gain is 0.975**. We did not find which of their searches loses it.
+## Open: a shortlist that is too short for them
+
+On that data, k = 12,500 of 400,000 x 768 in two partitions takes half of 0.4.0's CPU time, and has **0.967 of its gain**. Most of the loss came with the new frame, when the mergers' work fell from 327 to 87.
+We think that the old frame put all rare topics in one region. Now 361 topics get no pick.
+
+| change, alone | mergers' work | gain | topics with no pick |
+|---|---|---|---|
+| edge recall 0.97 | 99 | 1.002 | 361 |
+| five times the pairs in a merger's check | 87 | 1.000 | 361 |
+| a pool of 6 k, not 3.5 | 90, and twice the root's time | 1.024 | 283 |
+| 2.5 offers a place, not 1.5 | 88 | 1.018 | 306 |
+| a shortlist of 2.2; 2.5 times the offers, not 1.5 | 92; 87 | 1.016; 1.019 | 312; 296 |
+
+A shortlist of 2.2 costs the corpus at 768 dimensions a fifth more of its mergers' work, for 0.003, and sentences an eighth more, for 0.001. So it should grow only where it is too short.
+Many `lacking` offers in `merge.offers` may be the sign. That is not built.
+
+## The panel
+
+Five jobs that these changes can touch, as the panel reports their gain, in one run each. The others were not run.
+
+| | tail384-k25000 | tail768-k10000 | sentences-k20000 | quarter-p100 | sheets-k20000 |
+|---|---|---|---|---|---|
+| 0.4.0 | 0.997 | 0.991 | 0.994 | 1.010 | 1.024 |
+| now | 0.999 | 0.991 | 0.993 | 1.003 | 1.017 |
+
+## In process
+
+A file's batches are now checked while the next is read, and `Points` checks its rows on all threads. Reading 800,000 x 768 on four busy cores took 0.87 s for 1.02, in one run each. The reading itself is still on one thread.
+On one core with VNNI, k = 1,000 of 1M x 384 takes 33 s, and SuperKMeans 23, in one run. So that target is missed. SuperKMeans has 0.60 of the gain, and scoring its picks would add 9.5 s.
