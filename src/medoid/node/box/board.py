@@ -241,13 +241,17 @@ class Board:
                 ports.add(int(self._rows["port"][index]))
         if short or self._is_over(live):
             self._sweep()
-            ports.update(self._nodes["port"][self._nodes["has_spare"]].tolist())
+            ports.update(self._ports_with_spare())
             if self._nodes["has_spare"][self._seat]:
                 self._shrink()
                 return self._dispatch()
         for port in ports if ring else ():
             with contextlib.suppress(OSError):
                 self._bell.sendto(b"", ("127.0.0.1", port))
+
+    def _ports_with_spare(self) -> list[int]:
+        # A copy: if another node set its flag after NumPy had counted them, NumPy would write past its array.
+        return self._nodes["port"][self._nodes["has_spare"].copy()].tolist()
 
     def _for_work(self) -> int:
         return self._memory - int(self._nodes["held"].sum())
