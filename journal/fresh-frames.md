@@ -53,6 +53,14 @@ On that cloud the new fit is still worse by this measure, 0.553 against 0.584 wi
 | `norms-rbf` | 0.990 | 0.989 |
 | `spreads-k15000` | 1.001 | 1.001 |
 | `tail384-k4000` | 1.005 | 1.007 |
+| `corpus1m-capacity` | 1.038 | 1.040 |
+| `domains-weights` | 0.986 | 0.986 |
+| `fewtopics-k10000` | 0.993 | 0.992 |
+| `manytopics-k20000` | 1.010 | 1.010 |
+| `spreads-rbf` | 0.994 | 0.994 |
+| `tail768-k10000` | 0.991 | 0.991 |
+
+The held-out jobs and the real embeddings were not run.
 
 ## Where it runs
 
