@@ -57,6 +57,7 @@ On that cloud the new fit is still worse by this measure, 0.553 against 0.584 wi
 | `domains-weights` | 0.986 | 0.986 |
 | `fewtopics-k10000` | 0.993 | 0.992 |
 | `manytopics-k20000` | 1.010 | 1.010 |
+| `sheets-coverage` | 1.043 | 1.038 |
 | `spreads-rbf` | 0.994 | 0.994 |
 | `tail768-k10000` | 0.991 | 0.991 |
 
