@@ -9,12 +9,14 @@ import pytest
 
 import medoid
 from bench.generators.stream import unit
+from bench.planted import plant
 from medoid.jobs import idle_picks, plan
 from medoid.jobs.select import folded, leaves, route, stored
 from medoid.jobs.select.common import problem_of, sizes_of
 from medoid.jobs.tasks import Inputs
-from medoid.tree import idle
-from medoid.tree.coreset import Candidates
+from medoid.tree import idle, merge
+from medoid.tree.coreset import Candidates, Role
+from medoid.tree.costs import Costs
 from medoid.tree.sizes import Sizes
 from medoid.tree.tuning import TUNING
 from tests.support.snapshot import job_of
@@ -220,3 +222,18 @@ def test_a_root_that_runs_the_mergers_may_pull_for_several_at_once(piles, monkey
     assert piles.select(300, min_gain=5, merge_capacity=3000).ids == usual.ids
     totals, mergers, spans = pulling.call_args.args
     assert len(spans) > 1 and len(pulling(totals, mergers, spans)) < len(pulling(totals, mergers, []))
+
+
+@pytest.mark.parametrize("routed", [0, 1], ids=["no leaf routes", "some do"])
+def test_mergers_that_read_all_the_rows_take_several_regions_and_each_row_once(monkeypatch, routed):
+    data = plant("hub-13", k=100)
+    monkeypatch.setattr(Sizes, "buckets", lambda *_: 64)
+    monkeypatch.setattr(Costs, "most_visits", lambda _, rows, *__: rows % 2 * routed * 10**9)
+    monkeypatch.setattr(merge, "offers", offering := mock.Mock(wraps=merge.offers))
+    result = medoid.select(
+        data[:], 100, partitions=8, merge_capacity=len(data) // 2, threads=2, **data.objective
+    )
+    assert 16 <= offering.call_count <= 32 and result.value > 0.8 * data.optimum
+    samples = [call.args[3].rows for call in offering.call_args_list]
+    assert all(len(np.unique(rows["number"])) == len(rows) for rows in samples)
+    assert sum(np.count_nonzero(rows["role"] == Role.HOME) for rows in samples) == len(data)

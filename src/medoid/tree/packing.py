@@ -52,16 +52,17 @@ def evened(loads: list[Load], counts: np.ndarray, demand: np.ndarray) -> list[Lo
     ]
 
 
-def parted(loads: list[Load], counts: np.ndarray, fits: Callable[[Load], bool]) -> list[Load]:
-    """The loads, with those that do not fit taken apart into their buckets."""
+def parted(loads: list[Load], counts: np.ndarray, fits: Callable[[Load], bool], step: int = 1) -> list[Load]:
+    """The loads, with those that do not fit taken apart into runs of `step` buckets."""
     parts = []
     for load in loads:
         if fits(load):
             parts.append(load)
             continue
-        for bucket in range(*load.buckets):
-            if rows := int(counts[slice(*load.leaves), bucket].sum()):
-                parts.append(Load(load.leaves, (bucket, bucket + 1), rows))
+        for first in range(*load.buckets, step):
+            stop = min(first + step, load.buckets[1])
+            if rows := int(counts[slice(*load.leaves), first:stop].sum()):
+                parts.append(Load(load.leaves, (first, stop), rows))
     return parts
 
 

@@ -14,6 +14,7 @@ from medoid.kernels.codes import Codes, scramble, spread, total
 from medoid.tree.coreset import Role, Sample
 from medoid.tree.frame import Frame
 from medoid.tree.tuning import TUNING
+from medoid.tree.wire import first_roles
 
 Visits = tuple[np.ndarray, np.ndarray, np.ndarray]
 """The region, the sampled row and its role there, by region."""
@@ -91,11 +92,13 @@ class Router:
         order = search.sort_by_cell(region, self._used[-1] + 1)
         return region[order], row[order], role[order]
 
-    def visitors(self, sample: Sample, margin: float, region: int) -> Sample:
-        """The rows that visit one region, with their roles there."""
-        codes = sample.moved_to(self._frame.space, self._threads).codes
-        blocks = self._blocks(self._placed(codes), sample.rows["role"], margin)
-        found = [(row[visited == region], role[visited == region]) for visited, row, role in blocks]
+    def visitors(self, sample: Sample, margin: float, first: int, stop: int) -> Sample:
+        """The rows that visit a range of regions, once each, with their roles there."""
+        codes, found = sample.moved_to(self._frame.space, self._threads).codes, []
+        for region, row, role in self._blocks(self._placed(codes), sample.rows["role"], margin):
+            here = np.flatnonzero((first <= region) & (region < stop))
+            here = here[first_roles(row[here], role[here])]
+            found.append((row[here], role[here]))
         rows, roles = map(np.concatenate, zip(*found, strict=True))
         sample = sample[rows]
         sample.rows["role"] = roles

@@ -189,7 +189,9 @@ def sample_in(table: pa.Table, space: Space, dim: int, numbering: Numbering | No
     sample = Sample.join(
         [_sample(part, kind, space, dim, numbering) for part, kind in zip(parts, kinds, strict=True)]
     )
-    return sample[_order(sample.rows["number"], sample.rows["role"])] if numbering and kinds[1:] else sample
+    return (
+        sample[first_roles(sample.rows["number"], sample.rows["role"])] if numbering and kinds[1:] else sample
+    )
 
 
 def _record_type(value_bytes: int) -> np.dtype:
@@ -207,7 +209,7 @@ def _sample(table: pa.Table, bits: int, space: Space, dim: int, numbering: Numbe
     unit, number = np.repeat(table["unit"].to_numpy(), counts), records["number"].copy()
     if numbering and ((number := numbering(number))[1:] <= number[:-1]).any():
         # Now, while the rows are still packed.
-        order = _order(number, records["opening"] >> _ROLE_SHIFT)
+        order = first_roles(number, records["opening"] >> _ROLE_SHIFT)
         records, unit, number = records.take(order), unit[order], number[order]
     rows = np.empty(len(records), ROW)
     rows["number"], rows["role"] = number, records["opening"] >> _ROLE_SHIFT
@@ -218,7 +220,7 @@ def _sample(table: pa.Table, bits: int, space: Space, dim: int, numbering: Numbe
     return Sample(Codes(values, records["scale"].copy(), records["norm"].copy()), space, rows)
 
 
-def _order(number: np.ndarray, role: np.ndarray) -> np.ndarray:
+def first_roles(number: np.ndarray, role: np.ndarray) -> np.ndarray:
     """Each number once and in order, not as a visitor if it has another role. A stable sort is far slower."""
     keys = number.astype(np.uint64) << 31 | (role == Role.VISITOR).astype(np.uint64) << 30
     keys = np.sort(keys | np.arange(len(number), dtype=np.uint64)).view(np.int64)

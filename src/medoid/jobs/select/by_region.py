@@ -23,6 +23,7 @@ from medoid.tree.packing import Load, best_first, dues, evened, parted, sliced
 from medoid.tree.tuning import TUNING
 
 _MOST_HUBS = 3  # from one merger, for each of the k: other regions may serve its best offers' rows
+_UNROUTED_REGIONS = 4  # for one merger. Their search then takes nearly as long as reading all the rows
 _HUB_SHARE = 0.5  # of a hub's gain, which is what an average pick has
 
 
@@ -90,7 +91,14 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
     def fits(load: Load) -> bool:
         return not margins and not is_in_turns(load) and intake_of(load).fits(leaves)
 
-    loads = parted(mergers.loads_of(job, leaves, picks), picks, fits)
+    def stays_whole(load: Load) -> bool:
+        """Each of its parts would read all the unrouted rows, and find that a third or more visit it."""
+        routed = replace(intake := intake_of(load), rows=intake.rows - leaves.unrouted_rows)
+        is_light = load.rows <= TUNING.merger_picks and not is_in_turns(load) and routed.fits(leaves)
+        return is_light or fits(load)
+
+    loads = parted(mergers.loads_of(job, leaves, picks), picks, fits, _UNROUTED_REGIONS if margins else 1)
+    loads = parted(loads, picks, stays_whole)
     if 0 < 2 * len(loads) <= sizes.most_mergers:
         loads = evened(loads, picks, demand)
     if not takes_turns:
@@ -110,10 +118,11 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
             turns, wanted = mergers.in_turns(capacity, sizes.k, picks[slice(*load.leaves), first], wanted)
             intake, pulls = replace(intake, turns=turns), [replace(pull, in_pieces=True) for pull in pulls]
         if not fits(load):
-            intake, rows = intake.in_pieces(leaves, rows, int(visits[:, first].max()))
+            largest = int(visits[:, first:stop].sum(axis=1, dtype=np.int64).max())
+            intake, rows = intake.in_pieces(leaves, [leaves.routed(2 * first + 1, 2 * stop)], largest)
         elif load.leaves == (0, len(counts)):
             pulls, rows = [leaves.routed(2 * first, 2 * stop).named("picks")], []
-        region = Region(first, len(demand), median_low(margins)) if margins else None
+        region = Region(load.buckets, len(demand), median_low(margins)) if margins else None
         order = MergeOrder(intake, wanted, leaves.numbering, load.buckets not in homes, region)
         work.append((pulls + rows, order))
         homes.add(load.buckets)

@@ -47,12 +47,12 @@ class MergeReport(msgspec.Struct, frozen=True, array_like=True):
 class Region(msgspec.Struct, frozen=True, array_like=True):
     """For a merger that finds its own visitors, because some leaf had no room to route its sample."""
 
-    number: int
+    buckets: tuple[int, int]
     regions: int
     margin: float
 
     def visitors(self, frame: Frame, threads: int, rows: Sample) -> Sample:
-        return Router(frame, self.regions, threads).visitors(rows, self.margin, self.number)
+        return Router(frame, self.regions, threads).visitors(rows, self.margin, *self.buckets)
 
 
 class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
@@ -134,7 +134,11 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
     ) -> tuple[Sample, Sample]:
         def placed(rows: Sample) -> Sample:
             rows.rows["number"] = self.numbering(rows.rows["number"])
-            return self.region.visitors(frame, problem.threads, rows) if self.region else rows
+            if not self.region:
+                return rows
+            if len(range(*self.region.buckets)) > 1:  # a leaf that could route sends a row for each visit
+                rows = rows[wire.first_roles(rows.rows["number"], rows.rows["role"])]
+            return self.region.visitors(frame, problem.threads, rows)
 
         return self.intake.sifted(problem, frame, candidates, inputs.pulls("pieces"), self.wanted, placed)
 
