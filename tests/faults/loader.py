@@ -1,7 +1,6 @@
 """A user whose files the nodes import: attended, detached, or cancelled and resumed; then only the new."""
 
 import contextlib
-import dataclasses
 import itertools
 import shutil
 
@@ -9,27 +8,22 @@ import pyarrow.parquet as pq
 
 import medoid
 from tests.faults.model import PERMANENT
+from tests.faults.tenant import Tenant
 from tests.faults.user import JOB_LIMIT, ending_of, until_done
 
 _SIZES = 40, 700, 5000  # the last is over 1 MiB, and takes another path
 
 
-class Loader:
+class Loader(Tenant):
     """In the history each file is one atomic write. Each life has a new collection of the same name."""
 
     def __init__(self, workload, shape, folder):
-        self._workload, self._shape, self._folder = workload, shape, folder
-        self._lives = itertools.count()
-        self._user = None
+        # An import that was given up could rightly read the next files, so none is.
+        super().__init__(workload, shape, patience=JOB_LIMIT)
+        self._folder = folder
 
     def live(self, rng):
-        if self._user:
-            until_done(self._user.drop)
-        shape = dataclasses.replace(self._shape, name=f"{self._shape.name}#{next(self._lives)}")
-        self._workload.recorder.note("collection", shape=dataclasses.asdict(shape))
-        # An import that was given up could rightly read the next files, so none is.
-        user = self._user = self._workload.user(shape, patience=JOB_LIMIT)
-        until_done(user.create)
+        user = self._next_life()
         shutil.rmtree(self._folder, ignore_errors=True)
         self._folder.mkdir(parents=True)
         files = {}

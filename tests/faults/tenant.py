@@ -15,15 +15,20 @@ class Tenant:
         self._lives = itertools.count()
         self._user = None
 
-    def live(self, rng):
-        """Drop the last collection, then create, fill, change and read back the next."""
+    def _next_life(self):
+        """Drop the last collection, and create the next."""
         if self._user:
             until_done(self._user.drop)
         shape = dataclasses.replace(self._shape, name=f"{self._shape.name}#{next(self._lives)}")
         self._workload.recorder.note("collection", shape=dataclasses.asdict(shape))
-        user = self._user = self._workload.user(shape, patience=self._patience)
-        names = (f"v{number}" for number in itertools.count())
-        until_done(user.create)
+        self._user = self._workload.user(shape, patience=self._patience)
+        until_done(self._user.create)
+        return self._user
+
+    def live(self, rng):
+        """Fill, change and read back a new collection."""
+        user, names = self._next_life(), (f"v{number}" for number in itertools.count())
+        shape = user.shape
         half = shape.rows // 2
         user.import_files([list(range(half)), list(range(half, shape.rows))])
         taken = []
