@@ -18,7 +18,7 @@ from tests.release.earlier import LAST, THIRD
 from tests.release.keepsakes import Keepsakes
 from tests.support import foreground
 from tests.support.backups import lose_catalog
-from tests.support.cluster import Cluster, eventually, run_medoid
+from tests.support.cluster import Cluster, eventually
 from tests.support.foreground import Machines
 from tests.support.site import Site
 from tests.support.stored_sparse import assert_whole
@@ -158,8 +158,8 @@ def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_
 
         machines.start("coordinator", 1)  # which must become the steward, though the other was there first
         env = machines.env("http", coordinators=[1])
-        eventually(lambda: run_medoid("status", "--json", env=env, code=None).stdout, what="its first answer")
         beside = medoid.Client(env["MEDOID_URL"], env["MEDOID_TOKEN"])
+        eventually(lambda: beside.status().processes, what="its first answer")
         assert answer(beside.collection("rows")) == expected
         eventually(lambda: any("m3-0: upgrade it" in each for each in beside.status().problems))
 
