@@ -271,7 +271,7 @@ The brief's five promises, its two or three rounds, and the first table of [prom
 
 | Promise | Under faults and load |
 |---|---|
-| After a power cut that one machine does not survive, service resumes by itself if etcd has a spare | `power_cut`. It kills processes, so no unsynced write is lost, and the spare's last second of traces is always there |
+| After a power cut that one machine does not survive, service resumes by itself if etcd has a spare | `power_cut`. It kills processes, so no unsynced write is lost |
 | A slow etcd leader slows service for about 15 s | `slow_disk` checks answers and writes. It lasts 12 s at most, so the 15 s are not checked |
 | The excess of requests waits or gets 429, team by team | `overload` checks grouped writes, and that no patient user is refused. Fairness is not checked, and the logs of seed 17123 show no 429 |
 | A rack may fail as one machine may | `--racks` |
@@ -314,6 +314,59 @@ No finished run had overlapping faults, a restore or `lossy`.
 
 A wrong guess: that a copy of `src` on `PYTHONPATH` would shield a run from a rebase. The editable install comes first, as a planted bug showed by failing no test.
 So the third run restarted its later processes on a later commit, and the first was replayed on one.
+
+## Annotations, verdicts and transfers
+
+These promises were listed from the manual, by somebody who wrote none of that code. `--corpus` adds users for them, and leaves every earlier seed as it was.
+`test_check_corpus.py` spoils a right history in 34 ways, and each must be caught by name. The rows marked * go through the checker's one general test of an expectation.
+
+| Page | Promise | Check |
+|---|---|---|
+| transfers | The nodes' import gives the files' rows, and a later file wins | Each file is a write in the history. Of the IDs that files share, only the last is on record |
+| | It goes on without its client, or any one machine | Detached imports are found again by another client. A refusal under a single fault is a violation |
+| | A stopped import resumes, and writes no row twice | It is cancelled, a partial snapshot shows what arrived, 20 of those rows are replaced, and it is run again |
+| | It holds snapshots off meanwhile | * |
+| | `--skip-known` reads just the new and changed files. Rows that were changed since stay so | The counts, and the writes between imports |
+| export | The nodes' files have the snapshot's rows and digest, also if detached or resumed | As for a client's export |
+| | `--where`, `--columns` and `--with` choose just those | IDs and versions against the snapshots' |
+| | A folder never looks whole before it is | It is listed about once a second, and after a cancel |
+| annotations | Entries are durable, replaced whole and deleted, and their snapshots never change | The check of rows, on four annotations. One parent splits |
+| | A job joins the snapshot in `reads`. A fresh one has every acknowledged entry. A row with no entry has nulls | The checker joins, recomputes and replays. The reading counts as a snapshot taken during the job |
+| | `--given-where` gives those rows | The same bits as with the list |
+| | `--save-as` stores the job's verdicts, and has no snapshot until it is done | Entries against the answer. Snapshots are asked for meanwhile |
+| | The name must be free *, and a failed job's name is | Jobs are cancelled at random, and the next takes the name |
+| | A purge takes the entries that name its rows, as ID, `representative` or `nearest`, and no others. Backups too | Three annotations of another team, before, after, and after a restore |
+| | It retires their snapshots and erases a match against them | * |
+| dedup | Each row has a kept representative within the threshold, with its exact cosine, and `--prefer` holds | float64 |
+| | `match` is exact under `--above`, `--below` and `--top`, against files or a collection | All pairs in float64 |
+| downsample | It keeps exactly its share, and `assigned_value` is exact | float64 |
+| all three | The same verdicts in process, with any partitions | Replayed with three. `--shrunk` makes regions of 128 rows |
+
+Not checked under faults: revoked locations, URLs and buckets, files of several parts, quotas, an export that a purge stops, a purge of a dropped collection, and the estimates in a job's figures.
+
+`flood` is an overload that sheds. One more team's callers double from 1,000 until they get 429, or the run fails. No insert that got 429 may be in a snapshot, and no other team may be refused.
+The first try had them among the workload's threads. They sent 18 requests a second, nothing was shed, and seed 18002 broke off. They now have a process of their own.
+
+Each run was `python -m tests.faults.campaign FOLDER --corpus`, on four cores that another cluster shared.
+
+| Code | Options | Faults | Verdict jobs | Violations |
+|---|---|---|---|---|
+| before exports by the nodes | `--seeds 18006 --faults 200 --seconds 200 --scale 0.1 --pace 0.5 --kinds kill,restart,pause,wipe,old_disk,cut,late,replace_node,unseat`: shrunk, extremes, restore | 7 | 26 | 0 |
+| with them | `--seeds 18036 --faults 200 --seconds 240 --hold 2 --scale 0.05 --pace 0.3 --kinds kill,restart,pause,wipe,old_disk,cut,lossy,late,full_disk`: overlapping, shrunk, restore | 27 | 36 | 0 |
+| fdf820e4 | `--seeds 18002 --faults 6 --scale 0.05 --pace 0.3 --quick --kinds flood,slow_disk,power_cut`. It shed 5,236 inserts | 6 | 29 | 2, from [one bug](bugs/cancelled-job-keeps-name.md) |
+| fdf820e4 | `--seeds 18017 --racks --in-a-rack 13 --dead 5 --faults 200 --seconds 330 --hold 3 --scale 0.05 --pace 0.1 --quick --kinds kill,pause,wipe,cut,restart,lossy` | 3, and 5 deaths | 56 | 2, from the same bug |
+| after its fix | seed 18002 as above | 6 | 34 | 0 |
+| the same | `--seeds 18019`, as 18017 but with `--dead 2 --faults 9` and no `--seconds` | 9, and 2 deaths | 43 | 0 |
+
+That is few faults. During a flood the other teams' longest insert took 2 to 7 s on those cores, so they were served, but not quickly.
+
+### The upgrade checks
+
+`test_after_a_kill_with_writes_unsealed[0.4.0]` had failed once before its upgrade, at a load of 200, and its logs were not kept. Only 0.4.0's servers run at that point. It did not recur in three runs.
+Two of those failed in the checker, and the test was wrong both times: a client of 0.4.0 has no field for `cut_short` or `group_parameters`. They are now read from the stored result, and checked as for any other.
+That case then passed, and so did that of 0.3.0 and `test_a_machine_at_a_time[whole_machines]`.
+
+In `check_going_back.py`, a wait for a coordinator's first answer passed at once, since `status --json` prints even when nobody answers. It now waits for the list of processes.
 
 ## What reading found
 

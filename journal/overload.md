@@ -41,3 +41,6 @@ Groups and admission were not measured apart.
 
 One team and one row, in turns, on three cores that other clusters also used. 0.4.0 had 16 callers and took 79, 61 and 58 inserts a second; in a quieter run it took 112 from 32 callers, and 67 from 128.
 With 1,600 callers this release took 602, 506 and 537, and the other team's longest reads were 1.16, 1.23 and 0.50 s.
+
+Later, with eight teams and 20 rows on four cores of an overloaded box, the other team's read took 0.47 s at the median and 1.51 s at the longest, in both of two spells. The callers, the reader and the cluster
+share those cores, and the reader shares a process with the callers, so this does not say whose fault it is. Nothing was changed for it.
