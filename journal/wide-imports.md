@@ -67,6 +67,7 @@ Slow calls also set off examinations for ailing peers, whose pings took three ti
 
 So from 48 nodes on, an import's calls are made `patiently`, a failed relay is replaced, and a failed tablet is tried twice more before its epoch is given up. The price is that a paused machine holds an epoch for 20 s, and not 2.
 On 52 real nodes and four cores, with one killed and one paused at a third of the way, the import ended with the right digest and two relays replaced.
+The 800 nodes on one box now import their 1 GB in 136 s, with 256 pulls past a relay (one run). The callers' patience with slow peers had meanwhile been raised in general too.
 
 ## On real machines
 
@@ -99,6 +100,8 @@ The target of 20 CPU s a GB is missed: the nodes take about 40 under TLS on a bu
 
 Together the four that were kept did not show above the noise of whole imports: 40.7 and 44.5 before, 41.2 and 38.5 after, at a load of about 100.
 
+The reading process, below, costs more than they gain on a small import: 1 GB on six nodes took 44 and 46 CPU s a GB with it, and on twelve nodes 38 and 39 before it. Each reading node starts one.
+
 The next step would be parts with one unsynced copy, which are read again if it is lost. That saves two crossings and three synced writes, or about 9 of the 40, and would halve the load on a shared disk.
 It was not built. A listed batch is taken for durable by repair, health, losses, drains and backups. An unlisted one needs its receipt in the epoch's own commit, and a transaction holds 128 operations.
 
@@ -116,6 +119,11 @@ A Parquet file of under 2 MB can hold 5 GB of text in a dictionary. Such a file 
 | **Read in a child process, and end that when it passes its turns' memory** | Chosen. It also contains a crash in Arrow |
 
 All of a node's calls share one child. If that ends, each is tried again alone, so only the guilty file is refused. The child takes about 0.6 CPU s to start, which made the examining of eight files take 3.9 s and not 2.6 to 3.2. It ends after 10 idle seconds.
+
+## Disk
+
+`python -m bench.importing --gigabytes 1 --nodes 6 --partitions 10000 --importers 4`, one run each. The peak over what one import leaves was 1.08 by the nodes, 1.26 by clients, and 2.07 by the nodes if every row is replaced, before the merges that follow.
+The earlier 1.85 was over three copies of the files, which lack the segments' keys. By that measure these are 1.28, 1.55 and 2.44. Nothing was changed for it.
 
 ## Full disks
 
