@@ -76,3 +76,9 @@ One box of four cores, whose nodes ran all tasks. Seconds, three runs each, one 
 | k = 100 of 400,000 among 1M rows in 10,000 partitions | 6.8 to 7.0 | 3.7 to 4.0 | 2.5 to 2.9 |
 
 So the advice stays one node for each core.
+
+## Under faults
+
+After these changes, seed 5 of the fault campaign (`--wide --shrunk`, 30 faults, 499 selects) showed no violation. It was cut off in its last search of the disks for purged rows.
+It shared four cores with another fault run. Its slowest select took 91 s, most of it in a root with `--min-gain` that had started over. Why that root was so slow was not found.
+Its tasks are short, so it is not known whether any of its stages was levelled.
