@@ -83,6 +83,9 @@ def test_a_job_on_a_named_snapshot_needs_no_word_that_the_catalog_is_current(clu
         assert rows.submit(7, snapshot="v1").cancel().state == "cancelled"
         with pytest.raises(medoid.Unavailable):
             rows.submit(8, timeout=1)
+        rows.submit_match("rows@v1", top=1, snapshot="v1").cancel()
+        with pytest.raises(medoid.Unavailable):
+            rows.submit_match("rows", top=1, snapshot="v1")
     finally:
         cluster.home.recovery.unlink()
         shutil.move(tmp_path / "away", cluster.home.recovery)

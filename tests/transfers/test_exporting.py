@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from medoid.api.headers import SKIP
 from medoid.catalog.transfers import DRIVERS
 from medoid.coordinator.transfers.service import Transfers
 from medoid.rows.schema import to_matrix
@@ -131,6 +132,20 @@ def test_over_http(client, name, labels, shared):
     assert call("GET", f"/v1/transfers/{begun['transfer']}", query={"wait": 60})["rows"] == ROWS // 6
     file = client._transport.request("GET", f"{under}/snapshots/{begun['snapshot']}/export", query=asked).data
     assert pq.read_table(io.BytesIO(file)).equals(pq.read_table(shared))
+
+
+def test_a_download_is_resumed_only_if_its_rows_cannot_have_changed(client, name, points, labels):
+    def lines(annotation, skip):
+        path, query = f"/v1/collections/{name}/snapshots/v1/rows", {"with": annotation, "where": "label = 0"}
+        return client._transport.request("GET", path, query=query, headers={SKIP: skip}).data.splitlines()
+
+    for each in points, client.collection(labels):
+        each.snapshot("v1")
+    first = lines(labels, "0")
+    client.collection(labels).insert(IDS, label=IDS % 2)
+    assert lines(f"{labels}@v1", "50") == first[50:] != []
+    with pytest.raises(medoid.BadRequest, match="NAME@SNAPSHOT"):
+        lines(labels, "50")
 
 
 def test_the_nodes_write_only_where_they_may(cluster, client, name, points, shared, tmp_path):

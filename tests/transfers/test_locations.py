@@ -1,11 +1,14 @@
 """The nodes touch only what an admin has allowed for the team. Every target here is the test's own."""
 
 import asyncio
+import threading
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 import medoid
-from medoid.api.locations import is_inside, location_url
+from medoid.api.locations import LocationInfo, is_inside, location_url
+from medoid.coordinator.transfers.locations import Locations
 from tests.support.bare_http import plain
 from tests.support.cluster import team_client
 from tests.support.stores import write_points
@@ -106,6 +109,30 @@ def test_the_clusters_own_folders_are_in_no_location(cluster, client, name, shar
         shared / "link",
     ):
         refused(team, name, folder, "the cluster's own|no location")
+
+
+@pytest.mark.parametrize(("own", "other"), [("s3", "s3"), ("s3", "s3a"), ("gcs", "gs"), ("az", "abfs")])
+async def test_the_recovery_location_is_barred_under_each_name_of_its_protocol(own, other):
+    locations = Locations(Mock(config=Mock(recovery=f"{own}://bucket/recovery")))
+    locations.of = AsyncMock(return_value=[LocationInfo(url=f"{other}://bucket/", team="a", write=True)])
+    assert f"{other}://bucket/recovery/" in (await locations.reach("a", [f"{other}://bucket/rows"])).barred
+    with pytest.raises(medoid.Forbidden):
+        await locations.reach("a", [f"{other}://bucket/recovery/out"], write=True)
+
+
+def test_a_read_token_cannot_stop_its_teams_import(cluster, client, name, web, tmp_path):
+    writer, reader = (team_client(cluster, role, "mixed") for role in ("write", "read"))
+    client.allow_location(f"{web.url}/shared", team="mixed")
+    write_points(tmp_path / "shared/a.parquet", range(5))
+    go_on = threading.Event()
+    web.intercept = lambda _: go_on.wait(120) and None
+    transfer = writer.submit_import(name, f"{web.url}/shared/a.parquet")
+    try:
+        with pytest.raises(medoid.Forbidden, match="role write"):
+            reader.transfer(transfer.id).cancel()
+    finally:
+        go_on.set()
+    assert transfer.wait().rows == 5
 
 
 def test_no_redirect_or_listing_leads_out(client, name, web, tmp_path):

@@ -1,6 +1,7 @@
 """A small file that unfolds past a node's memory is refused, and ends no node."""
 
 import contextlib
+import signal
 import threading
 
 import numpy as np
@@ -50,7 +51,8 @@ def test_it_is_refused_by_name(cluster, client, name, shared, suffix, first_long
     assert client.collection(name).snapshot().rows == 100
 
 
-def test_a_sound_file_is_read_again_if_its_process_is_ended(cluster, client, name, web, tmp_path):
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_a_sound_file_is_read_again_if_its_process_fails(cluster, client, name, web, tmp_path, fault):
     write_points(tmp_path / "shared/a.parquet", range(100))
     asked, go_on = threading.Event(), threading.Event()
 
@@ -66,6 +68,7 @@ def test_a_sound_file_is_read_again_if_its_process_is_ended(cluster, client, nam
     assert readers
     for each in readers:
         with contextlib.suppress(psutil.NoSuchProcess):
-            each.kill()
+            each.send_signal(fault)
     go_on.set()
+    eventually(lambda: client.transfer(transfer.id).info.state != "running", 180)
     assert transfer.wait().rows == 100

@@ -19,6 +19,7 @@ from medoid.errors import BadRequest, Forbidden, without_credentials
 LOCAL = "file://"
 # On other protocols, such as sftp, a link could lead anywhere unseen.
 SCHEMES = "file", "http", "https", "s3", "s3a", "gs", "gcs", "abfs", "az", "oss", "hf"
+_SYNONYMS = ("s3", "s3a"), ("gs", "gcs"), ("abfs", "az")
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 _URL = re.compile(r"([A-Za-z0-9]+)://([-\w.]*(?::[0-9]+)?|\[[0-9A-Fa-f:]+\](?::[0-9]+)?)(/.*)?", re.ASCII)
 # Some servers take a backslash for a slash, or drop what follows a semicolon.
@@ -67,6 +68,12 @@ def folder_url(path: str) -> str:
     """Likewise without spare slashes. Empty if it has no such spelling."""
     scheme, _, rest = (plain_url(path) or "").partition("://")
     return scheme and f"{scheme}://{posixpath.normpath(rest)}"
+
+
+def with_synonyms(url: str) -> list[str]:
+    """A plain URL under each name of its protocol."""
+    scheme, _, rest = url.partition("://")
+    return [f"{each}://{rest}" for names in _SYNONYMS if scheme in names for each in names] or [url]
 
 
 def origin_of(url: str) -> str:

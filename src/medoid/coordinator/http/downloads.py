@@ -67,6 +67,8 @@ class DownloadRoutes:
     ) -> AsyncIterator[tuple[Contents, AsyncIterator[pa.Table], Guard, int]]:
         """Partitions within the first `skip` rows are not read. The last item counts their rows."""
         data, asked = self._data, call.body or call.query
+        if skip and not all("@" in each for each in listed(asked.with_) or ()):
+            raise BadRequest("rows can be skipped only if they never change: give `with` as NAME@SNAPSHOT")
         snapshot, selection = await chosen(data, call, call.path["snapshot"], asked)
         wanted, passed = range(len(snapshot.rows)), 0
         if asked.partition is not None:

@@ -11,7 +11,7 @@ from aiohttp import web
 
 from medoid.api.jobs import JobInfo, Result, Submit
 from medoid.api.results import outline_of, read_result, reissued, rescored, with_public_names
-from medoid.api.verdicts import VERDICTS_KEY
+from medoid.api.verdicts import VERDICTS_KEY, SubmitMatch
 from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob, snapshot_keys
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
@@ -106,7 +106,9 @@ class JobRoutes:
         if call.fence and not uid:
             uid = (await collection_to_change(self._data, call, call.body.collection, None)).record.uid
         asked = call.body
-        call.request[NOTHING_TO_LOSE] = bool(asked.snapshot) and not (asked.with_ or asked.save_as)
+        against = asked.against if isinstance(asked, SubmitMatch) else None
+        may_be_fresh = not asked.snapshot or asked.with_ or (against and "@" not in against)
+        call.request[NOTHING_TO_LOSE] = not (may_be_fresh or asked.save_as)
         return await self._jobs.submit(asked, call.caller.team, uid)
 
     async def _list(self, call: Call) -> list[JobInfo]:

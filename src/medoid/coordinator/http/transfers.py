@@ -94,7 +94,9 @@ class TransferRoutes:
 
     async def cancel_transfer(self, call: Call) -> api.TransferInfo:
         """Stop a transfer. What it has written stays, and the same request resumes it."""
-        await self._transfers.cancel(await self._own(call))
+        if (info := await self._own(call)).kind == "import" and call.caller.role == "read":
+            raise Forbidden("cancelling an import needs a token with the role write")
+        await self._transfers.cancel(info)
         return await self._own(call)
 
     async def list_known_files(self, call: Call) -> api.KnownFiles:

@@ -2,7 +2,16 @@
 
 from collections.abc import Iterable
 
-from medoid.api.locations import Allow, LocationInfo, Revoke, is_inside, location_url, not_allowed, plain_url
+from medoid.api.locations import (
+    Allow,
+    LocationInfo,
+    Revoke,
+    is_inside,
+    location_url,
+    not_allowed,
+    plain_url,
+    with_synonyms,
+)
 from medoid.catalog.layout import digest_of
 from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, Location
 from medoid.coordinator.context import Context
@@ -18,7 +27,7 @@ class Locations:
         recovery = context.config.recovery and plain_url(
             str(context.config.recovery).replace("://***@", "://")
         )
-        self._barred = [recovery.partition("?***")[0].rstrip("/") + "/"] if recovery else []
+        self._barred = with_synonyms(recovery.partition("?***")[0].rstrip("/") + "/") if recovery else []
 
     async def allow(self, asked: Allow) -> list[LocationInfo]:
         await require_finished(self._context, "allowing a location")

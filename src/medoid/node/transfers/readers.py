@@ -15,6 +15,7 @@ _BESIDE_TURNS = 256 << 20  # Python and its libraries, and freed pages
 _AN_OPEN_FILE = 192 << 20
 _SLACK = 1.5  # a turn's memory is an estimate
 _LOOK_EVERY = 0.02
+_MOST_PAUSED = 100  # looks, so that a pause of the node too does not count
 _KEPT_IDLE = 10.0
 
 
@@ -43,8 +44,10 @@ class _Watched:
 
     async def _keep_within_turns(self) -> None:
         allowed = 0.0  # it never falls, since freed pages are not given back at once
+        paused = 0  # the node would answer its pings, so nobody else would give up on the process
         try:
-            while self.process.is_running and (self._turns or self.awaited):
+            while self.process.is_running and (self._turns or self.awaited) and paused < _MOST_PAUSED:
+                paused = paused + 1 if self.process.is_paused else 0
                 asked = sum(_SLACK * turn.memory if turn else self._most for turn in self._turns)
                 beside = _BESIDE_TURNS + _AN_OPEN_FILE * (len(self.awaited.keys() - {""}) + len(self._turns))
                 allowed = max(allowed, beside + min(asked, self._most * len(self._turns)))

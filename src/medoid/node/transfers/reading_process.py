@@ -51,6 +51,12 @@ class ReadingProcess:
     def is_running(self) -> bool:
         return not self._is_killed and self._child.poll() is None
 
+    @property
+    def is_paused(self) -> bool:
+        with contextlib.suppress(ChildProcessError):
+            return bool(os.waitid(os.P_PID, self._child.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT))
+        return False
+
     def size(self) -> int:
         """Its memory, without that of the libraries."""
         with contextlib.suppress(OSError):
