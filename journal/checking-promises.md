@@ -364,7 +364,7 @@ That is few faults. During a flood the other teams' longest insert took 2 to 7 s
 
 `test_after_a_kill_with_writes_unsealed[0.4.0]` had failed once before its upgrade, at a load of 200, and its logs were not kept. Only 0.4.0's servers run at that point. It did not recur in three runs.
 Two of those failed in the checker, and the test was wrong both times: a client of 0.4.0 has no field for `cut_short` or `group_parameters`. They are now read from the stored result, and checked as for any other.
-That case then passed, and so did that of 0.3.0 and `test_a_machine_at_a_time[whole_machines]`.
+That case then passed, and so did those of the three earlier releases and `test_a_machine_at_a_time[whole_machines]`. The case `roles_apart` has not been run.
 
 In `check_going_back.py`, a wait for a coordinator's first answer passed at once, since `status --json` prints even when nobody answers. It now waits for the list of processes.
 
