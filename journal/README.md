@@ -12,7 +12,9 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [one-search.md](one-search.md) | today's tree, algorithm 3: one search at every level, judged by its worst job |
 | [leaner-mergers.md](leaner-mergers.md), [sketches.md](sketches.md), [leaves-in-two-steps.md](leaves-in-two-steps.md) | algorithm 5: where mergers and leaves got cheaper |
 | [kept-rows.md](kept-rows.md), [stored-shortlist.md](stored-shortlist.md), [amx.md](amx.md) | what leaves keep for the root; a shortlist that was not kept; scoring's roofline |
-| [dedup.md](dedup.md), [annotations.md](annotations.md) | a verdict on every row, and where it is kept |
+| [tables.md](tables.md), [the-last-savings.md](the-last-savings.md) | scoring by table lookups, which failed; every saving that was tried for leaves and mergers |
+| [routes.md](routes.md), [quicker-root.md](quicker-root.md), [fresh-frames.md](fresh-frames.md) | the single tasks that many machines wait for |
+| [dedup.md](dedup.md), [downsample.md](downsample.md), [annotations.md](annotations.md) | a verdict on every row, and where it is kept |
 | [cheaper-search.md](cheaper-search.md) | which cells a row visits, what ceilings buy, and why fewer pairs are not enough |
 | [fewer-edges.md](fewer-edges.md) | the root's faint edges, a check in two searches, what buys time only with quality, and whole jobs from commit to commit |
 | [small-k.md](small-k.md), [last-misses.md](last-misses.md) | a race with no graph, for k up to 300; swaps that lost picks, `rbf` with uneven lengths, and `coverage` |
@@ -32,7 +34,9 @@ Those that are still open say so, and are among the README's [known issues](../R
 |---|---|
 | [running-jobs.md](running-jobs.md), [driving.md](driving.md) | the contract between plan and cluster; fewer calls |
 | [machines-do-the-work.md](machines-do-the-work.md) | bundles, sums by machine, and a grid of hops |
-| [rehearsal.md](rehearsal.md) | the script for 800 machines, and the whole system beside 0.4.0 |
+| [eight-hundred-machines.md](eight-hundred-machines.md), [rehearsal.md](rehearsal.md) | the driver against stand-ins; what 800 labels and 52 machines showed |
+| [two-billion-rows.md](two-billion-rows.md) | 2B x 64 on 496 machines, and where the time went |
+| [shared-board-mask.md](shared-board-mask.md) | a corrupt heap that only 800 nodes on one box brought out |
 | [job-kinds.md](job-kinds.md) | one table of job kinds, and inputs with names |
 | [sharing-a-box.md](sharing-a-box.md) | memory as a limit, and turns that always come |
 | [slow-cores-and-bursts.md](slow-cores-and-bursts.md) | which help for slow tasks pays; small jobs beside large ones |
@@ -44,7 +48,7 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [storage.md](storage.md), [splits.md](splits.md), [a-weeks-records.md](a-weeks-records.md) | batches, epochs and snapshots; growing; a week of jobs in the catalog |
 | [format-5.md](format-5.md), [releases-and-declarations.md](releases-and-declarations.md) | one new format, and the plan for tablets; the gate before it, and what each table and file declares |
 | [tablets.md](tablets.md), [triples.md](triples.md) | files that follow machines and bytes; few sets of machines for their copies |
-| [imports-by-the-nodes.md](imports-by-the-nodes.md) | loading with no coordinator in the way |
+| [imports-by-the-nodes.md](imports-by-the-nodes.md), [wide-imports.md](wide-imports.md) | loading with no coordinator in the way; seals in two hops |
 | [overload.md](overload.md), [etcd-trips.md](etcd-trips.md) | group commit and admission; fewer trips, and a sick member |
 | [three-copies.md](three-copies.md), [accepting-loss.md](accepting-loss.md) | the third copy before the answer, and where copies lie; going on after all are gone |
 | [checking-rows.md](checking-rows.md), [import-speed.md](import-speed.md) | the speed of a write |
@@ -58,7 +62,7 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [reading-files.md](reading-files.md), [export.md](export.md), [filters.md](filters.md) | files as people save them; files that come back the same; what a condition means |
 | [which-files.md](which-files.md), [what-files-hold.md](what-files-hold.md), [readers-second-look.md](readers-second-look.md) | rules in place of the readers' guesses |
 | [client.md](client.md), [pictures.md](pictures.md) | failing over; the report's examples |
-| [upkeep-by-machine.md](upkeep-by-machine.md), [ailing-nodes.md](ailing-nodes.md) | a cluster that is never whole; a node that is lossy or slow |
+| [upkeep-by-machine.md](upkeep-by-machine.md), [ailing-nodes.md](ailing-nodes.md), [busy-or-dead.md](busy-or-dead.md) | a cluster that is never whole; a node that is lossy or slow |
 | [operations.md](operations.md), [upgrading.md](upgrading.md) | the launcher, access and backups; two releases in one cluster |
 
 | Checking | |

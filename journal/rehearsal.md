@@ -91,7 +91,8 @@ relayed 120 MB, and the hop cost more than it saved. Neither had shown on one bo
 
 With seals in two hops (6df8e714) the import still did not end. Each node had a fiftieth of a core, so calls timed out, each band fell back to direct pulls, and that made all calls slower still.
 A real network's slow first packets could have done the same. Once an import's calls were patient and a failed relay was replaced (b9119f70), it took 75 s and 546 CPU s, with no warning.
-But in each of four such runs one to three nodes died of a corrupt heap. One run with 300 labels lost none.
+But in each of four such runs one to three nodes died of a corrupt heap. One run with 300 labels lost none. We suspected uvloop, whose tracker has the same stack, and then the new reading process, and both were innocent:
+the cause was [a mask in shared memory](shared-board-mask.md).
 
 ## The question for 800 machines
 
@@ -99,4 +100,4 @@ Does 2B x 64 load, and where does the main job's time go? 52 machines showed wha
 Neither can show what first packets to new peers cost, how much the slowest of 800 machines holds up each stage, or whether a coordinator keeps up while all work at full speed.
 Do nodes die of a corrupt heap there too, or only on the overloaded box? One core each is the least that holds the rows.
 
-800 machines could not be had: the pool lent at most 500. So the run has 496 workers in 16 racks, with all 2B rows, which is 4.0M for each in place of 2.5M. Figures for 800 remain a prediction.
+800 machines could not be had: the pool lent at most 500. So the run has 496 workers in 16 racks, with all 2B rows, which is 4.0M for each in place of 2.5M. Figures for 800 remain a prediction. [two-billion-rows.md](two-billion-rows.md) has the answers.
