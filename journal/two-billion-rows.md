@@ -46,4 +46,4 @@ So the next gain lies in those 7 s and in the grain of scoring, and no longer in
 - Nobody expected admission to matter. It weighed a job by its partitions, and 10,000 are more than its whole budget for big jobs. So a filtered k = 1,000, whose stages took 6 s, waited for about 100 s before them.
   The run on 52 machines had only 650 partitions, and could not show that.
 
-The teams' mix costs about 3,000 CPU s a job at this size, since a third of its jobs read every row. So 3,600 jobs an hour need some 3,000 cores, and these 496 were offered 480 an hour.
+The teams' mix costs about 2,300 CPU s a job at this size, since a third of its jobs read every row. So 3,600 jobs an hour need some 2,300 cores, and these 496 were offered 480 an hour.
