@@ -26,6 +26,7 @@ import medoid
 from bench.corpus import Corpus
 from bench.generators.traps import Recipe, Trap
 from medoid.jobs import plan
+from medoid.node.tasks.encoded import Encoded
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.tree import costs
 
@@ -78,7 +79,7 @@ def measured(job, name, task, inputs):
             }
             size = sum(table.nbytes for pulls in inputs.pulled.values() for pull in pulls for table in pull)
             output = run_task(job, name, task, replace(inputs, pulled=pulled, threads=1))
-            copied(output.table)
+            assert Encoded.of(output).digest  # which reads the copy, so that its pages count
             real = resident("VmHWM") - before + (0 if inputs.share is None else inputs.share.nbytes)
             print(
                 f"  {name:11} stated {max(stated) / 1e9:5.2f} GB, real {real / 1e9:5.2f}, "
