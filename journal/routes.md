@@ -100,7 +100,7 @@ A leaf also has enough of a large target by itself, so the job can go through th
 | k = 20,000, most of the target from other domains | 37 | 1.1 | **-0.97** |
 
 So it does so only where one root lacks room, and only if the target lies among its candidates, since regions keep the others apart. One partition tells: the share of rows with no candidate near was 0.77 for the last, and at most 0.011 for the rest.
-A few such rows could still hide hubs, so random candidates must also earn enough to make half of greedy safe. Groups of that size could go the same way, if their census were not a round. That is not built.
+A few such rows could still hide hubs, so random candidates must also earn enough to make half of greedy safe. Weights and given points [rule the route out](bugs/glance-misses-heavy-rows.md). Groups of that size could go the same way, if their census were not a round. That is not built.
 
 ## A least gain
 

@@ -38,7 +38,7 @@ from medoid.jobs.select.common import (
     scans,
     task_of,
 )
-from medoid.jobs.select.leaves import Leaves, Part, check_intake, must_keep_rows, stand_in_count
+from medoid.jobs.select.leaves import Leaves, Part, check_intake, is_uneven, must_keep_rows, stand_in_count
 from medoid.jobs.sweep import pieces, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
@@ -284,7 +284,8 @@ def _least_rows(job: Job) -> float:
     """Of a target that goes to mergers."""
     room = flat_sizes(job, job.request.k, sum(job.rows), max(job.rows)).room
     may_go = job.request.routing == "region" and _ROWS_PER_PICK * job.request.k > room
-    return _ROOMFULS * room if may_go else math.inf
+    # One partition tells nothing of a few rows that hold much of the demand, and no leaf knows another's.
+    return _ROOMFULS * room if may_go and not is_uneven(job) else math.inf
 
 
 def _glance(job: Job, task: Task, inputs: Inputs) -> Output:
@@ -295,8 +296,6 @@ def _glance(job: Job, task: Task, inputs: Inputs) -> Output:
         np.flatnonzero(eligible.allowed(job, inputs) & is_open),
     )
     weight, points = counts.astype(np.float64), int(counts.sum())
-    if (weights := eligible.weights(job, share, counts)) is not None:
-        weight[counts] = weights
     suits = bool(
         points * sum(job.rows) > _least_rows(job) * len(share)
         and _MOST_UNEVEN * min(points, len(sites)) >= max(points, len(sites), _LEAST_OWN)

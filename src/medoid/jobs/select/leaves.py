@@ -334,8 +334,8 @@ def _eligible(job: Job, inputs: Inputs) -> tuple[pa.Table, np.ndarray | None, Sc
     weights = eligible.weights(job, share, keep := counted & is_open)
     if not has_target(job.request):
         return eligible.points(share, keep), weights, avoid.screen(job, inputs, keep), ()
-    allowed, weight = eligible.allowed(job, inputs) & is_open, np.zeros(len(share))
-    weight[keep] = 1 if weights is None else weights
+    allowed, weight = eligible.allowed(job, inputs) & is_open, keep.astype(np.float64)
+    assert weights is None
     screen = avoid.screen(job, inputs, keep := keep | allowed)
     screen.is_open[~allowed[keep]] = screen.is_unchecked[~allowed[keep]] = False
     return eligible.points(share, keep), weight[keep], screen, (int(counted.sum()), int(allowed.sum()))
