@@ -213,6 +213,20 @@ def test_a_purge_reaches_the_results_that_outlived_what_they_read(cluster, stewa
     assert cluster.client().job(spared.id).wait().ids
 
 
+def test_a_result_that_outlived_its_rows_keeps_no_value_of_a_purged_one(cluster, steward):
+    crowd = Crowd(cluster)
+    before = crowd.points.select(2, columns=["note"])
+    named = {*before.ids, *(each.id for each in before.examples.members + before.examples.worst)}
+    purged = min(set(crowd.names) - named)
+    assert crowd.written[purged][1].decode() in [group.value for group in before.groups["note"]]
+    crowd.points.drop()
+    state = crowd.purge([purged])
+    steward.until()
+    assert (state()["state"], crowd.left_of([purged])) == ("done", set())
+    after = cluster.client().job(before.job).wait()
+    assert (after.ids, after.columns, after.value) == (before.ids, before.columns, before.value)
+
+
 def test_a_dropped_parent_can_be_purged_by_its_owner_alone(cluster, steward, tmp_path, monkeypatch):
     owner, stranger = (team_client(cluster, team=team) for team in ("owner", "stranger"))
     (parent := owner.create_collection("gone", 2)).insert([1, 2, 3], [[1, 0], [0, 1], [1, 1]])

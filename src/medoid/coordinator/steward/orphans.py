@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY
-from medoid.api.results import outline_of
+from medoid.api.results import outline_of, picks_alone
 from medoid.catalog.jobs import ERASED, REQUEST, job_of_blob
 from medoid.catalog.purges import Purge
 from medoid.coordinator.data.plane import Data
@@ -19,7 +19,7 @@ from medoid.coordinator.steward.stock import Stock
 from medoid.jobs.match.against import AGAINST
 from medoid.net.loops import breathing
 from medoid.rows.annotating import NEAREST, REPRESENTATIVE, is_among
-from medoid.rows.ipc import decode_table
+from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
 
 
@@ -47,8 +47,19 @@ async def add_orphans(
             if await asyncio.to_thread(_has_any, table, part, columns[job], ids):
                 reach.results.append(job)
                 reach.gone[job] = gone[job]
+            elif ID in columns[job] and _has_groups(table):
+                reach.lists.append((blob, await asyncio.to_thread(_without_other_rows, table)))
             else:
                 clean.add(searched)
+
+
+def _has_groups(table: pa.Table) -> bool:
+    """They list the values of rows that the result does not name, so any may be a purged row's."""
+    return RESULT_KEY in (table.schema.metadata or {}) and bool(outline_of(table).groups)
+
+
+def _without_other_rows(table: pa.Table) -> pa.Buffer:
+    return encode_table(picks_alone(table))
 
 
 def _has_any(table: pa.Table, part: str, columns: set[str], ids: pa.ChunkedArray) -> bool:
