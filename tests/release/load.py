@@ -61,7 +61,7 @@ class _User(User):
             yield reply
             # The result has these figures, and an earlier client no field for them.
             if self._is_old and reply.get("algorithm") == ALGORITHM_VERSION:
-                stored = self._load.admin.job(reply["job"]).wait()
+                stored = self._load.patient.job(reply["job"]).wait()
                 reply["used"]["group_parameters"] = stored.request.group_parameters or ()
                 reply["cut_short"] = stored.cut_short
                 if self._load.earlier.algorithm <= SECOND.algorithm:
@@ -94,7 +94,8 @@ class Load(Workload):
         self.earlier = earlier
         # Many partitions would only make this slow, and the first release cannot split.
         self.shapes = [each for each in self.shapes if each.partitions < 100 and each == self._possible(each)]
-        self._old, self.admin = old, medoid.Client(urls, token, ca_file, patience=JOB_LIMIT)
+        self._old, self.admin = old, medoid.Client(urls, token, ca_file)
+        self.patient = medoid.Client(urls, token, ca_file, patience=JOB_LIMIT)  # it asks during the faults
         self._own = threading.local()
         self.upgraded = False
 
