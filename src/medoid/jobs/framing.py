@@ -40,12 +40,12 @@ class _Sample(NamedTuple):
     """Each voter has one partition, and runs where that is."""
 
 
-def _sample(job: Job) -> _Sample:
+def _sample(job: Job, cells: int) -> _Sample:
     """Neighbouring partitions share machines, so they are taken only where one is too small for a voter."""
-    size, partitions = min(frame.sample_size(sum(job.rows), job.schema.dim), sum(job.rows)), len(job.rows)
-    voters = (
-        min(int(_seconds(job, size) / _LEAST_SECONDS), size // _LEAST_ROWS, partitions, _MOST_VOTERS) or 1
-    )
+    total, partitions = sum(job.rows), len(job.rows)
+    size = min(frame.sample_size(total, job.schema.dim), total)
+    worthwhile = min(int(_seconds(job, cells, size) / _LEAST_SECONDS), size // _LEAST_ROWS)
+    voters = min(worthwhile, partitions, _MOST_VOTERS) or 1
     draws = [(each * partitions // voters, size // voters) for each in range(voters)]
     if all(job.rows[partition] >= rows for partition, rows in draws):
         return _Sample(draws, list(itertools.pairwise(range(voters + 1))), True)
@@ -59,18 +59,19 @@ def _cells(job: Job) -> int:
     return frame.cell_count(sum(job.rows), job.schema.dim)
 
 
-def _seconds(job: Job, rows: int) -> float:
+def _seconds(job: Job, cells: int, rows: int) -> float:
     """For both of their votes."""
-    return rows * frame.pairs_for(_cells(job)) * min(job.schema.dim, WIDTHS[-1]) * _PAIR_SECONDS
+    return rows * frame.pairs_for(cells) * min(job.schema.dim, WIDTHS[-1]) * _PAIR_SECONDS
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     if "frame" in reports:
         return None
-    sample = _sample(job)
+    cells = _cells(job)
+    sample = _sample(job, cells)
     if "draw" not in reports:
         return _draws(job, sample)
-    digest = xxh3_128_hexdigest(msgspec.msgpack.encode([_cells(job), sample.voters, list(reports["draw"])]))
+    digest = xxh3_128_hexdigest(msgspec.msgpack.encode([cells, sample.voters, list(reports["draw"])]))
     if digest in job.options.get("known", ()):
         return Stage(name="frame", round=0, tasks=(Task(index=0, params=digest.encode()),))
     everyone, dim = (0, len(sample.voters)), job.schema.dim
@@ -94,8 +95,8 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
             params=digest.encode(),
             memory=rows * (3 * dim + 100 if votes else 12 * dim + _SEARCH_BYTES)
             + (128 << 20)
-            + _cells(job) * 128 * dim,
-            seconds=_seconds(job, rows // _MOST_VOTERS if votes else rows) / (1 + bool(centres)),
+            + cells * 128 * dim,
+            seconds=_seconds(job, cells, rows // _MOST_VOTERS if votes else rows) / (1 + bool(centres)),
         )
 
     if len(sample.voters) == 1:
