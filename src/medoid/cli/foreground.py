@@ -203,6 +203,7 @@ def coordinator(
         **take_retention(options),
     )
     start_logging(config.name)
+    box.preload()
     uvloop.run(run_coordinator(config, place.bind.listen()))
 
 

@@ -26,7 +26,7 @@ def prepare_process() -> None:
 
 
 def preload() -> None:
-    """Import before forking what every node would otherwise import by itself, during its first task."""
+    """Import, before any fork, what each process would otherwise import during its first job."""
     for module in ("numpy.ma", "numpy.random", "lark", "dateutil.relativedelta", "encodings.idna"):
         with contextlib.suppress(ImportError):  # Arrow uses dateutil only if it is there
             importlib.import_module(module)
