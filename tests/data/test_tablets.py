@@ -176,3 +176,15 @@ def test_a_large_merge_that_only_tidies_waits_while_jobs_run(cluster, steward, m
     asyncio.run(compact())
     check(points)
     points.call("DELETE")
+
+
+def test_tasks_are_told_which_files_are_the_tail(cluster, points):
+    async def files():
+        async with coordinator(cluster) as data:
+            snapshot = await data.snapshots.take(points.name, "second", False, None, "admin")
+            partitions = await data.snapshots.partitions(snapshot)
+            return {file for each in partitions for piece in each.pieces for file in piece.segments}
+
+    trickle(points, "second")
+    (tail,) = points.layout().tail()
+    assert {file.name for file in asyncio.run(files()) if file.is_tail} == {tail.file.name}

@@ -2,11 +2,9 @@
 
 from pathlib import Path
 
-import msgspec
 import pyarrow as pa
 import pytest
 
-from medoid.coordinator.jobs.execution import Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.errors import BadRequest
 from medoid.jobs.kinds import KINDS
@@ -61,10 +59,3 @@ async def test_a_new_kind_runs_on_real_nodes(cluster_with_the_entry):
         async with running(executor.crews.run()):
             outputs = executor.stream("admin", "toy", snapshot, Request(), {"ids": ("toy-ids", 2)})
             assert [output.table.to_pydict() async for output in outputs] == [ANSWER]
-
-
-@pytest.mark.parametrize(("kind", "big"), [("dedup", True), ("downsample", True), ("describe", False)])
-def test_a_job_that_moves_many_rows_is_admitted_as_a_big_one(kind, big):
-    jobs = (msgspec.structs.replace(DATA.job(kind), rows=(200_000,) * count) for count in (5, 500))
-    works = (Work(id="", team="", digest="", job=job, snapshot=None, attachments={}) for job in jobs)
-    assert [work.big for work in works] == [False, big]

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from medoid.errors import BadRequest
-from medoid.jobs import describe, framing, id_filter, on_ids, spacing
+from medoid.jobs import counting, describe, framing, id_filter, on_ids, spacing
 from medoid.jobs.dedup import plan as dedup
 from medoid.jobs.downsample import plan as downsample
 from medoid.jobs.kind import Kind
@@ -22,6 +22,7 @@ KINDS: dict[str, Kind] = {
     "assign": on_ids.ASSIGN,
     "verdicts": on_ids.VERDICTS,
     "ids": id_filter.KIND,
+    "count": counting.KIND,
     "describe": describe.KIND,
     "spacing": spacing.KIND,
     "frame": framing.KIND,

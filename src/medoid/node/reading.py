@@ -25,7 +25,8 @@ T = TypeVar("T")
 
 _MOST_DAMAGED = 4
 # Every node reads the tail from its three holders, in each stage of each job.
-_KEPT_SECONDS, _MOST_KEPT, _LARGEST_KEPT = 10.0, 64, 128 << 10
+_KEPT_SECONDS, _MOST_KEPT, _LARGEST_KEPT = 10.0, 64, 512 << 10
+_TAIL_BLOCK = 128 << 10  # bytes
 
 
 class Reading:
@@ -58,7 +59,7 @@ class Reading:
         spans = defaultdict[FileRef, list[Span]](list)
         for piece in pieces:
             for file in piece.segments:
-                spans[file].append(piece.span)
+                spans[file].append(_whole_blocks(file, piece.span) if file.is_tail else piece.span)
         await self.open_own(list(spans))
         self._fetched = {}
         await self._fetch({file: _joined(own) for file, own in spans.items() if file.name not in self._own})
@@ -139,6 +140,12 @@ async def from_keys(shelf: Shelf, piece: Piece, work: Callable[[list[pa.Table]],
     """What `work` makes of the keys that each segment has in the span."""
     opened = Reading(shelf, ())
     return await opened.run([piece], lambda: work([each.full for each in opened.versions(piece, ALL_KEYS)]))
+
+
+def _whole_blocks(tail: FileRef, span: Span) -> Span:
+    """Read ahead: a node's partitions are neighbours, so one call then serves most of its tasks."""
+    (first, stop), width = span.tops, TOPS >> (tail.size // _TAIL_BLOCK).bit_length()
+    return Span(first - first % width, stop + -stop % width, TOPS)
 
 
 def _joined(spans: Sequence[Span]) -> tuple[Span, ...]:

@@ -9,13 +9,15 @@ from medoid.rows.schema import Schema
 from medoid.storage.preparing import Prepared, Shape
 
 
-class FileRef(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class FileRef(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """A file, and the nodes to ask for it."""
 
     name: str
     size: int
     digest: str
     urls: tuple[str, ...]
+    is_tail: bool = False
+    """It has rows of all partitions, so every node reads it."""
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True):

@@ -26,10 +26,11 @@ async def locate(
 ) -> list[PartitionRef]:
     anywhere = tuple(target.name for target in replicas.targets(key=uid, count=3))
     files: list[tuple[FileRef, ...]] = []
-    sizes, readers, ref = [], [], cache(replicas.ref)
+    sizes, readers = [], []
+    ref = cache(lambda file, is_tail: replace(replicas.ref(file), is_tail=is_tail))
     async for at, tablet in breathing(enumerate(layout.tablets)):
         segments = [each for each in tablet.segments if each.first_epoch <= epoch]
-        files.append(tuple(ref(each.file) for each in segments))
+        files.append(tuple(ref(each.file, each.is_tail) for each in segments))
         sizes.append(sum(each.own_size for each in segments) // tablet.span.width)
         readers.append(tuple(name for name in _readers(tablet, at) if name in members.nodes) or anywhere)
     tablet_of, parts = layout.by_partition(), layout.partitions // len(manifest.rows)

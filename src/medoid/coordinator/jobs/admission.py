@@ -1,15 +1,44 @@
-"""How many jobs one coordinator drives at a time."""
+"""Which jobs one coordinator drives at a time.
+
+Each size class has a room of its own, so a job waits only for others of about its own size. A job fills its
+room by its partitions or by its outputs, whichever is the greater part (journal/admitting-jobs.md).
+"""
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator, Hashable
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-BUDGET = 240_000
-"""The partitions that all jobs together may read."""
+from medoid.jobs.load import Load
+from medoid.protocol.memory import KEPT_SHARE
+
+_SMALL_BUDGET, _BUDGET = 240_000, 30_000  # partitions: of the first class, and of each other
 _SMALLEST_JOB = 500
-_BIG_BUDGET, _BIG_FOR_A_CORE = 6_000, 16  # their outputs fill the nodes' memory
-_SMALLEST_BIG_JOB = 100
+_CLASS_WIDTH = 8  # times
+_SMALL_OUTPUTS = 1 / 32  # of a room
+_SMALL_PRODUCTS = 10**12  # for each core, which takes a few seconds
+_LEAST_ROOM = 2 << 30  # bytes. What does not fit in memory goes to disk
+
+
+class Claim(NamedTuple):
+    size_class: int
+    weight: int
+    """In partitions."""
+
+    @staticmethod
+    def of(load: Load, cores: int, memory: int) -> "Claim":
+        """`cores` and `memory` are the cluster's."""
+        room = max(memory * KEPT_SHARE / 2, _LEAST_ROOM)
+        size = max(load.outputs / room / _SMALL_OUTPUTS, load.products / cores / _SMALL_PRODUCTS, 1)
+        size_class = math.ceil(math.log(size, _CLASS_WIDTH))
+        by_outputs = int(_budget(size_class) * load.outputs / room)
+        return Claim(size_class, max(load.partitions, by_outputs, _SMALLEST_JOB))
+
+
+def _budget(size_class: int) -> int:
+    return _BUDGET if size_class else _SMALL_BUDGET
 
 
 class _Room:
@@ -20,11 +49,17 @@ class _Room:
         self._door = asyncio.Lock()
         self._freed = asyncio.Event()
 
+    def is_open(self, weight: int, limit: int) -> bool:
+        return not self._door.locked() and self._fits(weight, limit)
+
+    def _fits(self, weight: int, limit: int) -> bool:
+        """What is over the limit by itself gets the room alone."""
+        return not self._used or self._used + weight <= limit
+
     @contextlib.asynccontextmanager
     async def place(self, weight: int, limit: int) -> AsyncIterator[None]:
-        """What is over the limit by itself gets the room alone."""
         async with self._door:
-            while self._used and self._used + weight > limit:
+            while not self._fits(weight, limit):
                 self._freed.clear()
                 await self._freed.wait()
             self._used += weight
@@ -36,20 +71,22 @@ class _Room:
 
 
 class Admission:
-    """No team takes over a third of a budget, and big jobs leave most of it to small ones."""
+    """No team takes over a third of a class's room."""
 
     def __init__(self) -> None:
         self._rooms = WeakValueDictionary[Hashable, _Room]()
 
+    def must_wait(self, team: str, claim: Claim) -> bool:
+        return not all(room.is_open(claim.weight, limit) for room, limit in self._rooms_for(team, claim))
+
     @contextlib.asynccontextmanager
-    async def place(self, team: str, partitions: int, big: bool, cores: int) -> AsyncIterator[None]:
-        """`cores` are the cluster's."""
-        budgets = [
-            ("big", _SMALLEST_BIG_JOB, min(max(_BIG_BUDGET, _BIG_FOR_A_CORE * cores), BUDGET // 4))
-        ] * big
+    async def place(self, team: str, claim: Claim) -> AsyncIterator[None]:
         async with contextlib.AsyncExitStack() as stack:
-            for name, smallest, budget in *budgets, ("all", _SMALLEST_JOB, BUDGET):
-                for key, limit in ((name, team), budget // 3), (name, budget):
-                    room = self._rooms.setdefault(key, _Room())
-                    await stack.enter_async_context(room.place(max(partitions, smallest), limit))
+            for room, limit in self._rooms_for(team, claim):
+                await stack.enter_async_context(room.place(claim.weight, limit))
             yield
+
+    def _rooms_for(self, team: str, claim: Claim) -> list[tuple[_Room, int]]:
+        budget = _budget(claim.size_class)
+        limits = ((claim.size_class, team), budget // 3), (claim.size_class, budget)
+        return [(self._rooms.setdefault(key, _Room()), limit) for key, limit in limits]

@@ -13,6 +13,7 @@ from typing import Any, Self
 import msgspec
 from msgspec.structs import replace
 
+from medoid.api.jobs import StageTrace
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.locating import as_one
@@ -52,8 +53,6 @@ log = logging.getLogger(__name__)
 
 HAND_OVER_SECONDS = 3.0
 """For which work stands still at a coordinator that is cut off, before it is left to the others."""
-_BIG_PAIRS = 10**12  # points times picks
-_BIG_MOVE = 10**7  # rows
 _QUICK_SECONDS = 3.0
 """A job runs in the boxes' quick lanes while it has needed no more than this of each core."""
 _QUICK_PAIRS = 5 * 10**8  # for each core
@@ -91,11 +90,6 @@ class Work:
     def pairs(self) -> int:
         return sum(self.job.rows) * (self.job.request.k or self.job.attachments.get("ids", 0))
 
-    @property
-    def big(self) -> bool:
-        moved = sum(self.job.rows) * kind_named(self.job.kind).moves_all_rows
-        return self.pairs > _BIG_PAIRS or moved > _BIG_MOVE
-
     def quick_seconds(self, cores: int, cpu_seconds: float) -> float:
         """The most of a box that a quick stage may need. A filter may leave hardly any work."""
         if self.pairs > _QUICK_PAIRS * cores and not self.job.request.where:
@@ -125,12 +119,21 @@ class Execution:
         self._used: dict[str, NodeInfo] = {}
         self._crews_used: set[int] = set()
         self.keep_outputs = False
+        self.waited: float | None = None
+        """Seconds, if it was not admitted at once."""
         world = World(
             crews.fleet, crews.answers, lambda index: self._partitions[index].holders, crews.is_ailing
         )
         self.driver = Driver(
             lambda reports: self._bundler.next_stage(reports), world, work.digest, work.paces
         )
+
+    @property
+    def trace(self) -> list[StageTrace]:
+        if self.waited is None:
+            return self.driver.trace
+        admission = StageTrace(name="admission", round=0, tasks=1, done=1, seconds=self.waited)
+        return [admission, *self.driver.trace]
 
     async def __aenter__(self) -> Self:
         await self._locate()

@@ -18,11 +18,12 @@ from medoid.catalog.layout import digest_of
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
-from medoid.coordinator.jobs.admission import Admission
+from medoid.coordinator.jobs.admission import Admission, Claim
 from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.frames import Frames
 from medoid.jobs.kinds import kind_named, resolve
+from medoid.jobs.load import load_of
 from medoid.jobs.request import Request
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.describe import Description
@@ -46,9 +47,10 @@ class Executor:
         """Wait for this coordinator to have room, then set the work up."""
         asked = time.monotonic()
         async with (
-            self._admission.place(work.team, len(work.job.rows), work.big, self.crews.fleet().cores),
+            self._admitted(work) as waited,
             Execution(self._context, self._data, self.crews, work) as execution,
         ):
+            execution.waited = waited
             self._data.usage.add(work.team, wait_seconds=time.monotonic() - asked)
             if kind_named(work.job.kind).makes_frame:
                 self._framing[execution] = work.snapshot
@@ -70,6 +72,24 @@ class Executor:
                         bytes_moved=stage.bytes_moved,
                         wait_seconds=stage.times.get("wait", (0, 0))[0],
                     )
+
+    @contextlib.asynccontextmanager
+    async def _admitted(self, work: Work) -> AsyncIterator[float | None]:
+        """Gives the seconds that it had to wait, if it did."""
+        asked, fleet, waited = time.monotonic(), self.crews.fleet(), None
+        claim = Claim.of(load_of(work.job), fleet.cores, fleet.memory)
+        must_wait = self._admission.must_wait(work.team, claim)
+        if must_wait and claim.size_class and (where := work.job.request.where):  # it may be far smaller
+            counting = self.stream(work.team, "count", work.snapshot, Request(where=where), {})
+            (passing,) = [msgspec.msgpack.decode(output.report) async for output in counting]
+            claim = Claim.of(load_of(work.job, passing), fleet.cores, fleet.memory)
+        async with self._admission.place(work.team, claim):
+            if must_wait:
+                waited = time.monotonic() - asked
+                log.info(
+                    "admitted after %.2f s, in class %d", waited, claim.size_class, extra={"job": work.id}
+                )
+            yield waited
 
     def frame_waits_for(self, uid: str, snapshot: str) -> str | None:
         """What holds up the making of that snapshot's frame, if anything."""

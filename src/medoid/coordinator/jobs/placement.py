@@ -37,6 +37,7 @@ class Fleet:
         """In the grid."""
         cores = {node.box: node.cores for node in nodes.values()}
         self.boxes, self.cores = len(cores), sum(cores.values()) or 1
+        self.memory = sum({node.box: node.memory for node in nodes.values()}.values())
 
     def with_room(self, stage: Stage) -> "Fleet":
         """Those whose boxes can hold the stage's largest task. Raises TooLarge if there are only others."""

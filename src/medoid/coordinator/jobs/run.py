@@ -114,7 +114,7 @@ class Run:
 
     @property
     def info(self) -> JobInfo:
-        trace = self._preparation + (self._execution.driver.trace if self._execution else [])
+        trace = self._preparation + (self._execution.trace if self._execution else [])
         return msgspec.structs.replace(
             self._record.info,
             seconds=max(0, time.time() - self._record.info.submitted),
@@ -305,7 +305,7 @@ class Run:
             found = await self._execute(replace(job, kind="spacing"), snapshot, attachments, "-spacing")
             job = replace(job, request=parameter.with_number(job.request, found.report))
             assert self._execution is not None
-            self._preparation[1:], self._execution = self._execution.driver.trace, None
+            self._preparation[1:], self._execution = self._execution.trace, None
         output = await self._framed(job, snapshot, attachments)
         return result_table(
             job,

@@ -83,7 +83,7 @@ class VerdictRun(Run):
                 job = Job(kind="vectors", request=Request(), schema=other.schema, rows=other.rows)
                 await self._store(job, other, against.piece_name, "-against")
                 assert self._execution is not None
-                self._preparation[1:], self._execution = self._execution.driver.trace, None
+                self._preparation[1:], self._execution = self._execution.trace, None
         count, since = 0, time.monotonic()
         while len(pieces := await self._pieces()) < (info.against_pieces or 0):
             if len(pieces) > count:

@@ -43,6 +43,7 @@ _ROWS = 16_384
 _BEAT = 0.25
 _STALE = 1.5
 _AFTER_A_CALL = 0.02
+_LENT_AFTER = 0.2  # seconds. Sooner, a task would often lose its turn for nothing
 _FULL = 0.5  # past this part, spare pages go back: arriving files take memory without asking
 _SPARE = 8 << 20  # less is not worth asking for, or giving back
 _LOOK_EVERY = 10.0
@@ -76,6 +77,24 @@ class Turn:
         self.granted.clear()
         self._dispatch()
         await self.granted.wait()
+
+    @contextlib.asynccontextmanager
+    async def lending_cores(self) -> AsyncIterator[None]:
+        """Surrounds a wait for another machine. If that drags on, other work gets the cores meanwhile."""
+        lent = 0
+
+        def lend() -> None:
+            nonlocal lent
+            lent = int(self._row["threads"][0])
+            self.give_up_cores()
+
+        timer = asyncio.get_running_loop().call_later(_LENT_AFTER, lend)
+        try:
+            yield
+        finally:
+            timer.cancel()
+        if lent:
+            await self.take_cores(lent)
 
     @property
     def memory(self) -> int:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import TypeVar
 
 import numpy as np
@@ -21,8 +22,15 @@ T = TypeVar("T")
 
 
 class Loader:
-    def __init__(self, shelf: Shelf, partitions: PartitionRef, rows: Sequence[int]) -> None:
-        """`rows` has the count of each of the snapshot's partitions."""
+    def __init__(
+        self,
+        shelf: Shelf,
+        partitions: PartitionRef,
+        rows: Sequence[int],
+        fetching: Callable[[], AbstractAsyncContextManager[None]] = nullcontext,
+    ) -> None:
+        """`rows` counts each of the snapshot's partitions. `fetching()` surrounds waits for other nodes."""
+        self._fetching = fetching
         self._shelf = shelf
         self._partitions = partitions
         self._rows = rows
@@ -34,14 +42,16 @@ class Loader:
     async def run(self, work: Callable[[Read], Awaitable[T]]) -> T:
         """What `work` makes of the shares in a thread, which must be a copy. After damage it starts over."""
         if self._partitions.joins:
-            self._fill = await fetch_entries(self._shelf.peers, self._partitions)
+            async with self._fetching():
+                self._fill = await fetch_entries(self._shelf.peers, self._partitions)
 
         async def attempt() -> T:
             files = {file for piece in self._partitions.pieces for file in piece.segments}
             elsewhere = sum(file.size for file in files if not self._shelf.disk.has(file.name))
             self._has_all = min(elsewhere, self._partitions.size) <= 4 * AT_ONCE
             try:
-                await self._reading.turn_to(self._partitions.pieces if self._has_all else ())
+                async with self._fetching() if elsewhere else nullcontext():
+                    await self._reading.turn_to(self._partitions.pieces if self._has_all else ())
                 return await work(self._read)
             finally:  # also after an error, of which changed bytes may be the true cause
                 await self._shelf.work(self._reading.settle)

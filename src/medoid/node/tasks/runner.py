@@ -250,7 +250,7 @@ class Runner:
             # From here on the task keeps its memory until its thread ends, even if its caller leaves.
             is_quick = partial(self._is_quick, order, task, turn, account)
             work = asyncio.create_task(
-                self._compute(key, order, start, inputs, is_quick, account, stack.pop_all())
+                self._compute(key, order, start, inputs, is_quick, account, turn, stack.pop_all())
             )
             self._computing[key] = work
             work.add_done_callback(lambda _: self._computing.pop(key, None))
@@ -317,7 +317,8 @@ class Runner:
         inputs: Inputs,
         is_quick: Callable[[], bool],
         account: Account,
-        turn: contextlib.AsyncExitStack,
+        turn: Turn,
+        held: contextlib.AsyncExitStack,
     ) -> int:
         job, partition = order.unpack_job(), self._partitions.get(key, start.partition)
 
@@ -338,9 +339,9 @@ class Runner:
             copy = partial(self._cache.copy_all, made)
             return *await _in_thread(copy, is_quick, is_wanted), sifted
 
-        async with turn:
+        async with held:
             output, peak, sifted = await (
-                self._loader(partition, job.rows).run(compute)
+                self._loader(partition, job.rows, turn.lending_cores).run(compute)
                 if partition and not start.task.borrows
                 else compute(None)
             )
