@@ -44,3 +44,16 @@ With 1,600 callers this release took 602, 506 and 537, and the other team's long
 
 Later, with eight teams and 20 rows on four cores of an overloaded box, the other team's read took 0.47 s at the median and 1.51 s at the longest, in both of two spells. The callers, the reader and the cluster
 share those cores, and the reader shares a process with the callers, so this does not say whose fault it is. Nothing was changed for it.
+
+## On quiet cores
+
+`bench.inserts --callers 32,1600` on 32 AMD cores, three times in turn. 0.4.0's runs each followed an import that had just been stopped, which may have cost them something.
+
+| | 0.4.0 | 8d141b6c |
+|---|---|---|
+| A lone insert's median, ms | 22.0, 18.5, 20.3 | 18.9, 20.1, 21.0 |
+| Inserts a second, 32 callers | 223, 241, 242 | 587, 586, 584 |
+| 1,600 callers | 282, 315, 295 | 1,473, 1,541, 1,423 |
+| Another team's longest read beside those, s | 5.6, 5.9, 7.0 | 0.25, 0.22, 0.44 |
+
+The medians' ratio at 1,600 callers is 4.99, where the aim is 5. On this machine 0.4.0 did not collapse.

@@ -128,3 +128,15 @@ The earlier 1.85 was over three copies of the files, which lack the segments' ke
 ## Full disks
 
 The first test of them hung. A failed seal began the transfer again, which reset the count of its failed parts, so the user heard nothing for ten minutes. A seal that disks have refused for 30 s now ends the transfer.
+
+## The disk was not the limit
+
+On 32 quiet AMD cores with all data on a tmpfs, 8d141b6c imported 2.1 GB into 10,000 partitions on 24 nodes, with TLS, three times in turn with 0.4.0. All three of 0.4.0's runs were stopped unfinished after 70 s, set-up included.
+
+| | MB/s, to a ready snapshot | CPU s a GB: nodes | coordinators | The disks' peak, over what is left |
+|---|---|---|---|---|
+| Eight clients | 157, 144, 155 | 64 to 68 | 5.9 to 6.4 | 1.24 to 1.28 |
+| The nodes | 147, 144, 151 | 59 to 65 | 1.6 to 1.9 | 1.06 to 1.07 |
+
+So the guess that one disk held the rate at 116 MB/s was mostly wrong. Only about 13 cores were busy, and what the others wait for is still unknown. At 65 CPU s a GB, all 32 would barely give 500 MB/s,
+and three coordinators at 6 s a GB cannot pass more than that. [On 496 machines](two-billion-rows.md) the rate was 1.8 GB/s.
