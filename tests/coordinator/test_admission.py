@@ -34,6 +34,7 @@ class Jobs:
     async def end(self, *names):
         for name in names:
             self._tasks.pop(name).cancel()
+            self._running.discard(name)
         for _ in range(20):
             await asyncio.sleep(0)
         return self._running & self._tasks.keys()
