@@ -63,6 +63,25 @@ On that cloud the new fit is still worse by this measure, 0.553 against 0.584 wi
 
 The held-out jobs and the real embeddings were not run.
 
+## A loss that seemed to be the fit's
+
+With the new frame, k = 12,500 of 400,000 x 768 of `Subspaces`, in two partitions, lost 0.03 of its gain. We guessed that the old fit's crowded cell had kept rare topics together. That was wrong.
+Leaves were cached, and then combined with either frame, in one run each:
+
+| The first leaf searched | Cells | Gain over random picks |
+|---|---|---|
+| whole codes | old | 0.0701 |
+| whole codes | new | 0.0703 |
+| the frame's 384 axes | old, from three samples | 0.0677 to 0.0681 |
+| those axes | new | 0.0680 |
+| those axes, and its lone rows again on whole codes | new | **0.0702** |
+
+Each leaf tries whether the frame's axes will do, and this data is on that trial's edge. The axes now come from other rows, and so one leaf passed. Its rare topics' rows then missed their own picks:
+1.7% of the ceilings, not 0.4%, were as high as the distance between unrelated rows. We take it that their edges used up the mergers' shortlists' budget.
+
+Rows with over twice the median spacing, up to a sixteenth of all, now meet every pick on whole codes. Three long-vector jobs of the panel moved by at most 0.001.
+Their CPU time rose by 2% to 26%, but the box was far busier than before, so that is no measure of the cost. Adding such rows to the shortlist, or checking eight times as many home rows, gained nothing.
+
 ## Where it runs
 
 Sixteen voters each read the first rows of one partition, and stay on its machine. The partitions lie far apart, since neighbours share a machine. So no row travels.

@@ -74,7 +74,9 @@ share of the gain in 15 searches of 18, and 0.31 to 0.78 in three. No fixed rule
 ceilings took 15 times their pairs. Letting `recentred` move a centre 32 times as far out, not 4, ends that. The leaves' work fell from 212 to 18 at 384 dimensions, and from 316 to 101 at 768.
 But the crowded cell is also a nearly exact search, and the gain fell by 0.005 and 0.014. So it stays.
 
-## Open: a shortlist that is too short for them
+## A shortlist that seemed too short for them
+
+The cause was later found in the ceilings, and [mended](fresh-frames.md#a-loss-that-seemed-to-be-the-fits).
 
 On that data, k = 12,500 of 400,000 x 768 in two partitions takes half of 0.4.0's CPU time, and has **0.967 of its gain**. Most of the loss came with the new frame, when the mergers' work fell from 327 to 87.
 We think that the old frame put all rare topics in one region. Now 361 topics get no pick.

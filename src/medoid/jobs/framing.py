@@ -29,6 +29,7 @@ _MOST_VOTERS = 16  # one machine sends each the centres and gathers their votes,
 _LEAST_ROWS, _LEAST_SECONDS = 8192, 0.1  # of a voter
 _PAIR_SECONDS = 1.5e-11  # for each dimension
 _SEARCH_BYTES = 1200  # for each sampled row
+_AXES_BYTES = 96 << 10  # for each dimension
 
 
 class _Sample(NamedTuple):
@@ -95,7 +96,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
             params=digest.encode(),
             memory=rows * (3 * dim + 100 if votes else 12 * dim + _SEARCH_BYTES)
             + (128 << 20)
-            + cells * 128 * dim,
+            + (128 * cells + _AXES_BYTES) * dim,
             seconds=_seconds(job, cells, rows // _MOST_VOTERS if votes else rows) / (1 + bool(centres)),
         )
 

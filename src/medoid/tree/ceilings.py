@@ -19,6 +19,7 @@ from medoid.tree.tuning import TUNING
 _PAIRS = 1000  # for each row. Half as many lose 0.013 of the gap
 _MOST_PICKS = 12_500  # past them the root has more edges and no better picks
 _FAR = 20  # times as many final picks as the leaf's. journal/routes.md has the trials
+_LONE, _MOST_LONE = 2, 1 / 16  # times the median spacing; of the rows
 _RANKS = 8
 _BLOCK = 2048
 _TINY = 1e-30
@@ -50,6 +51,8 @@ def ceilings(
         return np.concatenate(map_in_threads(measured, range(0, len(rows), _BLOCK), threads)) + _TINY
 
     spacing = np.add(*nearest(rough, rows, 2, max(len(rows) * _PAIRS, GREEDY.least_pairs / 8)).T)
+    if rough.values.shape[1] < codes.values.shape[1] and len(lone := _lone(spacing)):
+        spacing[lone] = np.add(*nearest(codes, rows[lone], 2, math.inf).T)
     trial, stretch = nearest(codes, spread(rows, TUNING.trial_rows), _RANKS, math.inf), 0.5
     # A gap between clusters spoils one step of a row, and a median does not see it.
     steps = (trial[:, 1:] / trial[:, :-1].astype(np.float64) - 1) * np.arange(1, _RANKS)
@@ -63,3 +66,10 @@ def ceilings(
     while rank < wanted / 1.19:
         rank, stretch = rank * math.sqrt(2), stretch * step
     return np.minimum(opening.loss[rows], opening.objective.loss(spacing * np.float32(stretch)))
+
+
+def _lone(spacing: np.ndarray) -> np.ndarray:
+    """Rows of rare topics, whose picks the main axes hide. Their ceilings would admit edges from all over."""
+    ordered = np.sort(spacing)
+    usual, high = ordered[len(ordered) // 2], ordered[int(len(ordered) * (1 - _MOST_LONE))]
+    return np.flatnonzero(spacing > max(_LONE * usual, high))
