@@ -36,6 +36,7 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [machines-do-the-work.md](machines-do-the-work.md) | bundles, sums by machine, and a grid of hops |
 | [eight-hundred-machines.md](eight-hundred-machines.md), [rehearsal.md](rehearsal.md) | the driver against stand-ins; what 800 labels and 52 machines showed |
 | [two-billion-rows.md](two-billion-rows.md) | 2B x 64 on 496 machines, and where the time went |
+| [admitting-jobs.md](admitting-jobs.md), [serial-time.md](serial-time.md), [fitted-model.md](fitted-model.md) | what was mended after that run, and the prediction for 800 machines |
 | [shared-board-mask.md](shared-board-mask.md) | a corrupt heap that only 800 nodes on one box brought out |
 | [job-kinds.md](job-kinds.md) | one table of job kinds, and inputs with names |
 | [sharing-a-box.md](sharing-a-box.md) | memory as a limit, and turns that always come |

@@ -379,3 +379,6 @@ In `check_going_back.py`, a wait for a coordinator's first answer passed at once
 The run at b79f2f7 had etcd on four machines, coordinators on three, and two nodes on each of eight. Each start drew 1 to 4 cores, and AVX2 or VNNI. Faults were drawn
 about 3 s apart. Only one machine's disk was ever wiped, since writes may be lost with two. No job there read a sample in pieces or ran its leaves again, which takes `--shrunk`.
 An earlier try of the one-box campaign on 8-core machines had no cuts: its private network carried no connection there, and we did not find out why.
+
+The CI run of racks and verdicts had its seed changed from 120 to 241, and its dead machines taken out, with no reason written down for the seed. Its first form was therefore run once on c50df50e, and passed.
+Seed 18017, on 52 machines, was also run again there after its bug was fixed: 11 faults, and no violation.

@@ -36,7 +36,7 @@ The value of the 50,000 was not checked in that way. No node died, and no node o
 A machine was busy for 43 of the 53 s, and its tasks account for 38 of those. Scoring is 77% of the CPU time, and [near its roofline](amx.md).
 0.4.0's CPU time had been predicted at 31,000 s, but that was never measured, so the ratio of 0.6 is no measurement either.
 
-The 7 s of hops, mergers, root and sums do not shrink with more machines. On 800 of one core the job should thus take about 36 s, or 1.55 times its CPU time, and with two cores about 22.
+The 7 s of hops, mergers, root and sums do not shrink with more machines. [The fitted model](fitted-model.md) thus gives 37 to 38 s for 800 of one core, which is 1.6 times the CPU time.
 So the next gain lies in those 7 s and in the grain of scoring, and no longer in the tasks' arithmetic.
 
 ## Wrong guesses
@@ -44,6 +44,6 @@ So the next gain lies in those 7 s and in the grain of scoring, and no longer in
 - The stand-ins had given 1.26 to 1.29 for 800 machines. They move no bytes, and their machines do nothing but run tasks.
 - We feared first packets to new peers most. The slowest pull of any relay or merger took 1.1 s.
 - Nobody expected admission to matter. It weighed a job by its partitions, and 10,000 are more than its whole budget for big jobs. So a filtered k = 1,000, whose stages took 6 s, waited for about 100 s before them.
-  The run on 52 machines had only 650 partitions, and could not show that.
+  The run on 52 machines had only 650 partitions, and could not show that. [admitting-jobs.md](admitting-jobs.md) has the fix, which has not run at this size.
 
 The teams' mix costs about 2,300 CPU s a job at this size, since a third of its jobs read every row. So 3,600 jobs an hour need some 2,300 cores, and these 496 were offered 480 an hour.

@@ -66,3 +66,9 @@ The longest stall was 0.29 s of CPU time, and 0.6 while nodes joined (1.6 at 800
 A drain then took 14 s. The machines share their cores, so this shows waiting, and not the lost capacity, which [triples.md](triples.md) calculates.
 
 Idle nodes were said to take twice the time of 0.4.0's. Sixteen in an empty cluster now take 0.030 to 0.033 cores in all, beside 0.034 to 0.035 on 0.4.0.
+
+## 800 machines of 8 nodes, on quiet cores
+
+`bench.upkeep --tls` ran three times in turn with 3fc8904 on 32 AMD cores, and each run was stopped after 115 s. By then 3fc8904 had 5,979, 4,624 and 4,707 of the 6,400 stand-in nodes. c50df50e was healthy after 75, 90 and 76 s.
+While files were being planted, the steward used 0.17 and 0.19 of a core, and the others 0.04. Event loops stalled for 2 to 3 s once in each join.
+The limit was too short: no run reached the idle spell with files, or `status`. A dozen processes may also have been left over from the first stopped run.
