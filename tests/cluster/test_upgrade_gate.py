@@ -13,11 +13,13 @@ from medoid.catalog.jobs import JobCatalog
 from medoid.catalog.least_release import EARLIER_STEWARD, LEAST_RELEASE
 from medoid.coordinator import upgrade
 from medoid.coordinator.members import CHANGED, NODES
+from medoid.coordinator.steward.steward import STEWARD, Steward
 from medoid.errors import Conflict, Error
 from medoid.net.wire import Rpc
 from medoid.protocol.nodes import Join
 from medoid.protocol.release import RELEASE
 from tests.data.helpers import coordinator
+from tests.support.leases import lease_held
 
 EARLIER = coordinators.CoordinatorInfo("laggard", "gone", "", algorithm=4)
 
@@ -97,15 +99,43 @@ async def test_an_earlier_coordinator_that_starts_at_the_last_moment_holds_the_g
 async def test_behind_the_gate_an_earlier_coordinator_can_do_nothing(context):
     store = context.etcd
     assert await upgrade.is_finished(context)
-    assert await format_of(store, TIME) == 5  # at once, and after the next tick
+    assert await format_of(store, TIME) == 6  # at once, and after the next tick
     await store.txn((), setting(Time("abcdef", 1)))
     steps = lambda: TIME.get(store, ""), JobCatalog(store).running, lambda: LEAST_RELEASE.get(store, "")
-    with mock.patch.object(records, "FORMAT", 4):
+    with mock.patch.object(records, "FORMAT", 5):
         for step in steps:  # for any file, any job and any join
-            with pytest.raises(Error, match="format 5; this release reads up to 4"):
+            with pytest.raises(Error, match="format 6; this release reads up to 5"):
                 await step()
     # What it requires before it stands for steward.
     assert not (await store.txn([etcd.leased_to(EARLIER_STEWARD.prefix, 0)], ())).succeeded
+
+
+async def test_beside_release_5_its_format_is_written_and_release_4_is_shut_out(context):
+    store = context.etcd
+    await coordinators.announce(store, msgspec.structs.replace(EARLIER, release=5))
+    with pytest.raises(Conflict, match="still runs on laggard"):
+        await upgrade.require_finished(context, "this")
+    assert upgrade.is_known_finished(context, to=5)
+    await upgrade.require_finished(context, "an annotation", to=5)
+    await store.txn((), setting(Time("abcdef", 1)))
+    assert await format_of(store, TIME) == 5
+    await coordinators.forget(store, EARLIER.name)
+    assert await upgrade.is_finished(context)
+    assert await format_of(store, TIME) == 6
+
+
+async def test_a_steward_of_release_5_is_replaced_once_it_is_shut_out(idle, context):
+    store, laggard = context.etcd, msgspec.structs.replace(EARLIER, release=5)
+    await coordinators.announce(store, laggard)
+    await store.txn((), [STEWARD.put("", laggard.name)])
+    async with coordinator(idle) as data, lease_held(data):
+        await (steward := Steward(data))._tick()
+        assert not steward.elected
+        await coordinators.forget(store, laggard.name)
+        assert await upgrade.is_finished(data.context)
+        await coordinators.announce(store, laggard)
+        await steward._tick()
+        assert steward.elected
 
 
 async def as_release_3_left_it(context):

@@ -54,7 +54,7 @@ async def test_it_is_not_done_while_a_layout_is_out_of_reach(data, uid):
 
 
 async def test_it_is_not_done_while_an_earlier_release_may_store_more(data, uid):
-    with mock.patch.object(upgrade, "is_known_finished", lambda _: False):
+    with mock.patch.object(upgrade, "is_known_finished", lambda *_, **__: False):
         assert await migrates(data, uid)
     assert await migrates(data, uid)
 

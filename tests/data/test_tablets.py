@@ -97,7 +97,7 @@ def test_a_collection_of_the_last_release_moves_to_tablets(cluster, steward, mon
     points.insert(range(ROWS))
     with monkeypatch.context() as patch:
         for module in epochs, splits:
-            patch.setattr(module, "is_known_finished", lambda _: False)
+            patch.setattr(module, "is_known_finished", lambda *_, **__: False)
         asyncio.run(seal())
     points.snapshot("first")
     assert (len(points.layout().tablets), points.layout().has_checksums) == (30, False)

@@ -18,6 +18,7 @@ from medoid.storage.location import Location
 from tests.data.helpers import coordinator, copies
 from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually
+from tests.support.leases import lease_held
 from tests.support.stepping import Stepper
 
 HOUR = 3600
@@ -133,8 +134,7 @@ async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_
     cluster, tmp_path, has_new
 ):
     async def look(recovery):
-        async with coordinator(cluster, recovery=recovery) as data:
-            await data.context.lease.renew()
+        async with coordinator(cluster, recovery=recovery) as data, lease_held(data):
             await coordinators.announce(data.context.etcd, CoordinatorInfo("test", "test", "", release=5))
             await RecoveryWatch(data.context, data.clock).look()
             problems = " ".join(cluster.client().status().problems) if cluster.pid("coordinator-0") else ""

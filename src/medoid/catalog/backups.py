@@ -154,7 +154,7 @@ def encode(backup: Backup) -> bytes:
     # An earlier release would pass over these, and over the purges in a recovery location.
     has_annotations = any(saved.collection.annotates for saved in backup.collections)
     if any(each.tables for each in _with_tables(backup)) or has_annotations or backup.recovery:
-        latest = records.FORMAT
+        latest = max(latest, 5)
     content = msgspec.Raw(msgspec.json.encode(backup))
     return records.encode(_Sealed(digest_of(content), content, latest))
 

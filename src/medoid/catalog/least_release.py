@@ -15,7 +15,6 @@ EARLIER_STEWARD = Table("steward", str, InBackup.REBUILT)
 """Release 0.3.0 does not stand for steward while this exists, nor 0.4.0 while it has a lease."""
 _NO_DRIVER = "drivers/"  # of no job; but all drivers are read before any job is adopted
 _FOR_EVER = 9_000_000_000  # seconds: the longest lease that etcd grants
-_OURS = records.encode(RELEASE, RELEASE)
 
 
 async def shut_out_before(store: Etcd, release: int, when: list[Compare], also: list[Op]) -> None:
@@ -34,10 +33,12 @@ async def shut_out_before(store: Etcd, release: int, when: list[Compare], also: 
 
 def put_unreadable(key: str, record: object) -> Op:
     """In the format of the least release, so that no earlier coordinator can read it."""
-    before = etcd.only_if(
+    put = etcd.only_if(
         [LEAST_RELEASE.exists("")],
         [etcd.put(key, records.encode(record, 4))],
         [etcd.put(key, records.encode(record))],
     )
-    ours = etcd.put(key, records.encode(record, records.FORMAT))
-    return etcd.only_if([etcd.holds(LEAST_RELEASE.prefix, _OURS)], [ours], [before])
+    for release in range(5, RELEASE + 1):
+        is_least = etcd.holds(LEAST_RELEASE.prefix, records.encode(release, release))
+        put = etcd.only_if([is_least], [etcd.put(key, records.encode(record, release))], [put])
+    return put

@@ -1,4 +1,8 @@
-"""The gate: nothing is stored in this release's format while a process could not read it."""
+"""The gate: nothing is stored in a release's format while a process could not read it.
+
+Each question is about the upgrade `to` a release, by default this one. What an earlier release brought in
+goes on working beside that release.
+"""
 
 import asyncio
 import contextlib
@@ -17,19 +21,19 @@ from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.release import LEAST_BESIDE, RELEASE, WHICH_RELEASE
 
 
-def is_known_finished(context: Context) -> bool:
+def is_known_finished(context: Context, to: int = RELEASE) -> bool:
     """Like `is_finished`, without a read. Its yes may come a second late, but never too soon."""
-    return context.members.least_release >= RELEASE
+    return context.members.least_release >= to
 
 
-async def is_finished(context: Context) -> bool:
-    """Whether the new format may be written. Once this says so, no earlier release is let in again."""
-    return not await _finish(context)
+async def is_finished(context: Context, to: int = RELEASE) -> bool:
+    """Whether its format may be written. Once this says so, no earlier release is let in again."""
+    return not await _finish(context, to)
 
 
-async def require_finished(context: Context, what: str) -> None:
+async def require_finished(context: Context, what: str, to: int = RELEASE) -> None:
     """For a request that cannot be carried out in the earlier format."""
-    if earlier := await _finish(context):
+    if earlier := await _finish(context, to):
         raise Conflict(
             f"{what} must wait until the upgrade is finished, and an earlier release still runs on "
             f"{some_of(earlier)}. If one is gone for good, forget it with `medoid nodes remove NAME`"
@@ -77,20 +81,23 @@ async def _runs_an_earlier(peers: Peers, url: str) -> bool:
         return await peers.probe(url)
 
 
-async def _finish(context: Context) -> list[str]:
-    """Pass the gate, or name the processes that hold it shut. One that is down may come back."""
+async def _finish(context: Context, to: int) -> list[str]:
+    """Pass every gate that can be, and name who holds this one shut. One that is down may come back."""
     members = context.members
-    while not is_known_finished(context):
+    while not is_known_finished(context, to):
         _, revision, (known,) = await context.etcd.txn((), [coordinators.read_all()])
         await members.refresh()
-        if is_known_finished(context):
+        if is_known_finished(context, to):
             break
-        if earlier := [each.name for each in coordinators.decode_all(known) if each.release < RELEASE]:
-            return earlier
         await members.learn_releases()
-        if earlier := [node.name for node in members.nodes.values() if node.release < RELEASE]:
-            return earlier
-        await _raise_least(context, RELEASE, [members.as_read(), coordinators.none_announced_after(revision)])
+        processes: list[coordinators.CoordinatorInfo | NodeInfo] = [
+            *coordinators.decode_all(known),
+            *members.nodes.values(),
+        ]
+        least = min([RELEASE, *(each.release for each in processes)])
+        if least <= max(members.least_release, LEAST_BESIDE):
+            return [each.name for each in processes if each.release < to]
+        await _raise_least(context, least, [members.as_read(), coordinators.none_announced_after(revision)])
     return []
 
 

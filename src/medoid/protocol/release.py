@@ -4,10 +4,12 @@ import msgspec
 
 from medoid.net.wire import Rpc
 
-RELEASE = 5
-"""Release 0.5.0. It is raised with `catalog.records.FORMAT`, whether or not the algorithm changes."""
+RELEASE = 6
+"""Release 0.6.0. It is raised with `catalog.records.FORMAT`, whether or not the algorithm changes."""
 LEAST_BESIDE = 4
 """The earliest release whose processes may run beside this one's. The data of all earlier ones opens."""
+KNOWS_GENERATIONS = 5
+"""The first release whose nodes can tell that a catalog has been restored."""
 _LAST_UNSTATED = 4
 
 WHICH_RELEASE = Rpc("which-release", type(None), int)

@@ -89,7 +89,7 @@ class Epochs:
         await self._replicas.know(batch.record.file for batch in batches)
         start = await self._layouts.load(collection.uid, head, collection.partitions)
         if head.layout is None:
-            tablets = first_tablets(collection.partitions, is_known_finished(self._context))
+            tablets = first_tablets(collection.partitions, is_known_finished(self._context, to=5))
             start = await homed(self._replicas, collection.uid, tablets)
         async with self._clock.stamp() as stamp:
             began, size = time.monotonic(), sum(batch.record.file.size for batch in batches)

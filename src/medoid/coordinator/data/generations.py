@@ -37,7 +37,7 @@ from medoid.protocol.generations import (
     highest,
 )
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.release import RELEASE
+from medoid.protocol.release import KNOWS_GENERATIONS
 
 log = logging.getLogger(__name__)
 
@@ -93,7 +93,7 @@ async def take_over(context: Context, names: Sequence[str], *, in_location: bool
 
     It may be called again. Raises Conflict if another restore has got there first, or has come since.
     """
-    await require_finished(context, "giving up a lost catalog")
+    await require_finished(context, "giving up a lost catalog", to=5)
     await context.members.refresh()
     catalog, held = names[0], await read_held(context)
     heard = await tell(context, {}, nodes := list(context.members.nodes.values()))
@@ -187,7 +187,9 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch:
 
     async def ask(node: NodeInfo) -> None:
         known = (await tell(context, held.generations, [node])).get(node)
-        if known is None and node.release < RELEASE:  # or one failure would stop a cluster in mid-upgrade
+        if (
+            known is None and node.release < KNOWS_GENERATIONS
+        ):  # or one failure would stop a cluster in mid-upgrade
             with contextlib.suppress(Error):
                 known = from_successions(
                     await context.peers.call(node.url, SUCCESSIONS, [], timeout=PATIENCE)
@@ -214,7 +216,7 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch:
         return False
     if refusing:  # one disk must not stop the cluster: it may be from a restore of copies of the disks
         log.warning("%s alone takes this catalog for replaced, and refuses its calls", *refusing)
-    witnesses = {node.machine for node in members if node.release >= RELEASE}
+    witnesses = {node.machine for node in members if node.release >= KNOWS_GENERATIONS}
     return len(agreeing) >= min(needed, len(witnesses)) or None
 
 
@@ -222,7 +224,7 @@ def _one_of_each_machine(context: Context) -> Iterator[NodeInfo]:
     """At random, but those that answer first. Of a machine it is the node whose connections are kept."""
 
     def rank(node: NodeInfo) -> tuple[bool, bool]:
-        return not context.peers.answers(node.url), node.release < RELEASE
+        return not context.peers.answers(node.url), node.release < KNOWS_GENERATIONS
 
     machines, last = dict[str, list[NodeInfo]](), []
     for node in context.members.nodes.values():

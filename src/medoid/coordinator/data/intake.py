@@ -171,7 +171,7 @@ class Intake:
             collection.partitions,
             head.record.splits if head else 0,
             collection.placement_key,
-            is_known_finished(self._context) or bool(collection.annotates),
+            is_known_finished(self._context, to=5) or bool(collection.annotates),
         )
 
     async def _write_alone(

@@ -119,7 +119,7 @@ class Purges:
 
     async def check_allowed(self) -> list[Compare]:
         """Refuses a purge that a restore could undo. Returns what must still hold when it is committed."""
-        await upgrade.require_finished(self._context, "a purge")
+        await upgrade.require_finished(self._context, "a purge", to=5)
         if await self._rolls.location():
             return []
         if await BLOBS.scan(self._etcd, HOLDS):

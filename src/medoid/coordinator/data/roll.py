@@ -84,7 +84,7 @@ class Rolls:
 
     async def location(self) -> Location | None:
         """Where the rolls go. An earlier release purges without telling it, so not before the upgrade."""
-        if not await upgrade.is_finished(self._context):
+        if not await upgrade.is_finished(self._context, to=5):
             return None
         await self._clock.refresh()
         folder = await own_folder(self._context, self._clock.time.catalog)
@@ -92,7 +92,7 @@ class Rolls:
 
     async def whereabouts(self) -> str | None:
         """For a backup's `recovery`."""
-        return str(await self.location() or "") if await upgrade.is_finished(self._context) else None
+        return str(await self.location() or "") if await upgrade.is_finished(self._context, to=5) else None
 
     async def publish(self, purge: str = "") -> None:
         """Afterwards a restore finds a roll that is no older than this call, and the lists of that purge."""

@@ -53,7 +53,7 @@ class Splits:
     async def plan(self, collection: Collection, layout: Layout, epoch: int) -> Split | None:
         """The split that the epoch's rows call for. If it cannot be made now, the next seal tries again."""
         times = splits_for(sum(each.rows for each in layout.tablets), layout.partitions, collection.split_at)
-        if not times and (layout.has_checksums or not is_known_finished(self._context)):
+        if not times and (layout.has_checksums or not is_known_finished(self._context, to=5)):
             return None
         try:
             counted = await self.count(layout, epoch, times)
@@ -66,7 +66,7 @@ class Splits:
     async def count(self, layout: Layout, epoch: int, times: int = 0) -> list[Tablet]:
         """The tablets once the partitions have doubled so often, with checksums if those may be stored."""
         recounter = Recounter(self._context.peers, self._replicas)
-        with_checksums = layout.has_checksums or is_known_finished(self._context)
+        with_checksums = layout.has_checksums or is_known_finished(self._context, to=5)
 
         async def count(old: Tablet) -> Tablet:
             new = replace(old, span=old.span.doubled(times), changed=epoch if times else old.changed)

@@ -98,7 +98,7 @@ class Chooser:
             self._place()
 
     def _place(self) -> asyncio.Future[Placement]:
-        members, is_binding = self._members, is_known_finished(self._context)
+        members, is_binding = self._members, is_known_finished(self._context, to=5)
         stored, gone = members.triples, members.absences.record.gone
         inputs = self.version, stored.revision, gone, is_binding
 

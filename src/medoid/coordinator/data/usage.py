@@ -66,7 +66,7 @@ class Usage:
 
     async def record(self, *_: object) -> None:
         async with self._recording:
-            while self._changed and is_known_finished(self._context):
+            while self._changed and is_known_finished(self._context, to=5):
                 store, key = self._context.etcd, f"{(day := self._changed.pop())}/{self._process}"
                 # Not all that are older, or one wrong clock would take the whole history.
                 old = (_USAGE.prefix + _day(ago) for ago in (2 * MOST_DAYS, MOST_DAYS))

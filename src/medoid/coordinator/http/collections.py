@@ -115,7 +115,7 @@ class _Handlers:
         """Create a collection, which the caller's team then owns."""
         call.means(f"{DROPPED.prefix}{call.body.name}/")
         if call.body.annotates:
-            await require_finished(self._data.context, "an annotation")
+            await require_finished(self._data.context, "an annotation", to=5)
         return await self._info(await self._data.collections.create(_named(call), call.caller.team))
 
     async def list_collections(self, _: Call) -> list[api.CollectionInfo]:

@@ -28,7 +28,7 @@ async def chosen(
     snapshot = await data.snapshots.take(call.path["collection"], name, partial, call.uid, team)
     if asked.where is None and asked.columns is None and not asked.with_:
         return snapshot, EVERYTHING
-    await require_finished(data.context, "an export of some rows or columns")
+    await require_finished(data.context, "an export of some rows or columns", to=5)
     snapshot = await data.snapshots.annotated(snapshot, listed(asked.with_) or [], partial, team)
     return snapshot, await asyncio.to_thread(
         Selection.of, snapshot.schema, asked.where, listed(asked.columns)

@@ -25,7 +25,7 @@ from medoid.net.server import PING
 from medoid.protocol.coordinators import NAME
 from medoid.protocol.generations import GIVEN_UP
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.release import RELEASE, WHICH_RELEASE
+from medoid.protocol.release import KNOWS_GENERATIONS, WHICH_RELEASE
 
 log = logging.getLogger(__name__)
 
@@ -96,7 +96,7 @@ class Standing:
     def caller(self) -> str:
         """What its calls to the nodes say. A node of release 0.4.0 expects no number."""
         catalog = self._clock.time.catalog
-        number = str(self._held.number(catalog)) if is_known_finished(self._context) else ""
+        number = str(self._held.number(catalog)) if is_known_finished(self._context, to=5) else ""
         return f"{catalog} {self._held.founding or self._context.etcd.founding} {number}".strip()
 
     @web.middleware
@@ -187,7 +187,11 @@ class Standing:
         """Those that are new, or were away."""
         context, told = self._context, self._told
         if own := self._held.generations:
-            able = (node for node in context.members.nodes.values() if node.url and node.release >= RELEASE)
+            able = (
+                node
+                for node in context.members.nodes.values()
+                if node.url and node.release >= KNOWS_GENERATIONS
+            )
             rest = [node for node in able if node not in told and context.peers.is_up(node.url)]
             told.update(await generations.tell(context, own, rest))
 

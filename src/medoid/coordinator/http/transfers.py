@@ -107,7 +107,7 @@ class TransferRoutes:
     async def note_files(self, call: Call) -> None:
         """Record the marks of an unfinished import's files. They are known once it is finished."""
         stored = owned(await collection_to_change(self._data, call, call.path["collection"], call.uid), call)
-        if await is_finished(self._data.context):
+        if await is_finished(self._data.context, to=5):
             await self._data.known_files.note(stored.record, call.path["import_id"], call.body.marks)
 
     async def _own(self, call: Call) -> Transfer:

@@ -96,7 +96,9 @@ class Jobs:
         """With `uid`, only on that collection."""
         asked, own = (message, None) if isinstance(message, Submit) else (common_part(message), message)
         if own or asked.with_ or asked.save_as or asked.given_where:
-            await require_finished(self._context, f"a {own.kind} job" if own else "a job with these options")
+            await require_finished(
+                self._context, f"a {own.kind} job" if own else "a job with these options", to=5
+            )
         if asked.k and asked.ids is not None:
             raise BadRequest("give k to select or ids to score, not both")
         job, submitted = asked.job or secrets.token_hex(8), time.time()
@@ -312,7 +314,7 @@ class Jobs:
                 raise refusal
         lists = await asyncio.to_thread(_joined, several)
         if request.group_parameters:  # release 0.4.0 could not read the job's record
-            await require_finished(self._context, "a job with --group-parameters")
+            await require_finished(self._context, "a job with --group-parameters", to=5)
         outline, long_request = set_aside(request)
         annotations = snapshot.joined[1:]
         info = JobInfo(
@@ -343,7 +345,7 @@ class Jobs:
         contents |= {each.uid: digest_of(each.epoch, each.digest) for each in annotations}
         sources = *snapshot.sources(ID), *(one for each in against for one in each.sources(NEAREST))
         record = JobRecord(
-            sources=sources if info.reads or is_known_finished(self._context) else msgspec.UNSET,
+            sources=sources if info.reads or is_known_finished(self._context, to=5) else msgspec.UNSET,
             info=info,
             submission=submission,
             collection_uid=snapshot.uid,

@@ -59,7 +59,7 @@ class Purger:
             self._checked = time.monotonic()
         else:
             await self._data.rolls.publish_changes()
-        if not purges or not await upgrade.is_finished(self._data.context):
+        if not purges or not await upgrade.is_finished(self._data.context, to=5):
             return False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
         listing, erasing = await self._survey.take() if erased else None, set()

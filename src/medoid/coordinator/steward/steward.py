@@ -9,7 +9,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from medoid.api.operations import Health
-from medoid.catalog import etcd, foreign
+from medoid.catalog import coordinators, etcd, foreign
 from medoid.catalog.backups import RUN_AGAIN, is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
 from medoid.catalog.tables import InBackup, Mirror, Table
@@ -136,9 +136,14 @@ class Steward:
             return
         claim, read = STEWARD.put("", context.config.name, lease), STEWARD.read("")
         try:
-            if not (outcome := await context.etcd.txn((), [read])).reads[0]:
-                outcome = await context.etcd.txn([STEWARD.absent("")], [claim, read], [read])
-            self.elected = any(held.lease == lease for held in outcome.reads[0])
+            claims, known = (await context.etcd.txn((), [read, coordinators.read_all()])).reads
+            # Release 0.5.0 stands for steward even when it is shut out, and would then do nothing.
+            least = context.members.least_release
+            shut_out = {each.name for each in coordinators.decode_all(known) if each.release < least}
+            if not (holder := STEWARD.one(claims)) or holder.record in shut_out:
+                as_read = STEWARD.unchanged(holder) if holder else STEWARD.absent("")
+                (claims,) = (await context.etcd.txn([as_read], [claim, read], [read])).reads
+            self.elected = any(held.lease == lease for held in claims)
         except etcd.LeaseEnded:
             self.elected = False
         if self.elected:

@@ -30,7 +30,7 @@ class Locations:
         self._barred = with_synonyms(recovery.partition("?***")[0].rstrip("/") + "/") if recovery else []
 
     async def allow(self, asked: Allow) -> list[LocationInfo]:
-        await require_finished(self._context, "allowing a location")
+        await require_finished(self._context, "allowing a location", to=5)
         urls = dict.fromkeys(map(location_url, asked.urls))
         new = [Location(url=url, team=asked.team, write=asked.write) for url in urls]
         await self._etcd.in_batches((LOCATIONS.put(_key(each), each) for each in new), [])

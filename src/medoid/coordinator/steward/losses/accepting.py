@@ -74,7 +74,7 @@ class Acceptor:
         self._lock = Turns()
 
     async def accept(self, collection: Collection) -> AcceptedLoss:
-        await require_finished(self._data.context, "accepting a loss")
+        await require_finished(self._data.context, "accepting a loss", to=5)
         async with self._lock:
             for _ in range(_ROUNDS):
                 try:

@@ -44,7 +44,7 @@ class LossWatch:
             etcd.only_if([BLOCKED.not_written_after(key, listing.revision)], [BLOCKED.delete(key)])
             for key in known.keys() - lacking
         ]
-        for key, missing in lost.items() if await is_finished(self._data.context) else ():
+        for key, missing in lost.items() if await is_finished(self._data.context, to=5) else ():
             blocked = Blocked(explain(await report(self._etcd, missing)))
             if key not in known or known[key].record != blocked:
                 still = [HEADS.unchanged(missing.head), *map(BATCHES.unchanged, missing.batches[:1])]
