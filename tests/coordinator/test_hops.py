@@ -77,6 +77,14 @@ def test_hops_over_outputs_that_lie_elsewhere_have_other_names():
     assert first == again and first & other == {stage.name for stage in PLAN}
 
 
+def test_hops_of_one_name_have_the_same_tasks_whatever_the_size_of_their_source():
+    tasks = {}
+    for size in (0, 5 << 20):
+        for each in attempts_with((), size):
+            if "#" in each.stage:
+                assert tasks.setdefault((each.stage, each.task.index), each.task) == each.task
+
+
 class WithHops(Simulation):
     """An output counts how often each partition's score is in it."""
 

@@ -69,6 +69,8 @@ def make_nodes(count, per_box):
 
 
 class Simulation:
+    """It knows nodes by their URLs. Those of `make_nodes` are their names."""
+
     def __init__(self, nodes, stages, seed):
         self.nodes, self.stages, self.random = nodes, stages, random.Random(seed)
         self.fleet = Fleet(nodes)
@@ -85,6 +87,9 @@ class Simulation:
         count = len(self.nodes)
         return [f"n{(partition * 7 + copy * (count // 3)) % count}" for copy in range(3)]
 
+    def may_read(self, node, task):
+        return node.name in self.holders(task.partition)
+
     def at(self, time, action, *arguments):
         heapq.heappush(self._events, (time, next(self._order), action, arguments))
 
@@ -94,7 +99,7 @@ class Simulation:
             self.silent.setdefault(name, self.now)
             if wipe:
                 self.outputs.pop(name, None)
-        for attempt in [attempt for attempt in self._open if attempt.node.name in names]:
+        for attempt in [attempt for attempt in self._open if attempt.node.url in names]:
             self.at(self.now + DETECTION, self._end, attempt, Unavailable("no answer"))
             if not wipe:  # a paused node finishes its task when it wakes, long after the driver gave up on it
                 self.at(self.now + seconds, self._finish, attempt)
@@ -131,13 +136,13 @@ class Simulation:
             return self.stages[len(reports)] if len(reports) < len(self.stages) else None
 
         def is_up(name):
-            return self.now - self.silent.get(name, self.now) < DETECTION
+            return self.now - self.silent.get(self.nodes[name].url, self.now) < DETECTION
 
         return Driver(plan, World(lambda: self.fleet, is_up, self.holders), "seed")
 
     def _start(self, attempt):
-        name, task = attempt.node.name, attempt.task
-        assert task.partition is None or name in self.holders(task.partition)
+        name, task = attempt.node.url, attempt.task
+        assert task.partition is None or self.may_read(attempt.node, task)
         self.started += 1
         if name in self.silent:
             return self.at(self.now + DETECTION, self._end, attempt, Unavailable("no answer"))
@@ -148,7 +153,7 @@ class Simulation:
         self.at(self.now + seconds, lambda: self._open.pop(attempt, None) and self._finish(attempt))
 
     def _finish(self, attempt):
-        name, key = attempt.node.name, (attempt.stage, attempt.task.index)
+        name, key = attempt.node.url, (attempt.stage, attempt.task.index)
         inputs, lost = [], []
         for pull, source in zip(attempt.task.pulls, attempt.sources, strict=True):
             for index, holder in zip(range(*pull.tasks), source.holders, strict=True):

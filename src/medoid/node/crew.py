@@ -12,6 +12,7 @@ from medoid.net.peers import Peers
 from medoid.net.server import serve
 from medoid.protocol.crews import ASK_CREW, Answers, Questions
 from medoid.protocol.files import INVENTORY, Inventory
+from medoid.protocol.nodes import is_same_node
 
 _WAIT = 1.0  # seconds; a slower node must not hold up the others' answers
 
@@ -39,7 +40,7 @@ class Crew:
         self._asked_at = time.monotonic()
 
         async def ask(url: str, version: str | None) -> None:
-            if url == self._url:
+            if is_same_node(url, self._url):
                 answers[url] = None if version is None else await self._inventory(version)
             else:
                 answers.update(await self._peers.call(url, ASK_CREW, {url: version}))

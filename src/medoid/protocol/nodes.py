@@ -19,6 +19,11 @@ def node_url(origin: str, name: str) -> str:
     return f"{origin}/{name}"
 
 
+def is_same_node(url: str, other: str) -> bool:
+    """Its name decides, as an address that it had before may still reach it."""
+    return url.rpartition("/")[2] == other.rpartition("/")[2]
+
+
 class NodeInfo(StatesRelease, frozen=True, kw_only=True, dict=True):
     name: str
     machine: str

@@ -9,9 +9,11 @@ from functools import lru_cache
 import msgspec
 import numpy as np
 
+from medoid.errors import Error, from_status
 from medoid.jobs.tasks import Job, Task
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.grid import with_stand_ins
+from medoid.protocol.memory import TooLargeForBox
 
 LINE = "/rpc/tasks.line"
 LONG = "rows", "packed_relays"
@@ -185,6 +187,17 @@ class Lost(msgspec.Struct, frozen=True, tag=True, array_like=True):
 class Failed(msgspec.Struct, frozen=True, tag=True, array_like=True):
     status: int
     error: str
+    memory: int = 0
+    """That the task needs, if its box has less."""
+
+    @staticmethod
+    def of(error: Error) -> "Failed":
+        return Failed(error.status, str(error), int(error.memory) if isinstance(error, TooLargeForBox) else 0)
+
+    def as_error(self) -> Error:
+        if self.memory:
+            return TooLargeForBox(self.error, self.memory)
+        return from_status(self.status, self.error)
 
 
 class Copied(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -45,7 +45,7 @@ class Crews:
         if self._known is not self._members.nodes:
             self._known = self._members.nodes
             nodes = {name: n for name, n in self._known.items() if n.algorithm == ALGORITHM_VERSION}
-            self._fleet = Fleet(nodes)
+            self._fleet = Fleet(nodes, self._known.values())
             self._few = max(1, int(_FEW * len({node.machine for node in self._known.values()})))
             self._by_crew = defaultdict(list)
             # Each coordinator goes through another node of a crew.

@@ -9,6 +9,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import cache, partial
 
+from msgspec.structs import replace
+
 from medoid.api.jobs import StageTrace
 from medoid.coordinator.jobs.hops import Hops
 from medoid.coordinator.jobs.locations import Locations
@@ -20,6 +22,7 @@ from medoid.errors import BadRequest, Busy, Error, Unavailable
 from medoid.jobs.sweep import is_adding_up
 from medoid.jobs.tasks import Pull, Reports, Stage
 from medoid.protocol.grid import with_stand_ins
+from medoid.protocol.memory import TooLargeForBox
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Done, Lost, Place, Source
 
@@ -167,12 +170,9 @@ class Driver:
 
         `silent` names nodes that have just stopped answering, and whose attempts may yet succeed.
         """
+        self._follow_members()
         if not self._wanted and not self._plan_ended:
             self._advance(now)
-        if self._fleet is not (fleet := self._world.fleet()):
-            self._fleet = fleet
-            for stage in self._stages.values():
-                stage.placement.admit(fleet, max(slot.task.memory for slot in stage.slots))
         commands: list[Attempt | Stop] = []
         if review := now >= self._next_review:
             self._next_review = now + _REVIEW_EVERY
@@ -199,6 +199,17 @@ class Driver:
     def _current(self) -> StageRun:
         return next(reversed(self._stages.values()))
 
+    def _follow_members(self) -> None:
+        """Every stage does, since one that has ended may have to make an output again."""
+        if self._fleet is (fleet := self._world.fleet()):
+            return
+        self._fleet, holding = fleet, cache(fleet.holding)
+        for stage in self._stages.values():
+            stage.placement.follow(holding(stage.memory))
+        for slot in self._wanted.slots(State.QUEUED):
+            if slot.node and not slot.stage.placement.has(slot.node):
+                self._wanted.move(slot, State.UNPLACED)
+
     def _worst_trouble(self) -> tuple[float, str] | None:
         """That of the earliest stage, for it is the cause of any in later ones."""
         troubles = ((slot.stage.started, slot.trouble) for slot in self._wanted.slots() if slot.trouble)
@@ -213,7 +224,7 @@ class Driver:
         if planned is None:
             self._plan_ended = True
             return
-        fleet = self._world.fleet().with_room(planned)
+        fleet = self._fleet.with_room(planned)
         # The short tasks that add up a sweep go to the same nodes in every job, whose connections are open.
         salt, paces = (
             (planned.name, {}) if is_adding_up(planned) else (self._salt, self.paces or self._first_paces)
@@ -228,6 +239,7 @@ class Driver:
             name=planned.name,
             trace=StageTrace.of(planned),
             placement=placement,
+            memory=max(task.memory for task in planned.tasks),
             started=now,
             shared={
                 pull
@@ -287,31 +299,26 @@ class Driver:
         partition = slot.task.partition
         holders = () if partition is None else self._world.holders(partition)
         avoid = self._avoided(slot, now) if slot.resting or slot.attempts else ()
-        choose = partial(slot.stage.placement.choose, slot.task, holders, full=full, again=slot.tries > 0)
+        wish, again = slot.node.name if slot.node else None, slot.tries > 0
+        choose = partial(slot.stage.placement.choose, slot.task, holders, full=full, again=again)
         if slot.shunned:
             shunned = (name for name, node in self._fleet.nodes.items() if node.machine in slot.shunned)
-            if (node := choose({*avoid, *shunned})) or slot.attempts:
+            if (node := choose({*avoid, *shunned}, wish=wish)) or slot.attempts:
                 return node
-        return choose(avoid)
+            return choose(avoid)
+        return choose(avoid, wish=wish)
 
     @staticmethod
     def _avoided(slot: Slot, now: float) -> set[str]:
         resting = {name for name, until in slot.resting.items() if until > now}
         return resting | {attempt.node.name for attempt in slot.attempts}
 
-    def _pinned(self, slot: Slot, now: float) -> NodeInfo | None:
-        """The node that it was meant for, or that has some of its inputs, if that will still do."""
-        node = slot.node
-        if not node or node.machine in slot.shunned or not self._world.is_up(node.name):
-            return None
-        return None if (slot.resting or slot.attempts) and node.name in self._avoided(slot, now) else node
-
     def _place(self, slot: Slot, inputs: _Inputs, now: float) -> None:
         if self._sources(slot, inputs) is None:
             return
-        if not (node := self._pinned(slot, now)):
-            node, slot.moved = self._choose(slot, now), slot.tries > 0
-        if node:
+        if node := self._choose(slot, now):
+            if not slot.node or slot.node.name != node.name:
+                slot.moved = slot.tries > 0
             slot.node = node
             self._wanted.move(slot, State.QUEUED)
             self._queues.add(slot, node)
@@ -401,11 +408,7 @@ class Driver:
             yield from self._back_up(slot, full, now)
 
     def _back_up(self, slot: Slot, full: Collection[str], now: float) -> Iterator[Attempt]:
-        if (sources := self._sources(slot, {})) is None:
-            return
-        if not (node := self._pinned(slot, now)) or node.box in full:
-            node = self._choose(slot, now, full)
-        if node:
+        if (sources := self._sources(slot, {})) is not None and (node := self._choose(slot, now, full)):
             yield self._start(slot, node, sources, now)
 
     def _succeed(self, slot: Slot, attempt: Attempt, done: Done, now: float) -> None:
@@ -460,6 +463,10 @@ class Driver:
         if isinstance(outcome, Lost):
             self._blame(slot, attempt, outcome, now)
             reason = f"{attempt.node.name} could not pull from {outcome.outputs[0][2]}"
+        elif isinstance(outcome, TooLargeForBox):
+            self._world.fleet().check_room(slot.stage.name, outcome.memory)
+            slot.task = replace(slot.task, memory=max(slot.task.memory, outcome.memory))
+            reason = f"the box of {attempt.node.name} has too little memory for it"
         else:
             slot.internal_errors += not isinstance(outcome, Unavailable)
             if isinstance(outcome, BadRequest) or slot.internal_errors >= _INTERNAL_ERRORS:

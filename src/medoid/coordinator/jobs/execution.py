@@ -23,7 +23,7 @@ from medoid.coordinator.jobs.bundling import Bundler, Runs
 from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.state import Attempt, World
-from medoid.errors import BadRequest, Busy, Error, NotFound, Unavailable, from_status
+from medoid.errors import BadRequest, Busy, Error, NotFound, Unavailable
 from medoid.jobs.kinds import kind_named
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output, Task
@@ -308,7 +308,7 @@ class Execution:
     async def _look_into(self, attempt: Attempt, news: Lost | Failed) -> None:
         """See whether the nodes that another could not reach answer this coordinator."""
         if isinstance(news, Failed):
-            self._end(attempt, error := from_status(news.status, news.error))
+            self._end(attempt, error := news.as_error())
             if not isinstance(error, Busy | BadRequest):  # the latter may quote a row
                 where = f"{attempt.stage} task {attempt.task.index}"
                 log.info("%s failed: %s", where, error, extra={"job": self._work.id})

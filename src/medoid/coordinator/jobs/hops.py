@@ -55,7 +55,7 @@ class Hops:
         self._held = defaultdict[int, list[int]](list)
         for task, crew in zip(source.tasks, held_by, strict=True):
             self._held[places.get(crew, 0)].append(task.index)
-        self._mark = digest_of(held_by, crews)[:16]
+        self._mark = digest_of(held_by, crews, size)[:16]
 
     def sums(self, end: Stage) -> Iterator[Stage]:
         """Adds up on each machine, then in each row, and then ends."""
@@ -221,7 +221,7 @@ class Hops:
         return Task(index=index, pulls=pulls, memory=memory, seconds=seconds, near=near, passes_on=True)
 
     def _name(self, number: int) -> str:
-        """Another driver of the job may find the outputs elsewhere, and its hops must not pass for these."""
+        """Another driver may find other holders or sizes, and its hops must not pass for these."""
         return f"{self._source.name}.{number}#{self._mark}"
 
     def _stage(self, number: int, tasks: list[Task]) -> Stage:

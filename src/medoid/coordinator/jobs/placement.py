@@ -5,7 +5,7 @@ import itertools
 import math
 import random
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import cache, partial
 
 from xxhash import xxh3_64_intdigest
@@ -25,10 +25,12 @@ _SET_ASIDE = 2  # boxes: one for a lone task, and one for its twin
 class Fleet:
     """Nodes, sorted once for all the stages that are placed on them."""
 
-    def __init__(self, nodes: Mapping[str, NodeInfo]) -> None:
+    def __init__(self, nodes: Mapping[str, NodeInfo], members: Iterable[NodeInfo] = ()) -> None:
+        """`members` may include others, which will be among them once they have been upgraded."""
         self.nodes = nodes
         self.by_url = {node.url: node for node in nodes.values()}
         self._least_memory = min((node.memory for node in nodes.values() if node.memory), default=0)
+        self._most_memory = max((node.memory or math.inf for node in (*nodes.values(), *members)), default=0)
         crews = defaultdict[int, list[NodeInfo]](list)
         for _, node in sorted(nodes.items()):
             crews[node.crew].append(node)
@@ -41,13 +43,17 @@ class Fleet:
 
     def with_room(self, stage: Stage) -> "Fleet":
         """Those whose boxes can hold the stage's largest task. Raises TooLarge if there are only others."""
-        need, nodes = max(task.memory for task in stage.tasks), self.nodes
+        self.check_room(stage.name, need := max(task.memory for task in stage.tasks))
+        return self.holding(need)
+
+    def check_room(self, stage: str, need: int) -> None:
+        if 0 < (most := self._most_memory) < math.inf and not fits(need, int(most)):
+            raise never_fits(stage, need, int(most))
+
+    def holding(self, need: int) -> "Fleet":
         if not self._least_memory or fits(need, self._least_memory):
             return self
-        roomy = {name: node for name, node in nodes.items() if not node.memory or fits(need, node.memory)}
-        if not roomy:
-            raise never_fits(stage.name, need, max(node.memory for node in nodes.values()))
-        return Fleet(roomy)
+        return Fleet({name: node for name, node in self.nodes.items() if _holds(node, need)})
 
 
 class Placement:
@@ -65,40 +71,50 @@ class Placement:
     ) -> None:
         """`paces` says how many times slower than usual some boxes have been in this job."""
         self.paces = defaultdict(lambda: 1.0, paces)
+        self.is_levelled = False
         self._moved: dict[int, NodeInfo] = {}
         self._salt = salt
-        self._nodes = fleet.nodes
+        self._tasks = tasks
         self._is_up = is_up
         self._is_ailing = is_ailing
+        self._loads = defaultdict[str, float](float)
+        self._charged: dict[int, str] = {}
+        """The box that each task was last given to."""
+        self._given = Counter[int]()
+        self._keepers: dict[str, NodeInfo] = {}
+        self._index(fleet)
+
+    def follow(self, fleet: Fleet) -> None:
+        """Nodes may have joined or left, or have come back with another address, box or size."""
+        if fleet.nodes != self._nodes:
+            self._index(fleet)
+
+    def _index(self, fleet: Fleet) -> None:
+        """All that is known of the nodes is set here, so nothing of an earlier fleet stays."""
+        self._nodes = fleet.nodes
+        self._moved = {index: node for index, node in self._moved.items() if self.has(node)}
         self._least_busy: list[tuple[float, int, str]] = []
         """A heap of the preferred boxes, by when each would end as last seen."""
         self._crews = defaultdict[str, list[list[NodeInfo]]](list)
-        for crew in random.Random(salt).sample(fleet.crews, len(fleet.crews)):
+        for crew in random.Random(self._salt).sample(fleet.crews, len(fleet.crews)):
             self._crews[crew[0].box].append(crew)
         self._turns: dict[str, deque[NodeInfo]] = {}
-        self._loads = dict.fromkeys(self._crews, 0.0)
         self._usual_cores = fleet.cores / max(len(self._crews), 1)
         self.is_wide = len(self._crews) >= _MANY_BOXES
-        self.is_levelled = False
         self._preferred = sorted(self._crews, key=self.paces.__getitem__)
-        if self.is_wide and tasks > 1:  # a lone task's inputs are then not lost with its own machine
+        if self.is_wide and self._tasks > 1:  # a lone task's inputs are then not lost with its own machine
             del self._preferred[:_SET_ASIDE]
-        self._keepers: dict[str, NodeInfo] = {}
         self._by_crew = {crew[0].crew: crew for crew in fleet.crews}
-        self._given = Counter[int]()
         self._places = fleet.places if Grid(len(self._crews)).height > 1 else {}
         self.relays = [""] * len(self._places)
         """A node of each box in use. Many keep their places in the grid, and other places are empty."""
+        keepers, self._keepers = self._keepers, {}
+        for node in filter(self.has, keepers.values()):
+            self._enlist(node)
 
-    def admit(self, fleet: Fleet, memory: int) -> None:
-        """Take in the nodes that have joined, or been upgraded, since the stage began."""
-        new = [node for name, node in fleet.nodes.items() if name not in self._nodes]
-        new = [node for node in new if not node.memory or fits(memory, node.memory)]
-        self._nodes = {**self._nodes, **{node.name: node for node in new}}
-        for node in new:
-            self._crews[node.box].append([node])
-            self._loads.setdefault(node.box, 0.0)
-            self._turns.pop(node.box, None)
+    def has(self, node: NodeInfo) -> bool:
+        """Whether it is still as it was."""
+        return self._nodes.get(node.name) == node
 
     def even_out(self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]) -> None:
         """Choose other holders for some tasks, so that no box ends long after the others."""
@@ -152,32 +168,55 @@ class Placement:
             self._moved[task.index] = node
 
     def choose(
-        self, task: Task, holders: Sequence[str], avoid: Collection[str], full: Collection[str], again: bool
+        self,
+        task: Task,
+        holders: Sequence[str],
+        avoid: Collection[str],
+        full: Collection[str],
+        again: bool,
+        wish: str | None = None,
     ) -> NodeInfo | None:
-        """A node for the task, if there is one now. `holders` have its partition, first choice first.
-        `avoid` names nodes, and `full` boxes."""
-        first = self._moved.get(task.index) or (self._nodes.get(holders[0]) if holders else None)
-        if not (again or avoid or full) and (
-            chosen := self._take(task, first if holders else self._nearest(task) or self._idlest(task))
-        ):
-            return chosen
-        if full and (near := self._nearest(task, full)) and near.name not in avoid:
-            return self._take(task, near)
+        """Give the task a node, if there is one now. No task gets one in any other way.
+
+        `holders` have its partition, first choice first. `avoid` names nodes, and `full` boxes. The node
+        that `wish` names is taken if it will do.
+        """
 
         def usable(node: NodeInfo) -> bool:
-            return node.name not in avoid and node.box not in full and self._is_up(node.name)
+            is_free = node.name not in avoid and node.box not in full
+            return is_free and _holds(node, task.memory) and self._is_up(node.name)
 
-        well = self._best(task, holders, again, lambda node: usable(node) and not self._is_ailing(node.name))
-        if chosen := well or self._best(task, holders, again, usable):
-            self.assign(task, chosen)
-        return chosen
-
-    def _take(self, task: Task, node: NodeInfo | None) -> NodeInfo | None:
-        """That node, if it will do."""
-        if not (node and node.name in self._nodes and self._is_well(node)):
-            return None
-        self.assign(task, node)
+        node = self._nodes.get(wish or "")
+        if not (node and usable(node)):
+            self._charged.pop(task.index, None)  # each try counts, so that one that keeps failing moves on
+            node = self._pick(task, holders, usable, full, again, is_plain=not (again or avoid or full))
+        if node and self._charged.get(task.index) != node.box:
+            self._charged[task.index] = node.box
+            self._loads[node.box] += _seconds(task) / node.cores
+            self._enlist(node)
         return node
+
+    def _pick(
+        self,
+        task: Task,
+        holders: Sequence[str],
+        usable: Callable[[NodeInfo], bool],
+        full: Collection[str],
+        again: bool,
+        is_plain: bool,
+    ) -> NodeInfo | None:
+        def is_good(node: NodeInfo) -> bool:
+            return usable(node) and not self._is_ailing(node.name)
+
+        if not is_plain:
+            first = self._nearest(task, full) if full else None
+        elif holders:
+            first = self._moved.get(task.index) or self._nodes.get(holders[0])
+        else:
+            first = self._nearest(task) or self._idlest(task)
+        if first and is_good(first):
+            return first
+        return self._best(task, holders, again, is_good) or self._best(task, holders, again, usable)
 
     def _is_well(self, node: NodeInfo) -> bool:
         return self._is_up(node.name) and not self._is_ailing(node.name)
@@ -221,11 +260,10 @@ class Placement:
         else:
             chosen = next(candidates, None)
         # Any node can fetch a partition from holders that run another algorithm, or lack the memory.
-        if not chosen and (
-            not holders or any(name not in self._nodes and self._is_up(name) for name in holders)
-        ):
+        unable = (n for n in holders if n not in self._nodes or not _holds(self._nodes[n], task.memory))
+        if not chosen and (not holders or any(map(self._is_up, unable))):
             by_load = (
-                sorted(each, key=partial(self._end_with, task)) for each in (self._preferred, self._loads)
+                sorted(each, key=partial(self._end_with, task)) for each in (self._preferred, self._crews)
             )
             boxes = itertools.chain.from_iterable(by_load)
             chosen = next(filter(None, (self._next_on(box, usable) for box in boxes)), None)
@@ -251,14 +289,15 @@ class Placement:
             nodes.setdefault(node.box, node)
         return nodes
 
-    def assign(self, task: Task, node: NodeInfo) -> None:
-        self._loads[node.box] += _seconds(task) / node.cores
+    def _enlist(self, node: NodeInfo) -> NodeInfo:
+        """The relay on the node's box. If there is none, the node becomes it."""
         if node.box not in self._keepers:
             self._keepers[node.box] = node
             if node.crew in self._places:
                 self.relays[self._places[node.crew]] = node.url
             elif not self._places:
                 self.relays.append(node.url)
+        return self._keepers[node.box]
 
     def box_seconds(self, node: NodeInfo) -> float:
         """The time that the node's box needs for all that it was given."""
@@ -266,11 +305,11 @@ class Placement:
 
     def threads(self, task: Task, node: NodeInfo) -> int:
         """The task's part of its box's cores."""
-        return math.ceil(_seconds(task) / self._loads[node.box] - 0.25) or 1
+        return min(math.ceil(_seconds(task) / self._loads[node.box] - 0.25) or 1, node.cores)
 
     def keeper(self, node: NodeInfo) -> str | None:
         """The relay on the node's box."""
-        keeper = self._keepers[node.box]
+        keeper = self._enlist(node)
         return keeper.url if self._is_up(keeper.name) else None
 
     def _next_on(self, box: str, usable: Callable[[NodeInfo], bool]) -> NodeInfo | None:
@@ -285,6 +324,10 @@ class Placement:
             if usable(nodes[-1]) and not nodes[-1].draining:
                 return nodes[-1]
         return next(filter(usable, nodes), None)
+
+
+def _holds(node: NodeInfo, memory: int) -> bool:
+    return not node.memory or fits(memory, node.memory)
 
 
 def _seconds(task: Task) -> float:

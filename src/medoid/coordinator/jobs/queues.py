@@ -58,7 +58,7 @@ class Queues:
                 del self._queues[box]
 
     def steal(self, holders: Holders, now: float) -> Iterator[Slot]:
-        """Give queued tasks to boxes that will get to them sooner."""
+        """Queued tasks that another box would get to sooner, each with a node of that box as its node."""
         moves: list[_Move] = []
         if now >= self._next_levelling:
             queued = sum(map(len, self._queues.values()))
@@ -69,7 +69,6 @@ class Queues:
         for slot, node, thief in moves:
             self._queues[node.box].remove((slot, node))
             self._changed[node.box] = None
-            slot.stage.placement.assign(slot.task, thief)
             slot.node = thief
             yield slot
 

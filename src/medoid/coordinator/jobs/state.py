@@ -95,7 +95,7 @@ class Slot:
     attempts: list[Attempt] = field(default_factory=list)
     tries: int = 0
     node: NodeInfo | None = None
-    """Where it is to run next."""
+    """Where it is queued, or else would best run next. `Placement.choose` has the last word."""
     moved: bool = False
     """It was started before, on another node."""
     resting: dict[str, float] = field(default_factory=dict)
@@ -128,6 +128,8 @@ class StageRun:
     name: str
     trace: StageTrace
     placement: Placement
+    memory: int
+    """Of its largest task, as planned."""
     started: float
     shared: set[Pull]
     slots: list[Slot] = field(default_factory=list)

@@ -22,6 +22,7 @@ from medoid.node.files import Files
 from medoid.node.tasks.cache import COPY, KEEP_SECONDS, Cache
 from medoid.node.tasks.encoded import Encoded
 from medoid.protocol.grid import WIDE, Grid
+from medoid.protocol.nodes import is_same_node
 from medoid.protocol.outputs import KEEP, PIECE, Loan, Piece, Shared
 from medoid.rows.ipc import encode_table
 
@@ -67,7 +68,7 @@ class Broadcast:
         async def borrow(keeper: str) -> pa.Table:
             return Encoded.borrowed(*await self._peers.fetch(keeper, KEEP, (wanted, relays), (), 600)).table
 
-        if keeper and keeper != self._url and self._peers.is_up(keeper):
+        if keeper and not is_same_node(keeper, self._url) and self._peers.is_up(keeper):
             with contextlib.suppress(Unavailable, OSError):
                 return await self._loans.run(wanted.key, partial(borrow, keeper)), keeper
         return (await self._keep(wanted, relays)).table, self._url
@@ -116,7 +117,7 @@ class Broadcast:
         return await self._hedges.first_answer([*asks, partial(self._piece, piece)], wait, wanted.key)
 
     async def _ask(self, url: str, piece: Piece) -> Bytes:
-        if url == self._url:
+        if is_same_node(url, self._url):
             return await self._piece(piece)
         return (await self._peers.fetch(url, PIECE, piece, (), 600))[1]
 
@@ -127,7 +128,7 @@ class Broadcast:
             return held.data
         if held and piece.span and wanted.encoded and held.digest == wanted.encoded.digest:
             return held.data[slice(*piece.span)]
-        if wanted.holder == self._url:
+        if wanted.holder and is_same_node(wanted.holder, self._url):
             raise NotFound(f"{self._url} no longer has {wanted.key}")
         if piece.via:
             fetch = partial(self._fetch, replace(piece, via=""), [piece.via], 1)

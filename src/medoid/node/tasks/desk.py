@@ -14,6 +14,7 @@ from medoid.net.lines import Line, Socket
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher, Slip
 from medoid.protocol.files import PartitionRef
+from medoid.protocol.nodes import is_same_node
 from medoid.protocol.tasks import (
     Cancel,
     Command,
@@ -76,13 +77,13 @@ class Desk:
                     self._runner.greet(nodes)
                 case Release(job, nodes):
                     for url in nodes:
-                        if url == self._url:
+                        if is_same_node(url, self._url):
                             self._runner.release(job)
                         else:
                             self._dispatcher.release(url, job, [url])
 
     def _start(self, order: Order, start: Start, tell: Callable[[News], None], beat: float) -> _Open:
-        if start.node == self._url:
+        if is_same_node(start.node, self._url):
             task = asyncio.create_task(self._run(order, start, tell))
 
             def cancel(is_needless: bool) -> None:
@@ -98,7 +99,7 @@ class Desk:
         try:
             tell(await self._runner.run(order, start, tell))
         except Error as error:
-            tell(Failed(error.status, str(error)))
+            tell(Failed.of(error))
         except OSError as shortage:  # this machine's, so another may do better
             tell(Failed(Unavailable.status, str(shortage)))
         except Exception as fault:

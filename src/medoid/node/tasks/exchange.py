@@ -15,6 +15,7 @@ from medoid.net.wire import Bytes, WithBulk
 from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.encoded import Encoded
 from medoid.protocol.fetching import lay_out
+from medoid.protocol.nodes import is_same_node
 from medoid.protocol.outputs import LEND, PULL, Slice, Slices, pull_slices
 from medoid.rows.ipc import decode_table, encode_table
 
@@ -55,7 +56,7 @@ class Exchange:
         """Those that are to be had, of slices whose holders are on this node's crew."""
         found, loans = {}, {}
         for each in slices.wanted:
-            if each.holder != self._url:
+            if not is_same_node(each.holder, self._url):
                 borrow = partial(self._borrow, slices.job, each)
                 loans[each] = self._loans.start((each.key, each.holder), borrow)
             elif (table := self._cache.rows(each.key, slices.job, each.buckets, each.members)) is not None:
