@@ -2,12 +2,16 @@
 
 import asyncio
 import errno
+import gc
 import resource
+from unittest import mock
 
 import pytest
 from aiohttp import web
 
-from medoid.net.loops import every, running
+from medoid.errors import Unavailable
+from medoid.net.grouping import Groups
+from medoid.net.loops import SingleFlight, every, running
 from medoid.net.peers import Peers
 from medoid.net.security import Security
 from medoid.net.server import make_app, serve_line
@@ -102,3 +106,41 @@ async def test_a_repeated_step_outlives_work_that_was_cancelled_under_it():
 
     async with asyncio.timeout(60), running(every(0, step)):
         assert [await steps.get(), await steps.get()] == [None, None]
+
+
+async def logged_after(tasks, caplog):
+    await asyncio.wait(tasks)
+    tasks.clear()
+    await asyncio.sleep(0)
+    gc.collect()
+    return [record.getMessage().partition("\n")[0] for record in caplog.records]
+
+
+async def test_shared_work_may_fail_after_its_last_caller_has_left(caplog):
+    gc.collect()  # what earlier tests have left
+    caplog.clear()
+    tasks, begun = [], asyncio.Event()
+
+    async def fail_on_the_way_out():
+        tasks.append(asyncio.current_task())
+        begun.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            raise Unavailable("a file turns out to be damaged")
+
+    async with running(SingleFlight().run("key", fail_on_the_way_out)):
+        await begun.wait()
+    assert await logged_after(tasks, caplog) == []
+
+
+async def test_work_that_nobody_awaits_says_why_it_failed(caplog):
+    tasks = []
+
+    async def run(items):
+        tasks.append(asyncio.current_task())
+        return items
+
+    gather = mock.AsyncMock(side_effect=Unavailable("no answer"))
+    assert await Groups(run, 1, 60, gather).join("item", 0) == "item"
+    assert "Groups._serve must wait: no answer" in await logged_after(tasks, caplog)

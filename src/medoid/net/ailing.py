@@ -10,6 +10,8 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 
+from medoid.net.loops import in_background
+
 _LATE = 0.15  # seconds; TCP sends a lost packet again after 0.2 at the soonest
 _TIMES = 4  # the usual time, which comes on top
 _PINGS, _LATE_PINGS = 20, 3
@@ -55,7 +57,7 @@ class Ailing:
         if is_spent and self._ailing.isdisjoint([url, *self._kin(url)]):
             return
         self._not_before[url] = math.inf
-        self._examinations[url] = asyncio.create_task(self._examine(url))
+        self._examinations[url] = in_background(self._examine(url))
 
     def close(self) -> None:
         for examination in self._examinations.values():

@@ -5,6 +5,8 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, TypeVar
 
+from medoid.net.loops import in_background
+
 A = TypeVar("A")
 R = TypeVar("R")
 
@@ -31,7 +33,6 @@ class Groups(Generic[A, R]):
         self._waiting: deque[tuple[A, float, asyncio.Future[R]]] = deque()
         self._weight = 0.0
         self._counted: set[asyncio.Task[None]] = set()
-        self._tasks: set[asyncio.Task[None]] = set()  # the event loop holds them only weakly
 
     async def join(self, item: A, weight: float) -> R:
         loop = asyncio.get_running_loop()
@@ -51,9 +52,7 @@ class Groups(Generic[A, R]):
                     answers.append(answer)
                     total += weight
             if items:
-                self._tasks.add(task := asyncio.create_task(self._serve(items, answers)))
-                self._counted.add(task)
-                task.add_done_callback(self._tasks.discard)
+                self._counted.add(in_background(self._serve(items, answers)))
 
     async def _serve(self, items: list[A], answers: list[asyncio.Future[R]]) -> None:
         loop, task = asyncio.get_running_loop(), asyncio.current_task()

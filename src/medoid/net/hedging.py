@@ -7,11 +7,11 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 from medoid.errors import Unavailable
+from medoid.net.loops import for_callers
 
 T = TypeVar("T")
 
 _LOOK_AGAIN = 0.1  # whether another race has given its spare back
-_started: set[asyncio.Future] = set()  # the event loop holds tasks only weakly
 
 
 class Hedges:
@@ -33,10 +33,7 @@ class Hedges:
             if (start := next(unused, None)) is None:
                 last_start = math.inf
                 return False
-            attempt = asyncio.ensure_future(start())
-            attempt.add_done_callback(_forget)
-            _started.add(attempt)
-            running.add(attempt)
+            running.add(for_callers(start()))
             last_start = time.monotonic()
             return True
 
@@ -63,9 +60,3 @@ class Hedges:
             self.free += spares
             for attempt in running:
                 attempt.cancel()
-
-
-def _forget(attempt: asyncio.Future) -> None:
-    _started.discard(attempt)
-    if not attempt.cancelled():
-        attempt.exception()  # or asyncio would log the failure of a loser

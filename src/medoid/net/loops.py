@@ -14,6 +14,40 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 _BETWEEN_BREATHS = 250
 _NAP, _NAP_EVERY = 0.0001, 0.002  # seconds
+_started: set[asyncio.Future] = set()  # the event loop holds tasks only weakly
+
+
+def in_background(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """Start work whose end nobody need await. If it fails, the log says so at once."""
+
+    def report(task: asyncio.Task[T]) -> None:
+        if not task.cancelled() and (error := task.exception()):
+            _log_failure(getattr(work, "__qualname__", "a task"), error)
+
+    (task := for_callers(work)).add_done_callback(report)
+    return task
+
+
+def for_callers(work: Awaitable[T]) -> asyncio.Task[T]:
+    """Start work whose outcome matters only to those who await it. They may all have left when it fails."""
+    _started.add(task := asyncio.ensure_future(work))
+    task.add_done_callback(_forget)
+    return task
+
+
+def _forget(task: asyncio.Future) -> None:
+    _started.discard(task)
+    if not task.cancelled():
+        task.exception()
+
+
+def _log_failure(name: str, error: BaseException) -> None:
+    if isinstance(error, Unavailable):
+        log.warning("%s must wait: %s", name, error)
+    elif isinstance(error, OSError):  # such as no file descriptors
+        log.warning("%s must wait: %r", name, error)
+    else:
+        log.error("%s failed", name, exc_info=error)
 
 
 async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
@@ -26,12 +60,8 @@ async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
     while True:
         try:
             await step()
-        except Unavailable as error:
-            log.warning("%s must wait: %s", step.__qualname__, error)
-        except OSError as error:  # such as no file descriptors
-            log.warning("%s must wait: %r", step.__qualname__, error)
-        except Exception:
-            log.exception("%s failed", step.__qualname__)
+        except Exception as error:
+            _log_failure(step.__qualname__, error)
         except asyncio.CancelledError:
             if (task := asyncio.current_task()) is None or task.cancelling():
                 raise
@@ -76,7 +106,7 @@ def _failure(task: asyncio.Task[object]) -> BaseException | None:
 
 async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:
     """Like `asyncio.gather`, but one failure cancels the rest."""
-    tasks = [asyncio.ensure_future(item) for item in work]
+    tasks = [for_callers(item) for item in work]
     try:
         return await asyncio.gather(*tasks)
     finally:
@@ -123,7 +153,7 @@ class SingleFlight(Generic[T]):
     async def run(self, key: Hashable, work: Callable[[], Awaitable[T]]) -> T:
         flight = self._flights.get(key)
         if flight is None or flight[0].done():
-            flight = self._flights[key] = asyncio.ensure_future(work()), set()
+            flight = self._flights[key] = for_callers(work()), set()
         task, callers = flight
         callers.add(caller := object())
         try:
@@ -153,6 +183,6 @@ class Lingering(Generic[T]):
                 run.get_loop().call_later(self._seconds, self._runs.pop, key)
 
         if key not in self._runs:
-            self._runs[key] = asyncio.ensure_future(work())
+            self._runs[key] = for_callers(work())
             self._runs[key].add_done_callback(ended)
         return self._runs[key]

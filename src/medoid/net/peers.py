@@ -30,6 +30,7 @@ from medoid.errors import Error, Unauthorized, Unavailable, from_status
 from medoid.net.addresses import Address
 from medoid.net.ailing import Ailing
 from medoid.net.hangups import if_open
+from medoid.net.loops import for_callers, in_background
 from medoid.net.overload import Overload
 from medoid.net.security import Security
 from medoid.net.server import PING
@@ -185,7 +186,7 @@ class Peers:
     async def __aenter__(self) -> Self:
         self._session = open_session(self._security, self._keep_seconds)
         self._narrow = open_session(self._security, self._keep_seconds, narrow=True)
-        self._watchdog = asyncio.create_task(self._watch())
+        self._watchdog = in_background(self._watch())
         return self
 
     async def __aexit__(self, *_: Any) -> None:
@@ -397,7 +398,7 @@ class Peers:
     def _start_probe(self, url: str) -> asyncio.Task[bool]:
         peer = self._peers[url]
         if peer.probe is None or peer.probe.done():
-            peer.probe = asyncio.create_task(self._probe(url, peer))
+            peer.probe = in_background(self._probe(url, peer))
         return peer.probe
 
     def _is_probed(self, url: str) -> bool:
@@ -433,8 +434,7 @@ class Peers:
 
     async def _probe(self, url: str, peer: _Peer) -> bool:
         answers, was_down = peer.answers, url in self._down
-        ping = asyncio.create_task(self._exchange(url, PING, Body(None, ())))
-        ping.add_done_callback(lambda task: task.cancelled() or task.exception())
+        ping = for_callers(self._exchange(url, PING, Body(None, ())))
         # Count ticks, not seconds: time in which this process was paused is not the peer's silence.
         is_first = self._is_first_contact(url) and not was_down
         waited, tick, patience = 0.0, _TICK, _FIRST_PATIENCE if is_first else PATIENCE
@@ -462,7 +462,7 @@ class Peers:
         if ping.done() and peer.answers > answers and waited > PATIENCE / 2 and not was_down:
             self._overload.note_late_answer(url)
         if not ping.done() and (peer.late_ping is None or peer.late_ping.done()):
-            peer.late_ping = asyncio.create_task(self._await_late(url, ping, waited))
+            peer.late_ping = in_background(self._await_late(url, ping, waited))
         else:
             ping.cancel()
         peer.quiet_since = time.monotonic()

@@ -13,6 +13,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from medoid.errors import Unavailable
+from medoid.net.loops import in_background
 from medoid.net.peers import CALLER
 from medoid.net.security import Security
 from medoid.net.server import PING, check_secret, serve
@@ -78,7 +79,7 @@ class Fence:
         self._known = highest(self._known, told)
         if self._known and self._stored != dict.fromkeys(self._cluster, self._known):
             if self._saving is None or self._saving.done():
-                self._saving = asyncio.create_task(self._save())
+                self._saving = in_background(self._save())
             await asyncio.shield(self._saving)
         return self._known
 

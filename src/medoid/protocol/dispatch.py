@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from medoid.errors import Error, Unavailable
 from medoid.net.lines import BEAT, Line
+from medoid.net.loops import in_background
 from medoid.net.peers import PING_AFTER, Peers
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.tasks import LINE, LONG, Cancel, Copied, Failed, Move, News, Order, Release, Run, Start
@@ -96,7 +97,7 @@ class _Link:
         self._deadline: asyncio.Timeout | None = None
         self._places: dict[bytes, int] = {}
         """The last used last."""
-        self.task = asyncio.create_task(self._run())
+        self.task = in_background(self._run())
 
     def shortened(self, long: bytes) -> tuple[int, bytes | None]:
         if (place := self._places.pop(long, None)) is not None:

@@ -28,7 +28,7 @@ from medoid.jobs.kinds import kind_named
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
 from medoid.jobs.tasks import Job, Output, Task
 from medoid.net.lines import BEAT
-from medoid.net.loops import all_of, every, running
+from medoid.net.loops import all_of, every, for_callers, in_background, running
 from medoid.protocol.dispatch import Slip
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.grid import WIDE
@@ -295,7 +295,7 @@ class Execution:
         del self._slips[attempt]
         if isinstance(news, Done):
             return self._end(attempt, news)
-        self._checks.add(check := asyncio.create_task(self._look_into(attempt, news)))
+        self._checks.add(check := in_background(self._look_into(attempt, news)))
         check.add_done_callback(self._checks.discard)
 
     def _end(self, attempt: Attempt, outcome: Done | Lost | Error) -> None:
@@ -315,9 +315,7 @@ class Execution:
                 await self._peers.probe(attempt.node.url)
             return
         urls, give_up = {url for *_, url in news.outputs}, time.monotonic() + _SECOND_OPINION
-        probes = {
-            asyncio.ensure_future(self._peers.probe(url)): url for url in filter(self._peers.answers, urls)
-        }
+        probes = {for_callers(self._peers.probe(url)): url for url in filter(self._peers.answers, urls)}
         while time.monotonic() < give_up and (
             unsure := [
                 probe for probe, url in probes.items() if not probe.done() and self._peers.answers(url)

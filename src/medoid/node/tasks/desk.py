@@ -1,6 +1,5 @@
 """The receiving end of a line: runs this node's tasks, and passes the others on to its neighbours."""
 
-import asyncio
 import logging
 import time
 from collections.abc import Callable
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 
 from medoid.errors import Error, Unavailable
 from medoid.net.lines import Line, Socket
+from medoid.net.loops import in_background
 from medoid.node.tasks.runner import Runner
 from medoid.protocol.dispatch import Dispatcher, Slip
 from medoid.protocol.files import PartitionRef
@@ -84,7 +84,7 @@ class Desk:
 
     def _start(self, order: Order, start: Start, tell: Callable[[News], None], beat: float) -> _Open:
         if is_same_node(start.node, self._url):
-            task = asyncio.create_task(self._run(order, start, tell))
+            task = in_background(self._run(order, start, tell))
 
             def cancel(is_needless: bool) -> None:
                 task.cancel()

@@ -8,6 +8,7 @@ from collections.abc import Hashable, Mapping
 
 import pyarrow as pa
 
+from medoid.net.loops import for_callers
 from medoid.net.peers import Peers
 from medoid.node.tasks.exchange import Exchange
 from medoid.protocol.outputs import Slice, Slices
@@ -57,7 +58,7 @@ class Inbox:
         # If every merger went through the crews in one order, they would all wait on the same few.
         for crew, wanted in random.sample(calls, len(calls)):
             asked = self._url if crew == self._crew else self._gateway(wanted)
-            pull = asyncio.create_task(self._pull(asked, Slices(job, wanted)))
+            pull = for_callers(self._pull(asked, Slices(job, wanted)))
             self._pulls |= dict.fromkeys(wanted, (asked, pull))
 
         asked_by = {pull: asked for asked, pull in map(self._pulls.__getitem__, lacking)}

@@ -23,7 +23,7 @@ from medoid.jobs.plan import ALGORITHM_VERSION, run_task
 from medoid.jobs.slicing import Members
 from medoid.jobs.tasks import Inputs, Once, Outgrown, Pull, Task, by_name
 from medoid.kernels.stopping import STOP
-from medoid.net.loops import SingleFlight, all_of, every
+from medoid.net.loops import SingleFlight, all_of, every, for_callers
 from medoid.net.peers import Peers
 from medoid.net.server import serve
 from medoid.node.box.board import Board, Need, Turn
@@ -249,7 +249,7 @@ class Runner:
             )
             # From here on the task keeps its memory until its thread ends, even if its caller leaves.
             is_quick = partial(self._is_quick, order, task, turn, account)
-            work = asyncio.create_task(
+            work = for_callers(
                 self._compute(key, order, start, inputs, is_quick, account, turn, stack.pop_all())
             )
             self._computing[key] = work
@@ -385,7 +385,6 @@ async def _unless_abandoned(work: asyncio.Task[int], turn: Turn) -> int:
         return await asyncio.shield(work)
     except asyncio.CancelledError:
         turn.give_up_cores()
-        work.add_done_callback(lambda _: work.cancelled() or work.exception())
         raise
 
 
@@ -403,7 +402,7 @@ async def _in_thread(
     pool, quick, peak = ThreadPoolExecutor(1, initializer=STOP.set, initargs=(stop,)), is_quick(), 0
     try:
         renice(thread := await asyncio.wrap_future(pool.submit(threading.get_native_id)), quick)
-        result = asyncio.wrap_future(pool.submit(work))
+        result = for_callers(asyncio.wrap_future(pool.submit(work)))
         while not result.done():
             await asyncio.wait([result], timeout=0.1)
             with contextlib.suppress(OSError):  # it takes a descriptor, and only the trace needs it

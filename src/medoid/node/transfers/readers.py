@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
 from medoid.errors import BadRequest, Error, Forbidden
+from medoid.net.loops import in_background
 from medoid.node.box.board import Board, Turn
 from medoid.node.transfers.reading_process import Ended, ReadingProcess, Work
 from medoid.node.transfers.worker import Worker, holding_core
@@ -27,7 +28,7 @@ class _Watched:
         """For what it is kept while it has no call, and until when."""
         self._turns: list[Turn | None] = []
         self._was_too_large = False
-        self._watch = asyncio.create_task(self._keep_within_turns())
+        self._watch = in_background(self._keep_within_turns())
 
     async def call(self, turn: Turn | None, work: Work, answer: Any = None) -> Any:
         self._turns.append(turn)
