@@ -8,10 +8,11 @@ import numpy as np
 import medoid
 from medoid.coordinator.jobs.requests import REFUSED
 from tests.faults import model
-from tests.faults.user import as_options
+from tests.faults.user import as_options, used_by
 
 TOLERANCE = 1e-9
 _COSINE = {"objective": "cosine"}
+_OF_PICKING = "k", "seed", "routing", "merge_capacity", "min_gain", "columns", "avoid", "avoid_threshold"
 
 
 def check_result(shape, rows, op):
@@ -86,7 +87,7 @@ def _refusal_due(rows, request, candidates):
     )
 
 
-def check_refusal(rows, op):
+def check_refusal(shape, rows, op):
     """Yields a complaint unless it is the one that is due. `rows` are None if no job was started."""
     request, reason = op["request"], op["reason"]
     if _lacks_candidates(request):
@@ -96,23 +97,46 @@ def check_refusal(rows, op):
     else:
         candidates = _candidates(rows, request)
         due = _refusal_due(rows, request, candidates)
-        due = due or ("the picks score 0" if _may_score_nothing(rows, request, candidates) else None)
+        if not due and _may_score_nothing(rows, request, _numbers_of_auto(shape, rows, op), candidates):
+            due = "the picks score 0"
     # The reason is in a file, which may be out of reach.
     if due is None or (due not in reason and reason != REFUSED.error):
         yield f"{request} is refused with {reason!r}, and {due or 'no refusal'!r} is due"
 
 
-def _may_score_nothing(rows, request, candidates):
+def _numbers_of_auto(shape, rows, op):
+    """A refusal does not tell them. The score of any k rows has the same."""
+    if "auto" not in (request := op["request"]).values():
+        return {}
+    scoring = {name: request[name] for name in request if name not in _OF_PICKING}
+    ids = rows.numbers[~np.isin(rows.numbers, request.get("given", []))][: request["k"]]
+    return used_by(in_process(shape, rows, op["partitions"])(scoring | {"ids": ids}))
+
+
+def _with_numbers(request, used, rows, marks):
+    """With the numbers that were `used` in place of `auto`: a column of them, for the marked rows."""
+    if "auto" not in request.values():
+        return request
+    name = "gamma" if request["objective"] == "rbf" else "threshold"
+    own, group = dict(used.get("group_parameters", ())), _groups(rows, request)[marks]
+    by_source = request.get("balance", request.get("stratify")) == "source"
+    labels = model.SOURCES[group] if by_source else group.astype(str)
+    return request | {name: np.array([own.get(label, used[name]) for label in labels])[:, None]}
+
+
+def _may_score_nothing(rows, request, used, candidates):
     """Whether no given point scores, nor any candidate of groups that can take all of k within their dues."""
-    if "auto" in request.values():  # which covers about half of the points
-        return False
     eligible, group = _passing(rows, request, "represent"), _groups(rows, request)
     weighty = eligible & (_weights(rows, request) > 0)
 
     def scores(sites, number):
-        points, sites = (rows.vectors[marks & (group == number)] for marks in (weighty, sites))
-        return _scores(_nearness(points, sites, request), request).any()
+        points, sites = (marks & (group == number) for marks in (weighty, sites))
+        nearness = _nearness(rows.vectors[points], rows.vectors[sites], request)
+        return _scores(nearness, _with_numbers(request, used, rows, points)).any()
 
+    # `auto` must put some point within reach of a candidate, though that may be one to avoid.
+    if used and not any(scores(_passing(rows, request, "candidates"), each) for each in np.unique(group)):
+        return False
     due, given = (
         _dues(rows, request, eligible, candidates)[0],
         np.isin(rows.numbers, request.get("given", [])),
@@ -183,7 +207,7 @@ def _check_picks(rows, op, eligible, picks):
 
 
 def _check_figures(rows, op, eligible, given, picks):
-    request = {name: op["used"][name] if value == "auto" else value for name, value in op["request"].items()}
+    request = _with_numbers(op["request"], op.get("used"), rows, eligible)
     chosen = np.concatenate([given, picks])
     if not len(op["gains"]) == len(op["represents"]) == len(picks):
         yield "3", "its lists differ in length"
@@ -201,11 +225,6 @@ def _check_figures(rows, op, eligible, given, picks):
     related = group[eligible, None] == group[chosen[first]]
     nearness[~related] = -np.inf
     weights = _weights(rows, request)[eligible]
-    if "auto" in op["request"].values() and (own := dict(op["used"].get("group_parameters", ()))):
-        name = "gamma" if request["objective"] == "rbf" else "threshold"
-        by_source = request.get("balance", request.get("stratify")) == "source"
-        labels = model.SOURCES[group] if by_source else group.astype(str)
-        request[name] = np.array([own.get(label, request[name]) for label in labels[eligible]])[:, None]
     running = weights @ _scores(np.maximum.accumulate(nearness, axis=1), request)
     gains = np.zeros(len(chosen))
     gains[first] = np.diff(running, prepend=0.0)

@@ -12,6 +12,7 @@ import json
 import math
 import multiprocessing
 import os
+import re
 import sys
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
@@ -42,6 +43,7 @@ _OPTIONS = (
     *("merge_capacity", "candidates_ids", "represent_ids", "avoid", "prefer", *model.ON_A_CLUSTER),
 )
 _VERDICTS = "dedup", "match", "downsample"
+_LONG_LIST = re.compile(r"\[[\d, ]{200,}\]")  # the history has it
 
 
 @dataclass(frozen=True)
@@ -71,10 +73,10 @@ class Report:
         self.violations.append(Violation(promise, op["op"], f"{where} at {op['start']:.3f}: {complaint}"))
 
     def __str__(self):
-        lines = [f"{name}: {value}" for name, value in self.figures.items()]
-        lines += map(str, self.violations[:30])
         counts = dict(Counter(violation.promise for violation in self.violations))
-        return "\n".join([*lines, f"VIOLATIONS {counts}" if counts else "no violation"])
+        lines = [f"VIOLATIONS {counts}" if counts else "no violation"]
+        lines += (_LONG_LIST.sub("[...]", str(violation)) for violation in self.violations[:30])
+        return "\n".join([*lines, *(f"{name}: {value}" for name, value in self.figures.items())])
 
 
 def check(ops, *, single_faults=False, workers=1, earlier=None):
@@ -229,7 +231,7 @@ def _check_collection(shape, ops, report):
         if op["kind"] in ("snapshot", "select", "score", "refusal", "reading", "extract", *_VERDICTS)
     ):
         if "snapshot" not in op:  # it was refused as it was submitted
-            for complaint in check_refusal(None, op):
+            for complaint in check_refusal(shape, None, op):
                 report.add("refusal", op, complaint)
             continue
         name = op["snapshot"]
@@ -331,7 +333,7 @@ def _check_snapshot(work, earlier):
         for complaint in check_corpus.check_verdicts(shape, rows, _against(shape, op), op):
             report.add(op["kind"], op, complaint)
     for op in (op for op in results if op["kind"] == "refusal"):
-        for complaint in check_refusal(rows, op):
+        for complaint in check_refusal(shape, rows, op):
             report.add("refusal", op, complaint)
         if ending_of(in_process(shape, rows, op["partitions"]), op["request"]) is None:
             report.add("2", op, f"in process, {op['request']} is answered")

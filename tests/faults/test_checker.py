@@ -1,6 +1,7 @@
 """The checker passes a correct cluster, catches planted bugs, and never passes by skipping."""
 
 import contextlib
+import dataclasses
 import random
 
 import msgspec
@@ -13,9 +14,11 @@ from tests.faults.checker import check
 from tests.faults.draws import draw_request
 from tests.faults.eraser import holds_any
 from tests.faults.history import Recorder, read_history
+from tests.faults.rehearsal import rehearse
 from tests.faults.routes import ROUTES, routes_of
 from tests.faults.shrunk import shrunk
 from tests.faults.toy import Toy
+from tests.faults.user import ending_of
 from tests.faults.wide import lowered
 from tests.faults.workload import Workload
 
@@ -181,9 +184,31 @@ def test_just_the_refusal_that_is_due_passes(refused, answered):
     rows, answered = shape.make(range(shape.rows), 1), refused | answered
     with pytest.raises(medoid.BadRequest) as refusal:
         in_process(shape, rows, 3)(refused)
-    assert not list(check_refusal(rows, {"request": refused, "reason": str(refusal.value)}))
-    assert list(check_refusal(rows, {"request": refused, "reason": "k is too large"}))
-    assert list(check_refusal(rows, {"request": answered, "reason": str(refusal.value)}))
+    assert not list(check_refusal(shape, rows, {"request": refused, "reason": str(refusal.value)}))
+    assert list(check_refusal(shape, rows, {"request": refused, "reason": "k is too large"}))
+    assert list(check_refusal(shape, rows, {"request": answered, "reason": str(refusal.value)}))
+
+
+def test_under_auto_a_refusal_is_due_just_if_no_candidate_reaches_its_number(monkeypatch):
+    shape, refusals = model.shapes("any", 0.25)[3], []
+    request = {"objective": "coverage", "threshold": "auto", "k": 30, "represent": "day < 15"}
+    request |= {"candidates": "true", "avoid": "day < 15", "avoid_threshold": 0.8}
+    op = {"request": request, "reason": "the picks score 0", "partitions": 3}
+    for version in range(1, 25):
+        rows = shape.make(range(shape.rows), version)
+        is_refused = bool(ending_of(in_process(shape, rows, 3), request))
+        assert is_refused == (not list(check_refusal(shape, rows, op)))
+        refusals += [rows] * is_refused
+    assert 0 < len(refusals) < 24
+    # A number that no candidate could have reached, even one to avoid, excuses nothing.
+    monkeypatch.setattr("medoid.jobs.parameter.number_for", lambda *_: 1e30)
+    rows = dataclasses.replace(rows, vectors=rows.vectors + rows.numbers[:, None].astype("f4"))
+    faint = {"objective": "rbf", "gamma": "auto", "k": 30, "represent": "day < 15", "candidates": "@rest"}
+    assert list(check_refusal(shape, rows, op | {"request": faint}))
+
+
+def test_a_rehearsal_finds_nothing_amiss():
+    assert rehearse(101, 0, 12)[0] == []
 
 
 def test_a_wrong_refusal_in_a_history_is_caught(good):

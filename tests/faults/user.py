@@ -271,16 +271,25 @@ class User:
 
 def _record_result(reply, job, progress=None):
     reply["job"] = job.id
-    result = outcome(job, progress)
-    reply |= {name: getattr(result, name) for name in _RESULT_FIELDS}
+    reply |= fields_of(outcome(job, progress))
+
+
+def fields_of(result):
+    """What a history records of it."""
+    reply = {name: getattr(result, name) for name in _RESULT_FIELDS}
     reply["columns"] = {name: np.asarray(values).tolist() for name, values in result.columns.items()}
     reply["near_copies"] = getattr(result, "near_copies", None)  # earlier releases have none
     reply["cut_short"] = getattr(result, "cut_short", None)
-    reply["used"] = {"gamma": result.request.gamma, "threshold": result.request.threshold}
-    reply["used"]["group_parameters"] = getattr(result.request, "group_parameters", ()) or ()
+    reply["used"] = used_by(result)
     reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
     reply["routes"] = routes_of(result.trace)
     reply["reads"] = reads_of(result)
+    return reply
+
+
+def used_by(result):
+    own = getattr(result.request, "group_parameters", ()) or ()
+    return {"gamma": result.request.gamma, "threshold": result.request.threshold, "group_parameters": own}
 
 
 def reads_of(result):
