@@ -2,19 +2,20 @@
 
 from collections.abc import Mapping
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
-from medoid.api.collections import BeginImport
+from medoid.api.collections import BeginImport, CollectionInfo
 from medoid.client.collection import Collection
 from medoid.client.importer import Import, Imported, Progress
+from medoid.client.options import FileOptions, open_files
 from medoid.client.transport import Transport
 from medoid.errors import BadRequest
-from medoid.readers.entries import EntryFiles
-from medoid.readers.files import shown
-from medoid.readers.source import ReadOptions
+from medoid.readers.files import reading, shown
+from medoid.readers.id_files import refuse_rivals
+from medoid.readers.source import Source
 from medoid.rows.schema import Schema
 
-_OPTIONS = ("id_column", "attributes", "on_bad_row")
+_OPTIONS = ("id_column", "attributes", "on_bad_row", "as_given", "expected_rows")
 
 
 def import_entries(
@@ -34,22 +35,26 @@ def import_entries(
         option for option, value in options.items() if value is not None and option not in _OPTIONS
     ):
         raise BadRequest(f"--{option.replace('_', '-')} does not apply to an annotation")
-    if (on_bad_row := options.get("on_bad_row", "refuse")) not in ("refuse", "skip"):
-        raise BadRequest(f"on_bad_row is 'refuse' or 'skip', not {on_bad_row!r}")
-    wanted = options.get("attributes")
-    reading = ReadOptions(
-        id_column=options.get("id_column"),
-        attributes=[wanted] if isinstance(wanted, str) else wanted,
-        skip_bad_rows=on_bad_row == "skip",
-    )
-    files = EntryFiles(
-        paths, reading, annotation.schema if annotation else Schema(dim=0, id_type=parent.schema.id_type)
-    )
-    source = f"{len(files.files):,} files of entries from {shown(files.files[0].path)}"
-    annotation = annotation or parent.annotate(name, files.schema.attributes)
-    begin = BeginImport(fingerprint=files.fingerprint, source=source)
-    running = Import(transport, annotation, begin, [files.id_column], files.files[0])
-    feeds = [partial(files.batches, shard) for shard in files.shards]
-    done = running.run(feeds, sum(shard.rows for shard in files.shards), progress)
-    done.ignored_columns = files.ignored_columns
+    given = cast(FileOptions, {option: options.get(option) for option in _OPTIONS})
+    into = annotation.schema if annotation else Schema(dim=0, id_type=parent.schema.id_type)
+    source = open_files(paths, given, into)
+    if given["id_column"] is None:
+        _refuse_other_ids(source, parent.info)
+    first = source.files[0].vectors.file
+    described = f"{len(source.files):,} files of entries from {shown(first.path)}"
+    annotation = annotation or parent.annotate(name, source.schema.attributes)
+    begin = BeginImport(fingerprint=source.fingerprint, source=described)
+    running = Import(transport, annotation, begin, source.id_columns, first)
+    feeds = [partial(source.batches, index) for index in range(len(source.files))]
+    done = running.run(feeds, source.expected_rows, progress)
+    done.ignored_columns = source.ignored_columns
     return done
+
+
+def _refuse_other_ids(source: Source, parent: CollectionInfo) -> None:
+    """As for a list of IDs, but a column is not doubted just because the rows lack it."""
+    name, imported, schema = source.id_column or "", parent.id_columns or [], parent.schema
+    for reader in (shard.vectors for shard in source.files if shard.rows and imported != [name]):
+        with reading(reader.file.name):
+            advice = "name the column with the rows' IDs, with --id-column"
+            refuse_rivals(reader, name, schema.id_type, schema.attributes, imported, advice)

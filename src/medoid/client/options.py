@@ -167,7 +167,7 @@ def list_option(name: str, options: Mapping[str, Any], schema: Schema, read_file
         for ids in list(lists) if name == "exclude" else ():  # a stray space must not hide among sound IDs
             if 0 < len(padded := ids.filter(are_padded(ids))) < len(ids):
                 lists.append(padded)
-        return lists
+        return lists or [cast_ids([], schema.id_type)]
 
     lists = list(options[name]) if isinstance(options[name], Iterator) else options[name]
     if not isinstance(lists, list | tuple) or not any(map(_is_list, set(map(type, lists)))):

@@ -10,7 +10,8 @@ from medoid.rows.schema import Schema
 def summary(shards: Sequence[Shard], schema: Schema, id_column: str | None, prefix: str | None) -> str:
     first = next((shard for shard in shards if shard.rows), shards[0])
     files = first.name if len(shards) == 1 else f"{len(shards):,} files such as {first.name}"
-    facts = [f"reading {sum(shard.rows for shard in shards):,} rows of {schema.dim:,} values from {files}"]
+    what = f"rows of {schema.dim:,} values" if schema.dim else "entries"
+    facts = [f"reading {sum(shard.rows for shard in shards):,} {what} from {files}"]
     if first.vectors.vector is not None:
         facts.append(f"vectors: {first.vectors.vector!r}")
     if id_column is not None:

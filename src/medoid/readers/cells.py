@@ -19,12 +19,12 @@ _ROUNDED = r"^-?([1-9]([.,][0-9]+[eE]\+?|[eE]\+)[0-9]+|[1-9][0-9]{15,}\.0+)$"
 _SAVETXT = r"-?[0-9]\.[0-9]{18}e[+-][0-9]+"
 
 # Missing values, in a column that otherwise holds no text. Among text, NA may be Namibia.
-_MISSING = pa.array(["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>", "nat", "\\n"])
+_MISSING = pa.array(["", "na", "n/a", "#n/a", "nan", "-nan", "null", "none", "<na>", "nat", "\\n"])
 # A code such as 007, or one with more digits than a float keeps, is text.
 _PATTERNS: dict[AttributeType, str] = {
     "int64": r"[+-]?(0|[1-9][0-9]*)",
     "float64": r"[+-]?((0|[1-9][0-9]{0,14})|((0|[1-9][0-9]*)\.[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?"
-    r"|[0-9]e[+-][0-9]+|inf|infinity)",
+    r"|(0|[1-9][0-9]{0,14})e([+-][0-9]+|[0-9]{1,2})|inf|infinity)",
     "bool": "true|false",
     "date": ISO_DATE,
     "timestamp": ISO_TIME.lower(),
@@ -93,6 +93,10 @@ def why_text(name: str, cells: pa.Array, decimal_comma: bool = False) -> dict[st
     """A note, if most cells of this column of text look like numbers or dates."""
     values = _values(cells, decimal_comma)
     others = cells.filter(pc.invert(pc.match_substring_regex(values, f"^{NUMBER}$")))
+    if not len(others):  # digits alone are a code, but this is a number in a spelling that is not read
+        others = cells.filter(
+            pc.invert(pc.match_substring_regex(values, f"^([+-]?[0-9]+|{_PATTERNS['float64']})$"))
+        )
     if len(others) and re.fullmatch(f"{_THOUSANDS}|{_LOCAL_DATE}", odd := others[0].as_py().strip()):
         return {name: f"column {name!r} is text, since {odd[:40]!r} is no plain number or ISO date"}
     if 0 < 2 * len(others) < len(values) - values.null_count:

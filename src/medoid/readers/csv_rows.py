@@ -11,6 +11,7 @@ from medoid.errors import BadRequest
 from medoid.readers import cells, csv_header
 from medoid.readers.cells import SPELLINGS
 from medoid.readers.csv_blocks import BadQuotes, Ragged, parsed, quoting
+from medoid.readers.csv_quotes import RunawayQuotes
 from medoid.readers.files import File
 from medoid.readers.reader import Columns, Reader, widest
 from medoid.readers.spreadsheet import unescape_text
@@ -31,7 +32,8 @@ _ADVICE = (
 class CsvReader(Reader):
     is_text = True
 
-    def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
+    def __init__(self, file: File, vector_column: str | None, has_vectors: bool, is_metadata: bool) -> None:
+        self._is_metadata = is_metadata
         try:
             self._open(file, vector_column, has_vectors, has_quotes=True)
         except BadQuotes as error:
@@ -83,6 +85,8 @@ class CsvReader(Reader):
             if self._vectors and not alone:
                 table |= self._vectors.read(block)
                 table[FAULT] = pc.if_else(_are_empty(block), _EMPTY, pc.coalesce(block[FAULT], table[FAULT]))
+            elif not (alone or self._is_metadata):
+                table[FAULT] = block[FAULT]
             yield pa.table(table)
 
     def _convert(self, name: str, column: pa.Array, kind: AttributeType) -> pa.Array:
@@ -109,6 +113,7 @@ class CsvReader(Reader):
 
     def _infer_schema(self) -> None:
         last, quotes = {}, set[tuple[int, bool]]()
+        runaways = RunawayQuotes(self._first.delimiter, self._first.padded)
         self._all_rows, self._up_to_the_last = 0 if self._first.cells else self._first.gaps, 0
         for whole, text in self._blocks():
             are_empty = _are_empty(whole)
@@ -116,12 +121,14 @@ class CsvReader(Reader):
             if not len(block):
                 continue
             self._up_to_the_last = self._all_rows - int(are_empty[::-1].argmin())
-            if not self._has_vectors and block[FAULT].null_count < len(block):
+            if self._is_metadata and block[FAULT].null_count < len(block):
                 row = pc.index(block[FAULT].is_valid(), True).as_py()
                 raise BadRequest(f"row {self.rows + row}: {block[FAULT][row].as_py()}")
             self.rows += len(block)
             if self._vectors and self.dim is None:
                 self.dim = usual_length(self._vectors.lists(block))
+            if not (self._has_vectors or self._is_metadata or self._is_result):
+                runaways.weigh(block.columns[:-1])
             known = len(self.kinds)
             for name in self.names:
                 self._refuse_swallowed_rows(block[name])
@@ -129,7 +136,9 @@ class CsvReader(Reader):
             if len(self.kinds) > known:  # the first values of some column
                 quotes |= quoting(text, self._first)
             last = {name: block[name][-1].as_py() or "" for name in self.names}
-        for name, cell in last.items() if self.dim and self.rows > 1 else ():
+        runaways.refuse()
+        may_add_up = self.rows > 1 and len(self._columns) > 1 and not self._is_metadata
+        for name, cell in last.items() if may_add_up else ():
             if _TOTAL.fullmatch(cell):
                 self.not_ids[name] = f"the last row, {cell!r}, is likely no point; delete it, or move it up"
         self._heed_quotes(quotes)
@@ -151,10 +160,14 @@ class CsvReader(Reader):
             elif is_code:
                 self.notes[name] = f"column {name!r} is read as numbers, since every cell has quotes"
 
-    def _refuse_swallowed_rows(self, column: pa.Array) -> None:
+    def _refuse_swallowed_rows(self, column: pa.Array, is_ragged: bool = False) -> None:
         """A writer that quotes nothing lets a caption's quote run on to the next one, over whole rows."""
         spanning, is_tsv = column.filter(pc.match_substring(column, "\n")), self._first.delimiter == "\t"
-        if len(spanning) and (self.dim or is_tsv) and not self._is_result:
+        if (
+            len(spanning)
+            and (self.dim or is_tsv or (is_ragged and not self._has_vectors))
+            and not self._is_result
+        ):
             delimiters = pc.count_substring(spanning, self._first.delimiter)
             enough = pc.multiply(pc.count_substring(spanning, "\n"), len(self._columns) - 1)
             vector = rf"(?:{NUMBER}[\s,;|]+){{{min(self.dim, 16) - 1}}}{NUMBER}" if self.dim else ""
@@ -185,7 +198,7 @@ class CsvReader(Reader):
             faults: dict[int, str] = {}
             for row in ragged:
                 if row.text.strip(self._first.delimiter + " \t\x1a"):
-                    self._refuse_swallowed_rows(pa.array([row.text]))
+                    self._refuse_swallowed_rows(pa.array([row.text]), is_ragged=True)
                     faults[row.place] = self._fault(row)
             is_ragged = np.isin(np.arange(count), [row.place for row in ragged])
             if ragged:
@@ -194,7 +207,8 @@ class CsvReader(Reader):
                 block = pa.record_batch([pc.ascii_trim(column, " ") for column in block], schema=block.schema)
             block = block.rename_columns(self._columns).append_column(FAULT, texts_at(faults, count))
             block = _without(block, is_ragged & ~np.isin(np.arange(count), list(faults)))
-            if self._vectors and self._skip == self._first.lines:  # files that were joined repeat the header
+            # Files that were joined repeat the header. In a lone column of words, it may be one of them.
+            if (self._vectors or len(header) > 1) and self._skip == self._first.lines:
                 block = _without(block, _are_all(block, header))
             if len(block):
                 yield block, text

@@ -9,7 +9,7 @@ import json
 import posixpath
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from concurrent.futures import Executor
 from functools import cache
 from itertools import product
@@ -27,7 +27,6 @@ from medoid.readers.reader import Reader, in_batches
 from medoid.readers.shard import Shard
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.schema import VECTOR
-from medoid.rows.vector_columns import VECTOR_WORD
 
 _TELLING = 8  # rows
 _TEXTS = 256  # rows
@@ -36,9 +35,8 @@ _NAME_THEM = "name the files to read, for instance with a pattern such as '*.par
 # These keep the files of deleted and rewritten rows, and only their log says which files count.
 _TABLE_LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
 _TABLE_ENDINGS = {ending for ending, kind in FORMATS.items() if kind != "arrays"} - {".json"}
-_UNREAD = {".h5", ".hdf5", ".hdf", ".orc", ".avro", ".lance", ".tfrecord", ".tfrecords", ".mat"}
-_NOT_ROWS = re.compile(r"(?i)model|weights|checkpoint|ckpt|encoder|optimizer|labels")
 _COUNTED = re.compile(r"(?i)(.*?)([0-9]+)([-_. ]?of[-_. ]?([0-9]+))[^/]*?((?:\.[a-z][a-z0-9]*)*)")
+_COUNTED_FOLDER = re.compile(r"(?i).*[0-9][-_. ]?of[-_. ]?[0-9][^/]*")
 _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
 # No content tells a shard from a split, or from the same points at another epoch. Only the name does.
 _VARIANT = re.compile(
@@ -61,31 +59,7 @@ def has_format(file: File) -> bool:
 
 def pattern_of(file: File) -> tuple[str, ...]:
     """The same for the shards of one set, whatever their endings."""
-    return re.sub(r"=[^/]*|[0-9a-f-]{8,}|[0-9]+", "#", _base(file)), *_variants(file.place)
-
-
-def lost_shards(left_out: Sequence[File], read: Sequence[Reader]) -> Iterator[File]:
-    """Those that may hold rows: by format, by a name like the shards', or by text like their vectors."""
-    bases, patterns = {_base(each.file) for each in read}, {pattern_of(each.file) for each in read}
-    endings = {each.file.suffix for each in read}
-    companions = {file.suffix for file in left_out if _base(file) in bases} - endings  # pictures, or copies
-    first = max(read, key=lambda reader: reader.dim or 0)
-    lines = rf"(?:^.{{0,80}}?(?:[0-9]+\.[0-9eE+-]++[ \t,;\]]*+-?){{{min(first.dim or 1, 16)}}}.*\n){{2}}"
-    keyed = rf'"{re.escape(first.vector or "vector")}"\s*:\s*\[\s*-?[0-9]+\.'
-    for file in (file for file in left_out if file.size):
-        is_other = _NOT_ROWS.search(file.stem) and not VECTOR_WORD.search(file.stem)
-        is_other = is_other or _base(file) in bases or file.size < 4 * (first.dim or 0)
-        if file.suffix in _UNREAD and not is_other:
-            yield file
-        elif file.suffix in companions:
-            continue
-        elif pattern_of(file) in patterns or posixpath.splitext(file.stem)[1] in endings - {""}:
-            yield file
-        elif file.suffix in ("", ".txt", ".json") or (file.suffix in endings and first.is_text):
-            with reading(file.name), file.stream() as source:
-                text = source.read(1 << 18)
-            if re.search((keyed if format_of(file) == "JSON" else lines).encode(), text, re.M):
-                yield file
+    return re.sub(r"=[^/]*|[0-9a-f-]{8,}|[0-9]+", "#", base_of(file)), *_variants(file.place)
 
 
 def refuse_set_apart(found: Found, holds_rows: Callable[[File], object]) -> None:
@@ -98,14 +72,14 @@ def refuse_set_apart(found: Found, holds_rows: Callable[[File], object]) -> None
 
 def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list[Reader]:
     """Tables join whatever their names, as their columns say what they hold. Arrays must be one series."""
-    tables = {_base(file) for file in folder.files if file.suffix in _TABLE_ENDINGS}
+    tables = {base_of(file) for file in folder.files if file.suffix in _TABLE_ENDINGS}
     codes = any(re.search("[0-9]", reader.file.stem) for reader in readers)
     has_splits = any(file.stem == "dataset_dict" for file in folder.files)  # Hugging Face's, a folder each
     sets: dict[object, list[Reader]] = defaultdict(list)
     for reader in readers:
         file, kind = reader.file, format_of(reader.file)
         variants = _variants(file.name.removeprefix(folder.name))
-        series = kind == "arrays" and _base(file) not in tables and _series(file, codes)
+        series = kind == "arrays" and base_of(file) not in tables and _series(file, codes)
         sets[kind, series, has_splits and file.folder, *variants].append(reader)
     choices = [each for each in sets.values() if any(reader.rows for reader in each)]
     if len(choices) < 2:
@@ -114,9 +88,10 @@ def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list
     ways = zip(*((posixpath.basename(f.folder), f.unnumbered, f.stem, f.name) for f in firsts), strict=True)
     names = next(names for names in ways if len(set(names)) == len(names))
     if named not in names:
-        other_way = "" if choices[0][0].vector else ", or name one with --vector-column"
+        first = choices[0][0]
+        other_way = ", or name one with --vector-column" if first.dim and not first.vector else ""
         raise BadRequest(
-            f"{folder.name} holds more than one set of vectors, such as splits, versions or formats: "
+            f"{folder.name} holds more than one set of {_held(first)}, such as splits, versions or formats: "
             f"{listed(names)}. Give the paths of those to read{other_way}"
         )
     return choices[names.index(named)]
@@ -124,19 +99,36 @@ def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list
 
 def check_shards(readers: Sequence[Reader], pool: Executor) -> None:
     """Refuse shards that were saved twice."""
-    copies, counted = defaultdict[object, list[str]](list), defaultdict(list)
-    bare = [each for each in readers if each.rows > 1 and not ID_NAMES & set(map(str.lower, each.names))]
+    copies = defaultdict[object, list[str]](list)
+    bare = [
+        each
+        for each in readers
+        if each.dim and each.rows > 1 and not ID_NAMES & set(map(str.lower, each.names))
+    ]
     for reader, first_rows in zip(bare, pool.map(FirstRows(), bare), strict=True):
         copies[first_rows or reader].append(reader.file.name)  # a copy, a link, or the shards joined
     for file in (reader.file for reader in readers):
         copies[f"{file.folder}/{file.stem}"].append(file.name)
+    for names in (names for names in copies.values() if len(names) > 1):
+        raise _saved_twice(names)
+    refuse_stale_shards([reader.file for reader in readers])
+
+
+def refuse_stale_shards(files: Sequence[File]) -> None:
+    """A set that is saved again, in another number of shards, leaves the earlier ones beside it."""
+    counted = defaultdict(list)
+    for file in files:
         if match := _COUNTED.fullmatch(file.place):
             counted[match[1]].append((int(match[4]), file.name))
-    for start, files in counted.items():
-        if len(dict(files)) > 1 or len(files) > files[0][0]:
-            copies[start] = [*dict(files).values()] if len(dict(files)) > 1 else [name for _, name in files]
-    if names := next((names for names in copies.values() if len(names) > 1), None):
-        raise BadRequest(f"the same rows were saved more than once, as {listed(names, 4)}; {_NAME_THEM}")
+    for shards in counted.values():
+        if len(dict(shards)) > 1:
+            raise _saved_twice([*dict(shards).values()])
+        if len(shards) > max(shards[0][0], 1):
+            raise _saved_twice([name for _, name in shards])
+
+
+def _saved_twice(names: list[str]) -> BadRequest:
+    return BadRequest(f"the same rows were saved more than once, as {listed(names, 4)}; {_NAME_THEM}")
 
 
 def shortfall(paths: Iterable[str]) -> str | None:
@@ -150,11 +142,17 @@ def shortfall(paths: Iterable[str]) -> str | None:
     return None
 
 
+def with_counted_folders(files: Sequence[File]) -> dict[str, File]:
+    """Their paths, and those of folders such as `shard-0-of-3` if there are several, each with a file."""
+    above = {match[0]: file for file in files if (match := _COUNTED_FOLDER.match(file.folder))}
+    return {file.place: file for file in files} | (above if len(above) > 1 else {})
+
+
 def refuse_missing_shards(files: Sequence[File], advice: str) -> None:
     """Shards that lie beside the given ones are not missing. They were not asked for."""
-    paths, patterns = {file.place for file in files}, {}
-    for file in files if shortfall(paths) else ():
-        if match := _COUNTED.fullmatch(file.place):
+    paths, patterns = set(given := with_counted_folders(files)), {}
+    for path, file in given.items() if shortfall(paths) else ():
+        if match := _COUNTED.fullmatch(path):
             patterns[f"{glob.escape(match[1])}*{match[3]}*{match[5]}"] = file
     for pattern, file in patterns.items():
         with reading(file.name):
@@ -176,7 +174,7 @@ def check_versions(shards: Sequence[Shard], id_column: str | None, pool: Executo
         if shard.rows > 1:
             file = shard.vectors.file  # `model_b` and `vit_b32` end like shard codes, and are none
             is_lettered = format_of(file) != "arrays" and re.search("[_-][a-f][0-9]{0,2}$", file.stem)
-            series[_base(file) if is_lettered else _series(file, codes=True)].append(shard)
+            series[base_of(file) if is_lettered else _series(file, codes=True)].append(shard)
         for at, more in product(range(len(words)), (1, 2, 3)):
             plain = by_words.get(words[:at] + words[at + more :])
             is_version = plain and re.fullmatch(r"[^=]*[^\W\d][^=]*", _SHARD_NUMBER.sub("", words[at]))
@@ -226,9 +224,15 @@ class Points(Question, frozen=True):
         return max(values, key=len, default=frozenset())
 
 
+def _held(reader: Reader) -> str:
+    return "vectors" if reader.dim or reader.vector or reader.is_array else "values"
+
+
 def _versions(one: Shard, other: Shard) -> BadRequest:
     names = listed([one.name, other.name])
-    return BadRequest(f"{names} may be more than one set of vectors for the same points; {_NAME_THEM}")
+    return BadRequest(
+        f"{names} may be more than one set of {_held(one.vectors)} for the same points; {_NAME_THEM}"
+    )
 
 
 def refuse_logged_table(files: Sequence[File], advice: str, named: Container[File] = ()) -> None:
@@ -295,9 +299,11 @@ def _variants(path: str) -> list[str]:
 
 def _series(file: File, codes: bool) -> str:
     """The same for files whose paths differ only in shard numbers, or in `codes` such as 0a7f."""
-    return _SHARD_NUMBER.sub("", _SHARD_CODE.sub("", _base(file)) if codes or file.partition else _base(file))
+    return _SHARD_NUMBER.sub(
+        "", _SHARD_CODE.sub("", base_of(file)) if codes or file.partition else base_of(file)
+    )
 
 
-def _base(file: File) -> str:
+def base_of(file: File) -> str:
     """The path without any endings."""
     return re.sub(r"(\.[a-z][a-z0-9]*)+$", "", file.place)

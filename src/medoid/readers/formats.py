@@ -14,6 +14,7 @@ from medoid.readers.questions import Question
 from medoid.readers.reader import Reader
 from medoid.readers.typed_tables import ArrowReader, ParquetReader
 from medoid.rows.attributes import is_text
+from medoid.rows.vector_columns import NoVectors
 
 FORMATS: dict[str, str] = {
     **dict.fromkeys([".parquet", ".pq", ".parq"], "Parquet"),
@@ -22,11 +23,9 @@ FORMATS: dict[str, str] = {
     **dict.fromkeys([".csv", ".tsv"], "CSV"),
     **dict.fromkeys(sorted(arrays.SUFFIXES), "arrays"),
 }
-_READERS: dict[str, Callable[[File, str | None, bool], Reader]] = {
+_TYPED: dict[str, Callable[[File, str | None, bool], Reader]] = {
     "Parquet": ParquetReader,
     "Arrow": ArrowReader,
-    "JSON": JsonReader,
-    "CSV": CsvReader,
 }
 _SIGNATURES = {
     rb"PAR1": "Parquet",
@@ -57,7 +56,11 @@ def foreign_format(file: File) -> str | None:
     return _match(_OTHER_SIGNATURES, file)
 
 
-def open_reader(file: File, vector_column: str | None = None, has_vectors: bool = True) -> Reader:
+def open_reader(
+    file: File, vector_column: str | None = None, has_vectors: bool = True, stands_alone: bool = False
+) -> Reader:
+    """Unless it `stands_alone`, a file without vectors is metadata: its rows go with another's, by place."""
+    is_metadata = not (has_vectors or stands_alone)
     kind = format_of(file)
     try:
         with reading(file.name):
@@ -67,10 +70,16 @@ def open_reader(file: File, vector_column: str | None = None, has_vectors: bool 
                 raise BadRequest("only CSV and JSON are read compressed; unpack it first")
             if kind == "arrays" and has_vectors:
                 return arrays.ArrayReader(file, vector_column)
-            if kind not in _READERS and not has_vectors:
+            if kind in ("arrays", "text") and is_metadata:
                 return ListReader(file, values := read_list(file), kind == "arrays" and is_text(values.type))
-            reader = _READERS.get(kind, CsvReader)(file, vector_column, has_vectors)
-            if reader.names == [BARE]:
+            if kind == "arrays":
+                raise NoVectors("it holds arrays, and no table of IDs and values")
+            if kind in _TYPED:
+                return _TYPED[kind](file, vector_column, has_vectors)
+            reader = (JsonReader if kind == "JSON" else CsvReader)(
+                file, vector_column, has_vectors, is_metadata
+            )
+            if reader.names == [BARE] and not stands_alone:
                 return ListReader(file, reader.texts(BARE), reader.kinds.get(BARE) == "string")
             return reader
     except Forbidden:
@@ -92,10 +101,11 @@ class Open(Question, frozen=True):
 
     vector_column: str | None = None
     has_vectors: bool = True
+    stands_alone: bool = False
 
     def __call__(self, file: File) -> Reader | BadRequest:
         try:
-            return open_reader(file, self.vector_column, self.has_vectors)
+            return open_reader(file, self.vector_column, self.has_vectors, self.stands_alone)
         except Forbidden:  # which says nothing about the file
             raise
         except BadRequest as error:

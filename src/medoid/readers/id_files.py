@@ -2,16 +2,18 @@
 
 import os
 import re
+from collections import defaultdict
 from collections.abc import Container, Iterator, Sequence
 from http import HTTPStatus
 from itertools import groupby
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
+from medoid.readers import folders, left_out
 from medoid.readers.files import File, Found, PathLike, find_files, is_pipe, reading, shown
-from medoid.readers.folders import has_format, refuse_logged_table, refuse_missing_shards, refuse_set_apart
 from medoid.readers.formats import FORMATS, foreign_format, format_of, open_reader
 from medoid.readers.json_shapes import BARE
 from medoid.readers.lists import lines_of, read_list
@@ -19,9 +21,10 @@ from medoid.readers.notes import log
 from medoid.readers.reader import Reader
 from medoid.readers.spreadsheet import unescape_text
 from medoid.rows.attributes import Column, is_text
-from medoid.rows.columns import ID_NAMES, find_id_column, is_frame_index, is_result, listed
+from medoid.rows.columns import ID_NAMES, ID_WORD, PICKS, find_id_column, is_frame_index, is_result, listed
 from medoid.rows.ids import cast_ids, refuse_mask
-from medoid.rows.schema import IdType
+from medoid.rows.schema import ARROW_TYPES, IdType
+from medoid.rows.vector_columns import FAULT
 
 _SETTINGS = {("state", ".json"), ("dataset_info", ".json")}  # of a Hugging Face data set
 _ONE_WORD_A_LINE = re.compile(rb"(?=.*\w)(?:[^\0- #]++[\r\n]++)++[^\0- ]*+")
@@ -33,8 +36,21 @@ _NO_LISTS = {
     rf"HTTP/[0-9.]+ |([0-9]{{3}}\W+)?({_STATUS}|access denied)\W*$": "a server's error, and no list",
     r"""[\[{]\s*(["'{]|$)""": "JSON: a server's error, or a list whose name must end in .json",
     r".*\0": "not UTF-8 text",
+    r'([^\n]*[,;\t])?"\$?id"([,;\t]|\n|$)|(\w*[,;\t])*id([,;\t][\w.]+)+(\n|$)|(\w*[,;\t])+id(\n|$)': (
+        "a table with a header, whose name must end in .csv"
+    ),
 }
-_ID_WORD = re.compile(r"((?<![A-Za-z])(?i:id|key)|(?<=[a-z])(Id|ID|Key))[sS]?$")
+_KEPT = re.compile(r"(.+\.)?kept")  # as a job's verdicts have it, and so does an annotation of them
+
+
+class _List(NamedTuple):
+    """One file's."""
+
+    ids: pa.Array
+    is_whole: bool = False
+    """Its format or its writer shows that it was written to its end."""
+    kept: Sequence[tuple[str, str]] = ()
+    """Each value in a column of verdicts, after that column's name."""
 
 
 def read_ids(
@@ -47,6 +63,7 @@ def read_ids(
     """The IDs in a file, folder or pattern, in order: a table's ID column, a 1-D array, or lines of text.
 
     Each chunk is one list: a file, or a run of files whose names differ only in numbers.
+    An empty one may be what a failed command has left. A list that surely has no ID gives no chunk.
     `id_column` is the column from which the rows took their IDs, which a list may be named after.
     `attributes` are their other columns, which a list that was cut from the same table has too.
     `imported` are the columns from which a collection's imports took theirs, or None if any may have been.
@@ -57,14 +74,16 @@ def read_ids(
     files, others = _lists_at(path)
     if others:
         log.warning(f"left out: {listed(others)}")
-    lists = [
-        pa.concat_arrays([_from_file(file, id_type, id_column, attributes, imported) for file in run])
-        for _, run in groupby(files, lambda file: re.sub(r"=[^/]*|[0-9a-f-]{8,}|[0-9]+", "", file.place))
-    ]
+    read = {file: _from_file(file, id_type, id_column, attributes, imported) for file in files}
+    _refuse_verdicts(shown(path), list(read.values()))
+    lists = []
+    for _, run in groupby(files, lambda file: re.sub(r"=[^/]*|[0-9a-f-]{8,}|[0-9]+", "", file.place)):
+        if parts := [each.ids for each in map(read.__getitem__, run) if len(each.ids) or not each.is_whole]:
+            lists.append(pa.concat_arrays(parts))
     for file in (file for file in files if file.size):  # a device, or a terminal, has no version
         with reading(file.name):
             file.check_unchanged()
-    return pa.chunked_array(lists)
+    return pa.chunked_array(lists, ARROW_TYPES[id_type])
 
 
 def list_files(path: PathLike) -> list[File]:
@@ -76,6 +95,45 @@ def refuse_other_text(lines: Column) -> None:
     top = "\n".join(line[:4096] for line in lines[:64].to_pylist()).strip()
     for what in (what for start, what in _NO_LISTS.items() if re.match(start, top, re.I | re.S)):
         raise BadRequest(f"it is {what}")
+
+
+def refuse_rivals(
+    reader: Reader,
+    name: str,
+    id_type: IdType,
+    attributes: Container[str],
+    imported: Sequence[str] | None,
+    advice: str,
+) -> None:
+    """Refuse a table if `name` may not be the column with the rows' IDs. The rest is as for `read_ids`."""
+    if len(reader.names) < 2 or reader.stamp or is_result(reader.names):
+        return
+    if name in attributes and sum(not is_frame_index(each) for each in reader.names) > 1:
+        raise BadRequest(f"{name!r} is also an attribute of the rows, and may be no ID; {advice}")
+    for other in _rivals(reader, name, id_type, attributes, imported):
+        raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
+
+
+def _refuse_verdicts(path: str, lists: Sequence[_List]) -> None:
+    """Whoever names a job's verdicts means only one kind of row, however they are cut into files."""
+    values = defaultdict(set)
+    for name, value in (pair for each in lists for pair in each.kept):
+        values[name].add(value.lower())
+    for name, seen in values.items():
+        if len(seen) > 1 and seen != {"false", "none"}:
+            raise BadRequest(
+                f"{path}: by its column {name!r}, it lists both the rows that a job kept and those that it "
+                "dropped; filter it first, or save the IDs alone"
+            )
+
+
+def _kept(reader: Reader) -> list[tuple[str, str]]:
+    """Each pick is meant, whatever an earlier job made of it."""
+    if PICKS.issubset(reader.names) or not reader.rows:
+        return []
+    columns = (name for name in reader.kinds if _KEPT.fullmatch(name))
+    values = [(name, str(value)) for name in columns for value in reader.texts(name).unique().to_pylist()]
+    return values + [pair for pair in reader.file.partition.items() if _KEPT.fullmatch(pair[0])]
 
 
 def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
@@ -91,10 +149,10 @@ def _lists_at(path: PathLike) -> tuple[list[File], list[str]]:
     matches = find_files(path)
     files = [file for each in matches for file in (_lists_in(each) if each.is_folder else each.files)]
     if matches[0].is_folder or matches[0].name != shown(path):
-        refuse_logged_table(files, "name each list to read")
-        refuse_missing_shards(files, "name each list to read")
+        folders.refuse_logged_table(files, "name each list to read")
+        folders.refuse_missing_shards(files, "name each list to read")
     for each in matches:
-        refuse_set_apart(each, _may_hold_ids)
+        folders.refuse_set_apart(each, _may_hold_ids)
     others = {file.name for each in matches for file in each.files} - {file.name for file in files}
     return files, [*(name for each in matches for name in each.hidden), *sorted(others)]
 
@@ -103,9 +161,14 @@ def _lists_in(folder: Found) -> list[File]:
     files = list(filter(_may_hold_ids, folder.files))
     if not files:
         raise BadRequest(f"{folder.name} holds no table, .npy or .txt file")
-    for file in {*folder.files} - {*files}:
+    for file in (others := {*folder.files} - {*files}):
         if file.size and not file.is_dead_link and _ONE_WORD_A_LINE.fullmatch(file.head):
             raise BadRequest(f"{file.name} may be a list of IDs; end its name in .txt, or name the lists")
+    for file in left_out.named_like_shards([each for each in folder.files if each in others], files):
+        raise BadRequest(
+            f"{file.name} may be a list of IDs, but its ending is not read; move it, or name the lists"
+        )
+    folders.refuse_stale_shards(files)
     return [file for file in files if (file.stem, file.suffix) not in _SETTINGS] or files
 
 
@@ -113,13 +176,13 @@ def _may_hold_ids(file: File) -> bool:
     if file.is_dead_link:
         return file.suffix in (*FORMATS, ".txt")
     is_numbered = re.fullmatch(r"(?!_(started|committed)_).+[0-9]", file.stem) and not file.suffix
-    return bool(has_format(file) or file.suffix == ".txt" or foreign_format(file) or is_numbered)
+    return bool(folders.has_format(file) or file.suffix == ".txt" or foreign_format(file) or is_numbered)
 
 
 def _is_lone_id(reader: Reader, name: str) -> bool:
     """A frame whose index held the IDs is saved with its one column of labels, and with or without them."""
     refuse_mask(values := reader.texts(name))
-    is_named, are_distinct = bool(_ID_WORD.search(name)), len(values.unique()) == len(values)
+    is_named, are_distinct = bool(ID_WORD.search(name)), len(values.unique()) == len(values)
     if len(reader.names) > 1:
         texts = [each for each, kind in reader.kinds.items() if kind == "string"]
         return are_distinct and (is_named or texts == [name])
@@ -133,7 +196,7 @@ def _rivals(
     """A list that was cut from the rows' table may have all its columns, even those that were not kept."""
     is_cut = any(each in attributes or each not in reader.kinds for each in reader.names)  # vectors are not
     for other in (each for each in reader.names if each != name):
-        is_named = other.lower() in {*ID_NAMES, "key"} or (is_cut and _ID_WORD.search(other))
+        is_named = other.lower() in {*ID_NAMES, "key"} or (is_cut and ID_WORD.search(other))
         fits = reader.kinds.get(other) in ("int64", id_type) and not is_frame_index(other)
         gave_ids = other in (imported or ())
         if gave_ids or ((is_named or imported is None) and fits and other not in attributes):
@@ -148,37 +211,35 @@ def _from_file(
     id_column: str | None,
     attributes: Container[str],
     imported: Sequence[str] | None,
-) -> pa.Array:
+) -> _List:
     kind = format_of(file)
     with reading(file.name):
         if kind == "arrays" and file.suffix != ".npy":
             raise BadRequest("an array of IDs must be a .npy file")
         if kind in ("text", "arrays") or not (kind or foreign_format(file)):
-            return _from_list(read_list(file), id_type)
-        reader = open_reader(file, has_vectors=False)
+            return _List(_from_list(read_list(file), id_type), kind == "arrays")
+        reader = open_reader(file, has_vectors=False, stands_alone=kind != "JSON")
+        is_whole = not reader.is_text or is_result(reader.names)
         if reader.is_one_object and reader.names[1:] and file.suffix not in (".jsonl", ".ndjson"):
             raise BadRequest(f"it is one object, so its ID may be that of a list in {listed(reader.names)}")
         names = [name for name in reader.names if not is_frame_index(name)]
-        if {"kept", "representative"} <= {*names} and len(reader.texts("kept").unique()) > 1:
-            raise BadRequest(
-                "it lists both the rows that a job kept and those that it dropped; filter it first"
-            )
         name = id_column if id_column in names else find_id_column(names, None)
         if name is None and not names and not reader.rows:
-            return cast_ids([], id_type)
+            return _List(cast_ids([], id_type))
         # The lone column of a CSV file may have no header, and then its name would be a lost ID.
         if name is None and (len(names) != 1 or kind == "CSV" or not _is_lone_id(reader, names[0])):
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
-        if len(reader.names) > 1 and not (reader.stamp or is_result(names)):
+        if name != id_column:
             advice = "save them alone, in a .txt file or a column named 'id'"
-            if name in attributes and names[1:]:
-                raise BadRequest(f"{name!r} is also an attribute of the rows, and may be no ID; {advice}")
-            for other in _rivals(reader, name, id_type, attributes, imported) if name != id_column else ():
-                raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
+            refuse_rivals(reader, name, id_type, attributes, imported, advice)
         if name not in ("id", BARE, id_column):
             log.info(f"{file.name}: the IDs are taken from its column {name!r}")
         reader.id_type(name)  # refuses IDs that were rounded
-        ids = reader.texts(name)
+        tables = list(reader.tables({name: "string"}, 1 << 18))
+        table = pa.concat_tables(tables) if tables else pa.table({name: pa.array([], pa.string())})
+        if FAULT in table.column_names and (row := pc.index(table[FAULT].is_valid(), True).as_py()) >= 0:
+            raise BadRequest(f"row {row}: {table[FAULT][row].as_py()}")
         # A list may have been cut out of a result, whose reader would have removed the escapes.
-        return cast_ids(unescape_text(ids) if kind == "CSV" and not is_result(reader.names) else ids, id_type)
+        ids = unescape_text(table[name]) if kind == "CSV" and not is_result(reader.names) else table[name]
+        return _List(cast_ids(ids, id_type), is_whole, _kept(reader))

@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.readers import cells
-from medoid.readers.files import File
+from medoid.readers.files import File, reading
 from medoid.readers.json_shapes import Row, rows_in
 from medoid.readers.reader import Columns, Reader, widest
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
@@ -41,18 +41,20 @@ class _Infinity:
 class JsonReader(Reader):
     is_text = True
 
-    def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
+    def __init__(self, file: File, vector_column: str | None, has_vectors: bool, is_metadata: bool) -> None:
         super().__init__(file)
-        self._has_vectors = has_vectors
+        self._has_vectors, self._is_metadata = has_vectors, is_metadata
         self._vectors: VectorColumns | None = None
         self._types: dict[str, set[type]] = {}
         self._too_wide: set[str] = set()
         self._spare: Row = {}
         self._is_result = False
         for block in self._blocks():
+            if not self.rows and all(FAULT in row for row in block):
+                raise BadRequest(block[0][FAULT])
             if has_vectors and not self.rows:
                 self._find_vectors(block, vector_column)
-            if not has_vectors and (fault := next((row[FAULT] for row in block if FAULT in row), None)):
+            if is_metadata and (fault := next((row[FAULT] for row in block if FAULT in row), None)):
                 raise BadRequest(fault)
             self.rows += len(block)
             if self._vectors and self.dim is None:
@@ -83,13 +85,12 @@ class JsonReader(Reader):
             table = {name: _column(name, [row.get(name) for row in block], columns[name]) for name in columns}
             if self._vectors and not alone:
                 table[VECTOR] = self._read_vectors(self._vectors, block)
+            if not (alone or self._is_metadata):
                 table[FAULT] = pa.array([row.get(FAULT) for row in block], pa.string())
             yield pa.table(table)
 
     def _find_vectors(self, block: list[Row], named: str | None) -> None:
         sound = [row for row in block if FAULT not in row][:SAMPLE_ROWS]
-        if not sound:
-            raise BadRequest(block[0][FAULT])
         sample = {name: _sample([row.get(name) for row in sound]) for name in _names(sound)}
         self._vectors = VectorColumns(sample, named)
         self.vector = self._vectors.name
@@ -145,7 +146,7 @@ class JsonReader(Reader):
             yield block
 
     def _rows(self) -> Iterator[Row]:
-        for value, number, alone in self._values():
+        for value, number, alone in _values(self.file):
             if isinstance(value, json.JSONDecodeError):
                 yield {FAULT: f"line {number} is not JSON: {value.msg} at character {value.pos + 1}"}
             else:
@@ -155,27 +156,35 @@ class JsonReader(Reader):
                 )
                 yield from rows_in(value, f"line {number}", alone, self._has_vectors, self._spare)
 
-    def _values(self) -> Iterator[tuple[Any, int, bool]]:
-        """Each value or the reason that it is none, its line, and whether it is the whole file."""
-        with io.BufferedReader(self.file.stream(), 1 << 20) as source:
-            lines = enumerate(iter(lambda: source.readline(MAX_DOCUMENT_BYTES + 1), b""), 1)
-            first = True
-            for number, line in lines:
-                _check_size(line)
-                line = line.removeprefix(b"\xef\xbb\xbf")
-                if not line or line.isspace():
+
+def is_json(file: File) -> bool:
+    """Whether it can be parsed. Of one that is cut short, nobody knows what it held."""
+    with contextlib.suppress(BadRequest), reading(file.name):
+        return {isinstance(value, json.JSONDecodeError) for value, _, _ in _values(file)} == {False}
+    return False
+
+
+def _values(file: File) -> Iterator[tuple[Any, int, bool]]:
+    """Each value or the reason that it is none, its line, and whether it is the whole file."""
+    with io.BufferedReader(file.stream(), 1 << 20) as source:
+        lines = enumerate(iter(lambda: source.readline(MAX_DOCUMENT_BYTES + 1), b""), 1)
+        first = True
+        for number, line in lines:
+            _check_size(line)
+            line = line.removeprefix(b"\xef\xbb\xbf")
+            if not line or line.isspace():
+                continue
+            try:
+                value = _decode(line)
+            except json.JSONDecodeError as error:
+                if not (first and _OPEN_END.match(line)):
+                    first = False
+                    yield error, number, False
                     continue
-                try:
-                    value = _decode(line)
-                except json.JSONDecodeError as error:
-                    if not (first and _OPEN_END.match(line)):
-                        first = False
-                        yield error, number, False
-                        continue
-                    _check_size(whole := line + source.read(MAX_DOCUMENT_BYTES + 1))
-                    value = _document(whole)
-                alone, first = first and not source.peek(1).strip(), False
-                yield value, number, alone
+                _check_size(whole := line + source.read(MAX_DOCUMENT_BYTES + 1))
+                value = _document(whole)
+            alone, first = first and not source.peek(1).strip(), False
+            yield value, number, alone
 
 
 def _decode(data: bytes) -> Any:

@@ -6,7 +6,7 @@ from typing import Any
 
 from medoid.errors import BadRequest
 from medoid.readers.reader import column_names
-from medoid.rows.columns import ID_NAMES
+from medoid.rows.columns import ID_NAMES, ID_WORD, listed
 from medoid.rows.vector_columns import FAULT, VECTOR_WORD
 from medoid.rows.vector_shapes import SPARK_FIELDS
 
@@ -61,17 +61,17 @@ def _batch_ids(columns: Row, has_vectors: bool) -> list[Any] | None:
 
 def _from_document(value: Row, flat: Row, has_vectors: bool, spare: Row) -> Iterable[Row]:
     """A file that is one object, with no ID of its own."""
+    if not has_vectors:
+        return _from_only_list(value, flat)
     lists = list(filter(_is_rows, value.values())) or list(filter(_is_rows, flat.values()))
     widest = max(map(_width, (each[0] for each in [*lists, *filter(_is_nest, flat.values())])), default=0)
     held = [each for each in lists if _width(each[0]) == widest]  # others may be classes, or the like
-    if len(held) > 1 and (widest or not has_vectors):
+    if len(held) > 1 and widest:
         raise BadRequest("it holds several lists of rows; save each in a file of its own")
     if len(held) == 1 and len(held[0]) * widest >= max(
         map(len, filter(_is_vector, value.values())), default=0
     ):
         return (_row(each, "an entry of its list", has_vectors) for each in held[0])
-    if not has_vectors:
-        return [flat]
     if sum(map(_is_vector, value.values())) > max(1, len(value) / 2) and not all(
         map(VECTOR_WORD.search, value)
     ):
@@ -84,6 +84,25 @@ def _from_document(value: Row, flat: Row, has_vectors: bool, spare: Row) -> Iter
             "it is one object, and no row; write one object a line, as pandas does with orient='records'"
         )
     return [flat]
+
+
+def _from_only_list(value: Row, flat: Row) -> Iterable[Row]:
+    """With no vectors to go by, nothing tells the rows from their boxes or classes, which have IDs too."""
+    for keys in value, flat:
+        if lists := [name for name, each in keys.items() if _is_rows(each)]:
+            for name, each in flat.items():
+                if name not in lists and isinstance(each, list) and _may_be_ids(name, each):
+                    lists.append(name)
+            if len(lists) > 1:
+                raise BadRequest(f"it holds several lists, {listed(lists)}; save each in a file of its own")
+            return (_row(each, "an entry of its list", False) for each in keys[lists[0]])
+    return [flat]
+
+
+def _may_be_ids(name: str, values: list[Any]) -> bool:
+    if _is_rows(values):
+        return not ID_NAMES.isdisjoint(map(str.lower, values[0]))
+    return "." not in name and bool(ID_WORD.search(name) or set(map(type, values)) == {int})
 
 
 def _from_columns(batch: Row, ids: list[Any], has_vectors: bool, spare: Row) -> Iterable[Row]:
@@ -131,14 +150,21 @@ def _row(value: Any, place: str, has_vectors: bool) -> Row:
 
 
 def _flattened(row: Row, prefix: str = "", are_columns: bool = False, ids: Set[str] = frozenset()) -> Row:
-    """The keys of nested objects, also of one that is alone in a list, as "metadata.lang". No ID is one."""
+    """The keys of nested objects, as "metadata.lang". No ID is one."""
     flat = {}
     for name, value in row.items():
         inner = value[0] if type(value) is list and len(value) == 1 and not are_columns else value
-        if type(inner) is dict and len(inner) == 1 and next(iter(inner)).startswith("$"):
-            (flat[prefix + name],) = inner.values()  # as MongoDB writes {"$oid": ...}
+        if type(value) is dict and len(value) == 1 and next(iter(value)).startswith("$"):
+            (flat[prefix + name],) = value.values()  # as MongoDB writes {"$oid": ...}
         elif _has_fields(inner) and prefix.count(".") < _DEEPEST and ids.isdisjoint(inner):
-            flat |= _flattened(inner, f"{prefix}{name}.", are_columns, ids)
+            fields = _flattened(inner, f"{prefix}{name}.", are_columns, ids)
+            # A service's reply has its vector in a list of one object. The other fields stay lists, which are
+            # no attributes, since another row may have several such objects.
+            flat |= (
+                fields
+                if inner is value
+                else {k: v if type(v) in (list, dict) else [] for k, v in fields.items()}
+            )
         else:
             flat[prefix + name] = value
     return flat

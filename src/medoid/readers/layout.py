@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from medoid.api.export import MARKER, UNFINISHED
 from medoid.errors import BadRequest
-from medoid.readers import folders, listing
+from medoid.readers import entry_tables, folders, left_out, listing
 from medoid.readers.files import (
     File,
     Found,
@@ -26,6 +26,7 @@ from medoid.readers.files import (
     shown,
 )
 from medoid.readers.formats import FORMATS, Open, format_of
+from medoid.readers.json_rows import is_json
 from medoid.readers.known import Known, is_known
 from medoid.readers.reader import Reader
 from medoid.readers.shard import Shard
@@ -52,10 +53,11 @@ class Layout:
         pool: Executor,
         known: Known,
         confinement: UrlToFs | None,
+        has_vectors: bool = True,
     ) -> None:
         self.notes: list[str] = []
         self._pool, self._named = pool, options.vector_column
-        self._attempt, self._confinement = Open(self._named), confinement
+        self._attempt, self._confinement = Open(self._named, has_vectors, not has_vectors), confinement
         self._tables: dict[File, Reader | BadRequest] = {}
         self._one_by_one, self._doubted = set[File](), list[File]()
         # fsspec gives each thread a filesystem of its own, on which the same file would be another.
@@ -77,7 +79,7 @@ class Layout:
         )
         files, readable = _without(files, passed), _without(readable, passed)
         self._opened = dict(zip(readable, pool.map(self._attempt, readable), strict=True))
-        holders = self._holders()
+        holders = self._holders() if has_vectors else self._entry_tables(options.id_column)
         readers = self._one_set([each for each in holders if each.is_array] or holders)
         taken = [each.file for each in readers]
         if readers and readers[0].is_array and not tables:
@@ -99,7 +101,7 @@ class Layout:
             folders.refuse_set_apart(each, partial(self._holds_rows, used, readers))
         if not options.is_share and not (len(taken) == 1 and taken[0] in self._one_by_one):
             folders.refuse_missing_shards(list({*taken} & {*doubted}), _GO_ON)
-        self.notes += filter(None, [folders.shortfall(file.place for file in taken + passed)])
+        self.notes += filter(None, [folders.shortfall(folders.with_counted_folders(taken + passed))])
         hidden = [name for each in found + given for name in each.hidden]
         self._leave_out(_without(files, taken + paired), readers, hidden)
         if known:
@@ -134,7 +136,7 @@ class Layout:
         reader = self._attempt(file) if folders.has_format(file) else None
         if isinstance(reader, Reader):
             return reader.dim in {each.dim for each in read if each.rows}
-        return any(folders.lost_shards([file], read))
+        return any(left_out.lost_shards({file: reader}, read))
 
     def _why_not(self, files: list[File], otherwise: str) -> BadRequest:
         """The largest of the files is most likely the one that was meant."""
@@ -162,13 +164,26 @@ class Layout:
                 return reader.dim == dim and (reader.vector in columns or not reader.is_one_vector)
             return reader.dim > min(FEW, dim - 1) or reader.vector in columns
 
-        holders = list(filter(belongs, readers))
+        return self._unless_damaged(list(filter(belongs, readers)), endings)
+
+    def _entry_tables(self, id_column: str | None) -> list[Reader]:
+        """The files with IDs and values."""
+        tables = [each for each in self._opened.values() if isinstance(each, Reader)]
+        refusals = entry_tables.without_entries(tables, id_column)
+        self._opened |= {table.file: why for table, why in refusals.items()}
+        tables = [each for each in tables if each not in refusals]
+        return self._unless_damaged(tables, {each.file.suffix for each in tables if each.rows})
+
+    def _unless_damaged(self, holders: list[Reader], endings: set[str]) -> list[Reader]:
         has_arrays = any(each.is_array for each in holders)
         for file, error in self._opened.items():
             if isinstance(error, BadRequest) and not (has_arrays and format_of(file) != "arrays"):
                 # Notes and logs need not be sound tables. Any that look like rows are refused later.
-                is_note = format_of(file) in ("CSV", "JSON") and file.suffix not in endings - {".json"}
-                if file in self._by_name or not (is_note or isinstance(error, NoVectors)):
+                is_note = format_of(file) in ("CSV", "JSON") and file.suffix not in endings
+                is_note = (
+                    is_note or isinstance(error, NoVectors) or (file.suffix == ".json" and is_json(file))
+                )
+                if file in self._by_name or not is_note:
                     raise error
         return holders
 
@@ -210,8 +225,8 @@ class Layout:
         return [file for file in tables if file.suffix != ".json"] or lists or tables
 
     def _leave_out(self, files: list[File], readers: list[Reader], hidden: list[str]) -> None:
-        unread = [file for file in files if not isinstance(self._opened.get(file), Reader)]
-        for file in folders.lost_shards(unread, readers):
+        unread = {file: why for file in files if not isinstance(why := self._opened.get(file), Reader)}
+        for file in left_out.lost_shards(unread, readers):
             raise self._why_not(
                 [file],
                 f"{file.name} may hold rows, but its ending is not read; move it, or name the files to read",

@@ -62,7 +62,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
 
         def check(start: int, piece: pa.Table) -> Batch:
             batch = self._check(shard, first_row, start, piece)
-            if doubt and not start:
+            if doubt and self.schema.dim and not start:
                 with reading(shard.name):
                     bare_rows = None if columns else self.rows
                     for text in doubts(to_matrix(batch.rows[VECTOR]), bare_rows, self.names_vectors):
@@ -84,14 +84,14 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
 
     def _check(self, shard: Shard, first_row: int, start: int, table: pa.Table) -> Batch:
         faults = table[FAULT] if FAULT in table.column_names else pa.nulls(table.num_rows)
-        columns = {column: table[column] for column in table.column_names if column in self.schema.attributes}
+        kept = {VECTOR, *self.schema.attributes}
         if self.id_column is not None:
             ids = table[self.id_column]
         elif self.id_from_path is None:
             ids = pa.array(np.arange(len(table)) + start + first_row)
         else:
             ids = ids_from_path(self.id_from_path, shard.vectors.file.stem, np.arange(len(table)) + start)
-        batch = pa.table({ID: ids, VECTOR: table[VECTOR], **columns})
+        batch = pa.table({ID: ids} | {name: table[name] for name in table.column_names if name in kept})
         with reading(shard.name):
             rows, bad = split_rows(labelled(batch, shard.vectors.origins), self.schema)
         skipped = (
@@ -104,7 +104,8 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
 
     def _within_size(self, table: pa.Table) -> Iterator[pa.Table]:
         """Batches are sized by their vectors, so long text can make one too large."""
-        if table.num_rows == 1 or table.drop_columns([VECTOR]).nbytes <= self.batch_bytes:
+        size = sum(table[name].nbytes for name in table.column_names if name != VECTOR)
+        if table.num_rows == 1 or size <= self.batch_bytes:
             yield table
         else:
             yield from self._within_size(table.slice(0, table.num_rows // 2))

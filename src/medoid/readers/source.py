@@ -15,7 +15,7 @@ import xxhash
 from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, MadeIds
 from medoid.errors import BadRequest
 from medoid.pool import Pool
-from medoid.readers import account, common_schema, repeats
+from medoid.readers import account, common_schema, entry_tables, repeats
 from medoid.readers.files import File, PathLike, UrlToFs, shown
 from medoid.readers.known import Known, digest, mark_of
 from medoid.readers.layout import Layout
@@ -24,7 +24,8 @@ from medoid.readers.outdated import Stems
 from medoid.readers.questions import Question
 from medoid.readers.recipe import Batch, Recipe
 from medoid.readers.shard import Shard
-from medoid.rows.checks import BadRow, check_schema
+from medoid.rows.attributes import merge_attributes
+from medoid.rows.checks import BadRow
 from medoid.rows.columns import is_frame_index, listed
 from medoid.rows.origins import joined
 from medoid.rows.schema import IdType, Schema
@@ -71,6 +72,7 @@ def open_source(
 ) -> "Source":
     """Open files, folders or patterns. `into` is the schema of a collection that the rows must fit.
 
+    If that has no vectors, the files are tables of an annotation's entries.
     The `known` files are passed over. If that leaves no rows, it raises `AllKnown`.
     """
     with Pool(_THREADS) as pool:
@@ -90,13 +92,16 @@ def examine(
     confinement: UrlToFs | None = None,
 ) -> "Source":
     """Every rule about the input as a whole. The `pool` does whatever takes more than a glance at a file."""
-    layout = Layout(paths, _many(options.metadata or []), options, pool, known, confinement)
+    has_vectors = into is None or into.dim > 0
+    layout = Layout(paths, _many(options.metadata or []), options, pool, known, confinement, has_vectors)
     if layout.known_files and not any(shard.rows for shard in layout.shards):
         raise AllKnown(layout.known_files)
     source = Source(layout.shards, options, into, pool)
     source.known_files, source.notes = layout.known_files, layout.notes + source.notes
     if source.id_column is not None and not options.as_given:
-        repeats.refuse_repeats(list(repeats.by_path(layout.shards, layout.paths)), source.recipe, pool)
+        if not has_vectors:
+            entry_tables.refuse_erasing(layout.shards, source.recipe)
+        repeats.refuse_repeats(repeats.by_path(layout.shards, layout.paths), source.recipe, pool)
     return source
 
 
@@ -150,14 +155,14 @@ class Source:
                 f"these are {self.expected_rows:,} rows, of an export that had {self.stamp.rows:,}"
             )
         all_half = all(shard.vectors.vector_type == "float16" for shard in shards)
-        self.schema = check_schema(
-            Schema(
-                dim=common_schema.common_dim(shards, into.dim if into else None),
-                id_type=into.id_type if into else id_type,
-                vector_type=into.vector_type if into else "float16" if all_half else "float32",
-                attributes=dict(sorted(attributes.items())),
-            )
+        self.schema = Schema(
+            dim=common_schema.common_dim(shards, into.dim if into else None) if not into or into.dim else 0,
+            id_type=into.id_type if into else id_type,
+            vector_type=into.vector_type if into else "float16" if all_half else "float32",
+            attributes=merge_attributes({}, attributes),
         )
+        if not (self.schema.dim or attributes):
+            raise BadRequest(f"{shards[0].name} has no column of values beside its IDs")
 
         self.recipe = Recipe(
             schema=self.schema,

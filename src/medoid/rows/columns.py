@@ -12,10 +12,12 @@ from medoid.rows.schema import ID
 from medoid.rows.vector_shapes import is_spark_vector
 
 ID_NAMES = {"id", "ids", "_id", "uid", "uuid", "_curator_dedup_id", "filenames"}
+ID_WORD = re.compile(r"((?<![A-Za-z])(?i:id|key)|(?<=[a-z])(Id|ID|Key))[sS]?$")
+PICKS = {"id", "gain", "represents"}
 _OWN_COLUMNS = (
     {"id", "representative", "similarity"},
     {"id", "nearest", "similarity"},
-    {"id", "gain", "represents"},
+    PICKS,
 )
 MOST_NESTED = 64  # an object with more keys than this does not become attributes
 
