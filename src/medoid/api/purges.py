@@ -35,7 +35,9 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     annotations: list[str] = []
     """They lose the entries that name the rows."""
     waits_for_annotations: list[str] = []
-    """They cannot be searched or changed just now."""
+    """They cannot be searched or changed just now, or have an unfinished import of such entries."""
+    waits_for_jobs: list[str] = []
+    """Their files cannot be searched just now."""
     waits_for_nodes: list[str] = []
     """They do not answer or cannot delete, and will erase their copies when they can."""
     waits_for_space: list[str] = []
@@ -57,7 +59,10 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
             ],
             "these may hold the rows until `medoid catalog abandon NAME`": catalogs,
             "no segment is deleted until these can be read or are dropped": self.waits_for_collections,
-            "it waits for these annotations, or their files in backups": self.waits_for_annotations,
+            "it waits for these annotations, their unfinished imports, or their files in backups": (
+                self.waits_for_annotations
+            ),
+            "it waits until these jobs' files can be read, or the jobs are deleted": self.waits_for_jobs,
         }
         told = [] if self.state == "waiting" else [_PURGE_STATES[self.state]]
         return "; ".join(told + [f"{what}: {some_of(names)}" for what, names in waits.items() if names])

@@ -83,7 +83,8 @@ class Saved(msgspec.Struct, kw_only=True):
 
     def since(self, purge: Purge) -> Since:
         later = {key for key, each in self.snapshots.items() if each.epoch > purge.through}
-        jobs = tuple(job_blob(job.info, "") for job in self.jobs if job.snapshot_key in later)
+        spared = (job for job in self.jobs if job.snapshot_key in later or job.epoch > purge.through)
+        jobs = tuple(job_blob(job.info, "") for job in spared)
         return Since(purge.through, [file.name for key, file in self.blobs.items() if key.startswith(jobs)])
 
 

@@ -174,6 +174,12 @@ class Dropped(msgspec.Struct, frozen=True, kw_only=True):
     owner: str
     at: int
     """The cluster's clock."""
+    # For the purges of what it left. Release 0.5.0 noted none of these.
+    uid: str = ""
+    id_type: str = ""
+    relatives: dict[str, Relative] = {}
+    made: int = 0
+    """The revision at which it was created."""
 
     def leapt(self, seconds: int) -> Self:
         return msgspec.structs.replace(self, at=self.at + seconds)

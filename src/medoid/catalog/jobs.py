@@ -67,6 +67,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     accepted: float | None = None
     """The cluster's clock. Release 0.3.0 records none."""
     sources: tuple[Source, ...] | msgspec.UnsetType = msgspec.UNSET
+    epoch: int = 0
+    """Of its snapshot, which may be gone. Release 0.5.0 records none."""
 
     @property
     def least_format(self) -> int:
@@ -87,6 +89,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 class _Brief(msgspec.Struct, frozen=True, gc=False):
     job: str
     team: str
+    collection: str
     snapshot: str
     state: State
     submitted: float
@@ -103,6 +106,7 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
     collection_uid: str
     digest: str
     sources: tuple[Source, ...] = ()
+    epoch: int = 0
 
     @property
     def snapshot_key(self) -> str:

@@ -60,6 +60,8 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     asked: Moment | None = None
     """When it began. Release 0.3.0 did not say."""
     scope: Scope | None = None
+    successor: str = ""
+    """In a purge of dropped collections alone, the uid of the present one of that name, which it spares."""
 
     @property
     def key(self) -> str:

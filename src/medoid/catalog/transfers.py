@@ -42,6 +42,8 @@ REVOCATIONS = Table("revoked-locations/", bool, InBackup.DROPPED)
 TRANSFERS = Table("transfers/", Transfer, InBackup.DROPPED)  # transfer; leased once it has ended
 # transfer; its team. Each write of its driver requires this record.
 RUNNING = Table("running-transfers/", str, InBackup.DROPPED)
+# transfer, while it runs: a purge has deleted its report, so the next may quote no row
+HUSHED = Table("hushed-transfers/", bool, InBackup.DROPPED)
 DRIVERS = Table("transfer-drivers/", str, InBackup.DROPPED)  # transfer; leased to a coordinator
 EXPORTING = Table("exporting/", Exporting, InBackup.DROPPED)  # digest of the folder's URL
 # uid/import/number. They count once that import has ended, and go if it is abandoned.
@@ -53,5 +55,5 @@ def transfer_blob(transfer: str, what: str = "") -> str:
 
 
 def report_blob(collection: str, transfer: str = "") -> str:
-    """Bad rows and errors name IDs, so a purge deletes those of its collection."""
+    """Bad rows and errors quote rows, so a purge deletes the reports of the transfers that it reaches."""
     return f"transfer-reports/{collection}/{transfer}"

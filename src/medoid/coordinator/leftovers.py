@@ -79,7 +79,8 @@ class Leftovers:
         by_name = {(collection.name, collection.owner): collection for collection in saved}
         for purge, ids in list(self.purges.values()):
             former = by_name.get((purge.info.collection, purge.owner))
-            if not former or purge.part_of or purge.remade or former.uid in (purge.uid, *purge.formers):
+            settled = purge.uid, purge.successor, *purge.formers
+            if not former or purge.part_of or purge.remade or former.uid in settled:
                 continue
             if purge.asked is None:  # so it may as well be a later collection, whose rows stay
                 self.lost_purges.add(former.uid)
@@ -111,7 +112,10 @@ class Leftovers:
         if name and content is None and HOLDS + backup in last.roll.blobs:  # so its rows would be back
             self.lost_purges.add(uid)
         named = records.decode(content, Mend) if content else none
-        goes_on = any(each.record.uid == uid for each in self.purges.values())
+        # The purge of an annotation mends its parent's kept results.
+        known = (saved.collection for saved in self._backup.collections)
+        menders = {uid, *(each.uid for each in known if each.annotates and each.annotates.uid == uid)}
+        goes_on = any(each.record.uid in menders for each in self.purges.values())
         if last.location and (goes_on or backup != self._backup.id or HOLDS + backup not in last.roll.blobs):
             return [named]
         found = [records.decode(each, Mend) for each in await last.read_all(mend_kind(backup, uid))]

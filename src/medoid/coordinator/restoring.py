@@ -7,10 +7,12 @@ from collections.abc import Iterator
 from itertools import starmap
 from typing import NamedTuple
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.collections import Write
 from medoid.api.operations import HeldBackup, Restored, RestoreOptions, some_of
+from medoid.api.results import picks_alone
 from medoid.catalog import backups, foreign, records
 from medoid.catalog.after_restore import open_window
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Done, Progress, Saved
@@ -19,6 +21,7 @@ from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, name_bucket
 from medoid.catalog.etcd import Compare, Etcd
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, latest
+from medoid.catalog.jobs import job_blob, snapshot_keys
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Moment, Purge, Scope, ids_name
@@ -35,6 +38,7 @@ from medoid.coordinator.last_roll import LastRoll
 from medoid.coordinator.leftovers import Leftovers
 from medoid.coordinator.steward.reach import Look
 from medoid.errors import Conflict, Unavailable
+from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete
 
@@ -147,8 +151,10 @@ class _Restore:
         now = max(int(last.latest_clock), self._places.latest_stamp) + LEAP
         leap = now - int(backup.time.now)
         await add_marks(self._etcd, ((name_bucket(name), name) for name in self._used(whole)), guard)
-        for each in whole:
-            await self._write(await self._hide_purged(each.saved), guard, leap)
+        served = [await self._hide_purged(each.saved) for each in whole]
+        snapshots = {key for each in served for key in each.snapshots}
+        for saved in served:
+            await self._write(await self._hide_purged_entries(saved, snapshots), guard, leap)
         await backups.write_shared(self._etcd, backup, guard, leap)
         window = self._data.context.config.request_ttl
         await backups.write_receipts(self._etcd, backup, guard, window)
@@ -258,13 +264,30 @@ class _Restore:
                 through = bound.through if (bound := self._bounded(purge)) else EVERY_EPOCH
                 look = Look(data, replace(purge, through=through), ids, set())
                 changes, results = await look.in_saved(saved, self._places)
-                async with data.clock.stamp() as stamp:
-                    replaced = {
-                        name: None if rest is None else await data.replicas.write("blob", rest, stamp)
-                        for name, rest in results.items()
-                    }
-                saved = backups.mended(saved, Mend(backup="", uid=uid, replaced=replaced, changes=changes))
+                saved = await self._mended(saved, results, changes)
         return saved
+
+    async def _hide_purged_entries(self, saved: Saved, snapshots: set[str]) -> Saved:
+        """A kept result may have the values of an annotation whose snapshot is not restored."""
+        results: dict[str, pa.Buffer | None] = {}
+        for job in saved.jobs:
+            file = saved.blobs.get(job_blob(job.info, "result"))
+            if file and job.info.repeatable and not snapshots.issuperset(snapshot_keys(job)[1:]):
+                result = decode_table(await self._data.replicas.read(file))
+                results[file.name] = encode_table(picks_alone(result))
+        return await self._mended(saved, results, {})
+
+    async def _mended(
+        self, saved: Saved, results: dict[str, pa.Buffer | None], changes: dict[int, int]
+    ) -> Saved:
+        async with self._data.clock.stamp() as stamp:
+            replaced = {
+                name: None if rest is None else await self._data.replicas.write("blob", rest, stamp)
+                for name, rest in results.items()
+            }
+        return backups.mended(
+            saved, Mend(backup="", uid=saved.collection.uid, replaced=replaced, changes=changes)
+        )
 
     def _is_redone(self, purge: Purge) -> bool:
         """Whether its entries will be searched for again. They may have other values in this backup."""

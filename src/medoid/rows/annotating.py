@@ -11,9 +11,12 @@ from msgspec.structs import replace
 from medoid.errors import BadRequest
 from medoid.rows.ids import spelled_alike
 from medoid.rows.schema import HASH, ID, Schema
+from medoid.rows.times import ISO_TIME, times_in_text
 
 REPRESENTATIVE, NEAREST = "representative", "nearest"
 """The columns whose values are IDs too."""
+
+_DECIMAL = r"[+-]?((0|[1-9][0-9]*)(\.[0-9]*)?|\.[0-9]+)(e[+-]?[0-9]+)?"  # 007 is a code, and no number
 
 Names = dict[str, str]
 """For each name that a job knows a column by, the column's own."""
@@ -74,7 +77,27 @@ def _places(rows: pa.Table, entries: pa.Table) -> pa.Array | slice:
 
 
 def is_among(values: pa.ChunkedArray, ids: pa.ChunkedArray) -> pa.ChunkedArray:
-    """A user's file may have given numbers for texts, or floats for integers."""
-    if pa.types.is_integer(values.type) or pa.types.is_floating(values.type):
+    """A column of IDs has whatever type their spelling suggested, so the IDs are read as that type too."""
+    if pa.types.is_integer(values.type):
         return pc.is_in(values, spelled_alike(ids, "int64").cast(values.type, safe=False))
-    return pc.is_in(values.cast(pa.large_string()), ids.cast(pa.large_string()).combine_chunks())
+    texts = ids.cast(pa.large_string()).combine_chunks()
+    if pa.types.is_floating(values.type):
+        return pc.is_in(values, _spelled_as(_DECIMAL, texts).cast(values.type))
+    if pa.types.is_timestamp(values.type):
+        return pc.is_in(values, _times(pc.ascii_upper(_spelled_as(ISO_TIME, texts))).cast(values.type))
+    if pa.types.is_boolean(values.type):
+        texts = pc.ascii_lower(texts)
+    return pc.is_in(values.cast(pa.large_string()), texts)
+
+
+def _spelled_as(pattern: str, texts: pa.Array) -> pa.Array:
+    return texts.filter(pc.match_substring_regex(texts, f"^({pattern})$", ignore_case=True))
+
+
+def _times(texts: pa.Array) -> pa.Array:
+    """Less those that are no time, such as February 30. Arrow does not say which that is."""
+    try:
+        return times_in_text(texts)
+    except pa.ArrowInvalid:
+        half = len(texts) // 2
+        return pa.concat_arrays([_times(texts[:half]), _times(texts[half:])]) if half else _times(texts[:0])

@@ -168,8 +168,16 @@ class Collections:
     async def drop(self, collection: Collection) -> None:
         """Forget the collection. Its files are then garbage."""
         name, under = collection.name, collection.uid + "/"
-        dropped = Dropped(owner=collection.owner, at=await self._clock.now())
+        at = await self._clock.now()
         while (stored := await COLLECTIONS.get(self._etcd, name)) and stored.record.uid == collection.uid:
+            dropped = Dropped(
+                owner=collection.owner,
+                at=at,
+                uid=collection.uid,
+                id_type=collection.schema.id_type,
+                relatives=stored.record.relatives,
+                made=stored.created,
+            )
             mark = await USED_NAMES.get(self._etcd, bucket := name_bucket(name))
             as_read = USED_NAMES.unchanged(mark) if mark else USED_NAMES.absent(bucket)
             outcome = await self._etcd.txn(

@@ -3,6 +3,7 @@
 It has no rows and no record. Its purge reaches annotations, results and backups by name and owner.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable
 
 from medoid.catalog.data import COLLECTIONS, DROPPED, Collection, Dropped
@@ -13,16 +14,18 @@ from medoid.rows.schema import ID, Schema
 
 
 async def stand_ins(store: Etcd, name: str, labels: Iterable[Label]) -> list[Collection]:
-    """One for each team that is known to have had a collection of that name, and has none now."""
-    live = [Identity.of(each.record) for each in await COLLECTIONS.scan(store)]
-    drops = [each.record for each in await DROPPED.scan(store, name + "/")]
-    id_types: dict[str, set[str]] = {each.owner: set() for each in drops if isinstance(each, Dropped)}
-    for known in *live, *(each for label in labels for each in label.collections.values()):
-        if known.name == name:
-            id_types.setdefault(known.owner, set()).add(known.id_type)
+    """One for each team that is known to have dropped a collection of that name."""
+    live = {each.record.uid: Identity.of(each.record) for each in await COLLECTIONS.scan(store)}
+    id_types = defaultdict[str, set[str]](set)
+    for drop in (each.record for each in await DROPPED.scan(store, name + "/")):
+        if isinstance(drop, Dropped):
+            id_types[drop.owner].update(filter(None, [drop.id_type]))
+    for uid, known in *live.items(), *(each for label in labels for each in label.collections.items()):
+        if known.name == name and uid not in live:
+            id_types[known.owner].add(known.id_type)
         for column, relative in known.relatives.items():
-            if relative.name == name:
-                id_types.setdefault(relative.owner, set()).update([known.id_type] * (column == ID))
+            if relative.name == name and relative.uid not in live:
+                id_types[relative.owner].update([known.id_type] * (column == ID))
     return [
         Collection(
             name=name,
@@ -34,5 +37,5 @@ async def stand_ins(store: Etcd, name: str, labels: Iterable[Label]) -> list[Col
             created=0,
             request_id="",
         )
-        for owner in sorted(id_types.keys() - {each.owner for each in live if each.name == name})
+        for owner in sorted(id_types)
     ]

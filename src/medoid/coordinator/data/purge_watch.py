@@ -7,7 +7,8 @@ from collections.abc import Callable
 
 from medoid.catalog.data import BLOBS, SNAPSHOTS
 from medoid.catalog.etcd import Entry, Op
-from medoid.catalog.purges import ERASED_BY, PURGES, erased_by, mark_of
+from medoid.catalog.purges import ERASED_BY, PURGES, name_mark
+from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.errors import NotFound, Unavailable
 
@@ -23,6 +24,7 @@ class PurgeWatch:
         """`reads` give the download's sources. Make this before any of its rows is read."""
         self._etcd = data.context.etcd
         self._uids = uids
+        self._lineage: Lineage | None = None
         self._reads = reads
         self._is_there = is_there
         self._began = int(data.clock.time.now)
@@ -58,16 +60,24 @@ class PurgeWatch:
 
     async def _look(self) -> None:
         start = time.monotonic()
-        if not all(map(self._is_there, (await self._etcd.txn((), self._reads)).reads)):
-            for uid in self._uids:
-                if await self._has_purged(uid):
-                    raise NotFound("a purge has stopped this download")
+        is_there = all(map(self._is_there, (await self._etcd.txn((), self._reads)).reads))
+        if not is_there and await self._has_purged():
+            raise NotFound("a purge has stopped this download")
         self._sure_at = start
 
-    async def _has_purged(self, uid: str) -> bool:
+    async def _has_purged(self) -> bool:
+        """By name and owner, since a purge after a drop has another uid."""
         # In this order, since a purge leaves its mark before its record goes.
-        purges = [stored.record for stored in await PURGES.scan(self._etcd, uid + "/")]
-        marks = {each.key: each.record for each in await ERASED_BY.scan(self._etcd, mark_of(uid))}
-        return erased_by(marks, uid) >= self._began or any(
-            each.info.state == "erasing" or each.at >= self._began for each in purges
+        purged = {
+            name_mark(each.info.collection, each.owner)
+            for each in (stored.record for stored in await PURGES.scan(self._etcd))
+            if each.info.state == "erasing" or each.at >= self._began
+        }
+        purged |= {each.key for each in await ERASED_BY.scan(self._etcd) if each.record >= self._began}
+        if not purged:
+            return False
+        self._lineage = self._lineage or await Lineage.read(self._etcd)
+        return any(
+            life is None or any(name_mark(name, owner or "") in purged for name, owner in life.families())
+            for life in map(self._lineage.by_uid.get, self._uids)
         )

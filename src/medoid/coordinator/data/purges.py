@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from time import monotonic
@@ -13,7 +14,7 @@ from medoid.api.collections import Write
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog import records
 from medoid.catalog.clock import TIME
-from medoid.catalog.data import BLOBS, HEADS, PARTS, Collection, File
+from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, PARTS, Collection, File
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
@@ -29,12 +30,12 @@ from medoid.catalog.purges import (
 )
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import InBackup, Stored, Table
-from medoid.catalog.transfers import report_blob
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.import_order import ImportOrder
+from medoid.coordinator.data.purged_reports import erase_reports
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.roll import Rolls
 from medoid.errors import Busy, Conflict, NotFound, Unavailable
@@ -139,7 +140,9 @@ class Purges:
                 with contextlib.suppress(*(CheckOutdated,) if left else ()):
                     async with self.starting(collection, purge, ids) as along:
                         await delete(along)
-                        return
+                        break
+        if stored := await PURGES.get(self._etcd, f"{collection.uid}/{purge}"):
+            await erase_reports(self._etcd, stored)
 
     @contextlib.asynccontextmanager
     async def starting(self, collection: Collection, purge: str, ids: pa.Array) -> AsyncIterator[Along]:
@@ -149,10 +152,9 @@ class Purges:
         async with self._place(collection, key) as still_claimed:
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
-            no_later_part = PARTS.none_under(collection.uid + "/", written_after=self._etcd.revision)
-            await self._order.check_purge(collection, wanted)
+            no_later_part = await self._check_imports(collection, wanted)
             record, formers = await self.widened(record)
-            files, ops = {}, [MISSED.delete(collection.uid), BLOBS.delete_under(report_blob(collection.name))]
+            files, ops = {}, [MISSED.delete(collection.uid)]
             for each, its_ids in (record, wanted), *await former_purges(record, wanted, formers):
                 files[ids_name(each.key)] = encode_list(each, its_ids)
                 ops += [PURGES.put(each.key, each), ASK_AGAIN.delete(each.uid)]
@@ -161,11 +163,27 @@ class Purges:
             async with self._blobs.staged(files) as (in_time, named):
                 yield [*still_allowed, still_claimed, no_later_part, *in_time], [*ops, *named]
 
+    @contextlib.asynccontextmanager
+    async def beside_imports(
+        self, annotation: Collection, key: str, wanted: pa.Table
+    ) -> AsyncIterator[list[Compare]]:
+        """For a purge of entries that follows from another: what its transaction must compare."""
+        async with self._place(annotation, key, most=math.inf) as still_claimed:
+            yield [still_claimed, await self._check_imports(annotation, wanted)]
+
+    async def _check_imports(self, collection: Collection, wanted: pa.Table) -> Compare:
+        no_later_part = PARTS.none_under(collection.uid + "/", written_after=self._etcd.revision)
+        await self._order.check_purge(collection, wanted)
+        return no_later_part
+
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
         """A new record with its `formers`. The steward names a backup with one that is missed here."""
         name, formers = purge.info.collection, dict[str, Identity]()
         for label in await self.labels():
             formers |= label.namesakes(name, purge.owner, purge.uid)
+        if (present := await COLLECTIONS.get(self._etcd, name)) and present.record.uid != purge.uid:
+            purge = replace(purge, successor=present.record.uid)
+            formers.pop(purge.successor, None)
         formers = dict(list(formers.items())[-_MOST_FORMERS:])  # the oldest backups are released first
         now = await self._etcd.txn((), [TIME.read("")])
         asked = (time.record.now, now.revision) if (time := TIME.one(now.reads[0])) else None
@@ -186,7 +204,7 @@ class Purges:
         return await self._labels.get(hold.record.name, read)
 
     @contextlib.asynccontextmanager
-    async def _place(self, collection: Collection, key: str) -> AsyncIterator[Compare]:
+    async def _place(self, collection: Collection, key: str, most: float = 0) -> AsyncIterator[Compare]:
         """Claim and count in one step, so that of two purges that want the last place, one sees the other."""
         lease = int((await self._etcd.call("lease/grant", {"TTL": _CLAIMED_FOR}))["ID"])
         claim, under = f"{key}/{lease}", collection.uid + "/"
@@ -198,7 +216,9 @@ class Purges:
         try:
             found = await self._etcd.txn((), [_STARTING.put(claim, key, lease), _STARTING.read_under(under)])
             keys = {_STARTING.decode(entry).record for entry in found.reads[0]}
-            if len(keys | {stored.key for stored in await PURGES.scan(self._etcd, under)}) > MAX_UNFINISHED:
+            if len(keys | {stored.key for stored in await PURGES.scan(self._etcd, under)}) > (
+                most or MAX_UNFINISHED
+            ):
                 raise Busy(f"{collection.name!r} has {MAX_UNFINISHED} unfinished purges, which is the limit")
             yield _STARTING.exists(claim)
         finally:

@@ -318,7 +318,7 @@ class _Handlers:
         if len(found := own or found * (caller.role == "admin")) > 1:
             raise Conflict(f"several teams have dropped a collection {name!r}: use the token of one of them")
         if not found:
-            raise NotFound(f"the team has no collection {name[:200]!r} that is dropped and not made again")
+            raise NotFound(f"the team has dropped no collection {name[:200]!r}")
         return found[0]
 
     async def _find(self, call: Call) -> Collection:

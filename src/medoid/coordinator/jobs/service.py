@@ -349,6 +349,7 @@ class Jobs:
             info=info,
             submission=submission,
             collection_uid=snapshot.uid,
+            epoch=snapshot.epoch,
             algorithm=ALGORITHM_VERSION,
             attachments={name: len(ids) for name, (ids, _) in lists.items()},
             lists={name: digest for name, (_, digest) in lists.items()},
@@ -413,7 +414,7 @@ class Jobs:
 
 
 def _check_own_columns(columns: Sequence[str], snapshot: Snapshot) -> None:
-    """A backup has a kept result among its collection's files, where no purge of an annotation looks."""
+    """The purge of an annotation leaves a kept result its picks, with their columns."""
     _, *others = names_of({each.collection: each.schema for each in snapshot.joined}).values()
     for column in (column for column in columns for names in others if column in names):
         raise BadRequest(

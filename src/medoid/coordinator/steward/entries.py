@@ -5,6 +5,7 @@ So an annotation's snapshots, jobs, files and backups need no code of their own.
 """
 
 import asyncio
+import contextlib
 import logging
 from typing import NamedTuple
 
@@ -98,7 +99,7 @@ class Entries:
         return [
             _Annotation(uid, identity, columns, live.get(uid))
             for uid, identity in known.items()
-            if (columns := identity.columns_naming(purge.info.collection, purge.owner))
+            if (columns := _columns_reached(identity, purge))
         ]
 
     async def _find(self, annotation: _Annotation) -> list[_Part]:
@@ -163,11 +164,18 @@ class Entries:
         part = replace(part, scope=found.scope)
         if not part.reaches_live:
             part = replace(part, through=found.through or EVERY_EPOCH, bounded=True)
-        listed = encode_list(part, await asyncio.to_thread(ids_for, entries, identity))
+        wanted = await asyncio.to_thread(ids_for, entries, identity)
+        listed = encode_list(part, wanted)
         if found.through is not None:  # but not in the list: a restore that cannot search again must delete
             part = replace(part, through=found.through, bounded=True)
-        async with self._data.blobs.staged({ids_name(part.key): listed}) as (in_time, named):
-            when = [PURGES.unchanged(stored), *in_time]
+        async with contextlib.AsyncExitStack() as stack:
+            when = [PURGES.unchanged(stored)]
+            if annotation.stored and part.reaches_live:
+                checked = self._data.purges.beside_imports(annotation.stored.record, part.key, wanted)
+                when += await stack.enter_async_context(checked)
+            staged = self._data.blobs.staged({ids_name(part.key): listed})
+            in_time, named = await stack.enter_async_context(staged)
+            when += in_time
             ops = [PURGES.put(stored.key, purge), PURGES.put(part.key, part), *named]
             if annotation.stored and not part.bounded:
                 delete = IdsToDelete(entries)
@@ -186,6 +194,11 @@ class Entries:
         if stored is None or stored.record != purge:
             raise Unavailable("its record has changed meanwhile")
         return stored
+
+
+def _columns_reached(annotation: Identity, purge: Purge) -> list[str]:
+    naming = annotation.columns_naming(purge.info.collection, purge.owner)
+    return [name for name in naming if annotation.relatives[name].uid != purge.successor]
 
 
 def _others(naming: list[pa.Table], doomed: pa.Array) -> pa.Table:

@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
 from medoid.api.collections import AUTOMATIC
@@ -25,15 +26,20 @@ from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.purged_reports import erase_reports
 from medoid.coordinator.data.search import Findings
 from medoid.coordinator.steward.compaction import RATE, home_box
 from medoid.coordinator.steward.reach import InBackup, Reach
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error, Unavailable
+from medoid.protocol.fetching import fetch
 from medoid.protocol.files import ERASE, Erase, Target
 from medoid.rows.digest import MODULUS
-from medoid.rows.ipc import encode_table
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.schema import HASH
 from medoid.storage.disk import DISK_FULL, WRITE_REFUSED
+from medoid.storage.recounting import fingerprints, least_hashes
+from medoid.storage.segment import KEYS_SECTION
 
 log = logging.getLogger(__name__)
 
@@ -50,6 +56,8 @@ class Erasure:
         self._stored = stored
         self._reach = reach
         self._cramped: set[str] = set()
+        self._left_in_tail: dict[str, np.ndarray] = {}
+        """By the name of each new file of a tail, the hashes of its rows."""
 
     async def step(self) -> bool:
         """Do some of what is left, and move the purge on once that is nothing. False if it must wait."""
@@ -62,15 +70,19 @@ class Erasure:
             rewritten = await self._rewrite(stamp)
             if reach.collection and rewritten.keys() & reach.segments.files:
                 await self._data.layouts.update(
-                    reach.collection, lambda head, now: (head, without(reach.segments, rewritten, now)), stamp
+                    reach.collection,
+                    lambda head, now: (head, self._unprinted(without(reach.segments, rewritten, now))),
+                    stamp,
                 )
             mended = [await self._mend(each, rewritten, stamp) for each in reach.backups]
         cramped = sorted(self._cramped)[:MOST_NAMED] if reach.in_catalog and not purge.erased else []
-        if cramped != self._stored.record.info.waits_for_space:
-            await self._note(info=replace(self._stored.record.info, waits_for_space=cramped))
-        if cleared := [each.held.backup for each in reach.backups if each.is_clear]:
+        jobs, info = sorted(reach.unsearched_jobs)[:MOST_NAMED], self._stored.record.info
+        if (waiting := replace(info, waits_for_space=cramped, waits_for_jobs=jobs)) != info:
+            await self._note(info=waiting)
+        if cleared := reach.clear_backups:
             await self._note(cleared=[*purge.cleared, *cleared])
         if not (purge.erased or reach.in_catalog or any(mended)):
+            await erase_reports(self._etcd, self._stored)  # again, for exports that began meanwhile
             await clock.refresh()
             info = replace(self._stored.record.info, state="collecting")
             await self._note(info=info, at=await clock.now(), erased=self._etcd.revision)
@@ -121,6 +133,9 @@ class Erasure:
 
             tablet, bulk = found.layout.tablets[index], [encode_table(found.files[old.file.name])]
             file, built = await builds.run(tablet, ERASE, order, old.file.size, bulk, old.file.holders)
+            if old.is_tail and built.versions:
+                (keys,) = await fetch(data.context.peers, data.replicas.ref(file), (KEYS_SECTION,))
+                self._left_in_tail[file.name] = decode_table(keys)[HASH].to_numpy()
             new = Segment(file, built.versions, 0, tombstones=built.tombstones)
             rewritten[old.file.name] = new if built.versions else None
 
@@ -165,7 +180,7 @@ class Erasure:
                     changes.update(traces.changes)
                     checksum = (checksum + traces.checksum) % MODULUS
         if tuple(tablets) != found.layout.tablets:
-            layout = replace(found.layout, tablets=tuple(tablets), tail_from=0)
+            layout = self._unprinted(replace(found.layout, tablets=tuple(tablets), tail_from=0))
             # A shared file is listed in both forms, until each of its parts has had its turn.
             listed = {each.file.name for each, _ in layout.stored()}
             files |= {
@@ -192,6 +207,20 @@ class Erasure:
         )
         return True
 
+    def _unprinted(self, layout: Layout) -> Layout:
+        """Without the fingerprints of the rows that have left its tail, which would confirm a guessed ID."""
+        files = defaultdict[int, set[str]](set)
+        for segment in (each for each, _ in layout.stored() if each.is_tail):
+            files[segment.first_epoch].add(segment.file.name)
+        left = {
+            epoch: _among(
+                layout.outdated[epoch], np.concatenate([self._left_in_tail[name] for name in names])
+            )
+            for epoch, names in files.items()
+            if names <= self._left_in_tail.keys()
+        }
+        return replace(layout, outdated=layout.outdated | left)
+
     async def _note(
         self, when: Sequence[etcd.Compare] = (), also: Sequence[etcd.Op] = (), **facts: object
     ) -> None:
@@ -202,6 +231,11 @@ class Erasure:
         if not outcome.succeeded:
             raise Unavailable("its record, or a backup's, has changed meanwhile")
         self._stored = replace(stored, record=noted, revision=outcome.revision)
+
+
+def _among(prints: bytes, hashes: np.ndarray) -> bytes:
+    least = least_hashes(prints)
+    return fingerprints(least[np.isin(least, least_hashes(fingerprints(hashes)))])
 
 
 def without(found: Findings, rewritten: Rewritten, layout: Layout) -> Layout:

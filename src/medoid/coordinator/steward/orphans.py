@@ -11,8 +11,10 @@ import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY
 from medoid.api.results import outline_of, picks_alone
-from medoid.catalog.jobs import ERASED, REQUEST, job_of_blob
+from medoid.catalog.jobs import ERASED, REQUEST, Outline, Source, job_of_blob
 from medoid.catalog.purges import Purge
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.reach import Reach
 from medoid.coordinator.steward.stock import Stock
@@ -28,10 +30,10 @@ async def add_orphans(
 ) -> None:
     """`clean` names the searches that found nothing, and gains more."""
     columns, gone = dict[str, set[str]](), dict[str, str]()
+    lineage = await Lineage.read(data.context.etcd)
     async for stored in breathing(stock.jobs):
-        for source in stored.record.sources:
-            is_named = (source.name, source.owner) == (purge.info.collection, purge.owner)
-            if is_named and source.through not in stock.heads and stored.key not in reach.gone:
+        for source in _sources(stored, purge, lineage):
+            if source.through not in stock.heads and stored.key not in reach.gone:
                 info, gone[stored.key] = stored.record.info, source.through + "/"
                 if info.state == "refused" and info.failure != ERASED:
                     reach.refusals.append(stored.key)
@@ -42,7 +44,9 @@ async def add_orphans(
         job, part = job_of_blob(blob.key) or "", blob.key.rpartition("/")[2]
         if job not in columns or job in reach.gone or part == REQUEST:
             continue
-        if (searched := f"{blob.record.name} {sorted(columns[job])}") not in clean:
+        if (searched := f"{blob.record.name} {sorted(columns[job])}") in clean:
+            continue
+        with reach.searching(job):
             table = decode_table(await data.replicas.read(blob.record))
             if await asyncio.to_thread(_has_any, table, part, columns[job], ids):
                 reach.results.append(job)
@@ -53,9 +57,24 @@ async def add_orphans(
                 clean.add(searched)
 
 
+def _sources(stored: Stored[Outline], purge: Purge, lineage: Lineage) -> Iterator[Source]:
+    """Those of the job's that are the purge's. Its record lists no annotation, and none before 0.5.0."""
+    job, name = stored.record, purge.info.collection
+    yield from (each for each in job.sources if (each.name, each.owner) == (name, purge.owner))
+    unlisted = [(each.collection, each.uid) for each in job.info.reads if each.role == "with"]
+    for its_name, uid in unlisted + [(job.info.collection, job.collection_uid)] * (not job.sources):
+        if its_name == name:
+            life = lineage.at(name, stored.created)
+            if life is None or life.owner in (purge.owner, None):
+                yield Source(name, purge.owner, ID, uid)
+
+
 def _has_groups(table: pa.Table) -> bool:
     """They list the values of rows that the result does not name, so any may be a purged row's."""
-    return RESULT_KEY in (table.schema.metadata or {}) and bool(outline_of(table).groups)
+    if RESULT_KEY not in (table.schema.metadata or {}):
+        return False
+    result = outline_of(table)
+    return bool(result.groups or result.request.group_parameters)
 
 
 def _without_other_rows(table: pa.Table) -> pa.Buffer:
@@ -80,6 +99,8 @@ def _values(table: pa.Table, part: str, columns: set[str]) -> Iterator[pa.Chunke
         result = outline_of(table)
         examples = result.examples.members + result.examples.worst
         texts = [group.value for name in filter(is_meant, result.groups) for group in result.groups[name]]
+        if any(is_meant(name or "") for name in (result.request.stratify, result.request.balance)):
+            texts += [value for value, _ in result.request.group_parameters or ()]
         texts += [each.texts[name] for each in examples for name in filter(is_meant, each.texts)]
         texts += [str(each.id) for each in examples if ID in columns]
         yield pa.chunked_array([texts], pa.large_string())

@@ -28,7 +28,7 @@ from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
-from medoid.errors import Error, NotFound
+from medoid.errors import Error, NotFound, Unavailable
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
 
@@ -62,7 +62,7 @@ class Purger:
         if not purges or not await upgrade.is_finished(self._data.context, to=5):
             return False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
-        listing, erasing = await self._survey.take() if erased else None, set()
+        listing = await self._survey.take() if erased else None
         # A restore by release 0.3.0 may have left this catalog's rows under another name, and no word of it.
         is_restored = await RESTORE.get(self._etcd, "") is not None
         others = await self._survey.other_catalogs(listing) if listing and is_restored else []
@@ -75,10 +75,7 @@ class Purger:
                 continue
             try:
                 if purge.info.state == "erasing":
-                    # One at a time, so that whatever has lost its snapshot is older than this purge.
-                    if purge.uid not in erasing:
-                        erasing.add(purge.uid)
-                        busy |= await self._erase(await self._bounded(stored))
+                    busy |= await self._erase(await self._bounded(stored))
                     continue
                 stored = replace(stored, record=replace(purge, erased=purge.erased or stored.revision))
                 holds = await self._held.read()
@@ -100,6 +97,10 @@ class Purger:
         reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, holds)
         await self._count_formers(reach, purge, wanted, holds)
         await add_orphans(reach, self._data, await self._stocktaker.take(), purge, wanted[ID], set())
+        if reach.unsearched_jobs:
+            raise Unavailable(
+                f"the files of the jobs {some_of(sorted(reach.unsearched_jobs))} are out of reach"
+            )
         live = {stored.record.uid for stored in await COLLECTIONS.scan(self._etcd)}
         reach.unsearched += strangers(purge, math.inf, holds, live).difference(reach.unsearched)
         annotations = sorted(await Entries(self._data, wanted, holds).names(purge))[:MOST_NAMED]

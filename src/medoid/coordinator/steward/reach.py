@@ -4,10 +4,11 @@ Looking changes nothing, and nothing is concluded from anything else: each layou
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -24,7 +25,7 @@ from medoid.api.results import picks_alone
 from medoid.catalog.backups import Saved
 from medoid.catalog.data import COLLECTIONS, Collection, File, SnapshotRecord
 from medoid.catalog.holds import UNKNOWN, Since
-from medoid.catalog.jobs import ERASED, REASON, REQUEST, ROWS, job_blob, snapshot_keys
+from medoid.catalog.jobs import ERASED, REASON, REQUEST, ROWS, job_blob, job_of_blob, snapshot_keys
 from medoid.catalog.layout import FRAMES, Layout, decode_layout, frame_name
 from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
@@ -80,11 +81,27 @@ class Reach:
     unsearched: list[str] = field(default_factory=list)
     """Other backups that may hold the rows."""
     in_annotations: bool = False
+    unsearched_jobs: set[str] = field(default_factory=set)
+
+    @contextlib.contextmanager
+    def searching(self, job: str) -> Iterator[None]:
+        """A file of the job that is out of reach keeps the purge open, and delays none of the rest."""
+        try:
+            yield
+        except Unavailable as error:
+            log.warning("job %s cannot be searched for a purge: %s", job, error)
+            self.unsearched_jobs.add(job)
+
+    @property
+    def clear_backups(self) -> list[str]:
+        """Those of which every part that was searched lacks the rows."""
+        others = {each.held.backup for each in self.backups if not each.is_clear}.union(self.unsearched)
+        return sorted({each.held.backup for each in self.backups} - others)
 
     @property
     def in_catalog(self) -> bool:
-        """Whether the catalog still lists anything with the rows."""
-        of_jobs = self.results, self.refusals, self.kept, self.lists
+        """Whether the catalog may still list anything with the rows."""
+        of_jobs = self.results, self.refusals, self.kept, self.lists, self.unsearched_jobs
         return any([self.segments.files, self.snapshots, self.frames, self.in_annotations, *of_jobs])
 
     def told(self, info: PurgeInfo) -> PurgeInfo:
@@ -95,7 +112,7 @@ class Reach:
             "kept_erased": erased,
             "kept_unrepeatable": self.kept.keys() - erased,
             "backups": {each.held.backup for each in self.backups if not each.is_clear} | self.formers_in,
-            "waits_for_backups": self.unsearched,
+            "waits_for_backups": set(self.unsearched),
         }
         return replace(
             info,
@@ -107,11 +124,20 @@ class Reach:
 
 
 def uncleared(purge: Purge, holds: list[Held]) -> list[Held]:
-    """The collection's parts of the backups that are not known to be without the rows."""
+    """The parts of the backups that are not known to be without the rows.
+
+    An annotation's values may also be in kept results, which are among its parent's files.
+    """
+
+    def is_parents(held: Held) -> bool:
+        own = held.label.collections.get(purge.uid)
+        parent = own and own.relatives.get(ID)
+        return bool(parent and parent.uid == held.uid)
+
     return [
         each
         for each in holds
-        if each.uid == purge.uid
+        if (each.uid == purge.uid or is_parents(each))
         and each.backup not in purge.cleared
         and not purge.spares(each.backup)
         and (not purge.erased or each.since <= purge.erased)
@@ -133,7 +159,7 @@ def strangers(purge: Purge, asked_at: float, holds: list[Held], live: Container[
         begun = held.label.begun
         return begun < purge.asked if begun and purge.asked else held.since <= asked_at
 
-    reached = {UNKNOWN, purge.uid, *purge.formers}
+    reached = {UNKNOWN, purge.uid, purge.successor, *purge.formers}
     others = [] if purge.remade or purge.part_of else [each for each in holds if each.uid not in reached]
     return {each.backup for each in others if is_earlier(each) and is_former(each)}
 
@@ -184,7 +210,8 @@ class Look:
         counts = live_at(changes, [each.epoch for each in snapshots])
         self._staying = {each.name: each.digest for each, n in zip(snapshots, counts, strict=True) if not n}
         results: dict[str, pa.Buffer | None] = {}
-        for file in filter(None, (saved.blobs.get(job_blob(job.info, "result")) for job in saved.jobs)):
+        jobs = (job for job in saved.jobs if job.epoch <= self._purge.through)
+        for file in filter(None, (saved.blobs.get(job_blob(job.info, "result")) for job in jobs)):
             results |= await self._in_blob(file)
         return changes, results
 
@@ -214,7 +241,9 @@ class Look:
             is_own = stored.record.collection_uid == uid
             if not (is_own or any(each.uid == uid for each in info.reads)):
                 continue
-            for key in snapshot_keys(stored.record):
+            # A later purge may have retired a later snapshot, whose rows of these IDs are new ones.
+            is_later = is_own and stored.record.epoch > self._purge.through
+            for key in snapshot_keys(stored.record)[is_later:]:
                 if key.startswith(uid) and key.partition("/")[2] not in self._staying:
                     reach.gone[job] = key
             if job not in reach.gone:
@@ -225,17 +254,20 @@ class Look:
             elif not info.kept:
                 (reach.refusals if info.state == "refused" else reach.results).append(job)
             elif result := blobs.get(job_blob(info, "result")):
-                for rest in (await self._in_blob(result.record, is_own=is_own)).values():
-                    reach.kept[job] = result, rest
+                with reach.searching(job):
+                    for rest in (await self._in_blob(result.record, is_own=is_own)).values():
+                        reach.kept[job] = result, rest
             else:  # it has ended since the blobs were read
-                raise Unavailable(f"the result of job {job} has yet to be searched")
+                reach.unsearched_jobs.add(job)
         async for key, blob in breathing(blobs.items()):
             folder, _, part = key.rpartition("/")
             if folder + "/" in earlier and not part.startswith(("result", REQUEST, ROWS, AGAINST)):
                 if not self._purge.erased:
-                    await self._in_list(blob, part)
+                    with reach.searching(job_of_blob(key) or ""):
+                        await self._in_list(blob, part)
             elif folder + "/" in innocent or folder + "/" in earlier:
-                self._clean.add(blob.record.name)
+                if self._purge.reaches_live:  # or it does not know which snapshots stay
+                    self._clean.add(blob.record.name)
             elif key.startswith((FRAMES + uid, f"frames/{uid}")) and frames.isdisjoint((key, folder)):
                 reach.frames += [] if self._purge.erased else [blob]
 
@@ -259,12 +291,13 @@ class Look:
         # A restore of an earlier backup makes the delete again, at another epoch than this backup has it.
         since = held.label.purges.get(self._purge.key, Since(self._purge.through, []))
         names = sorted(held.files.difference(self._clean, since.results))
-        for layout in (name for name in names if "-layout-" in name):
+        is_own = held.uid == self._purge.uid
+        for layout in (name for name in names if is_own and "-layout-" in name):
             found = await self._search(await layout_in(self._data, held, layout, places), since.through)
         # No snapshot of a dropped collection is left to ask, but none had rows that the segments lack.
-        retires = bool(found.files) or not self._purge.part_of
+        retires = bool(found.files) or not (self._purge.part_of and is_own)
         for name in (name for name in names if "-blob-" in name):
-            blobs |= await self._in_blob(await identify(context, name, places.get(name, ())), retires)
+            blobs |= await self._in_blob(await identify(context, name, places.get(name, ())), retires, is_own)
         return InBackup(held, layout, found, blobs)
 
     async def _in_blob(
@@ -272,7 +305,7 @@ class Look:
     ) -> dict[str, pa.Buffer | None]:
         """Nothing, if a job's file may stay as it is. Else, under its name, what may stay of it.
 
-        A kept job that only read the collection, as an annotation, has none of its values.
+        A kept job that only read the collection, as an annotation, has its values only as those of groups.
         """
         if file.name in self._clean:
             return {}
@@ -282,9 +315,9 @@ class Look:
             stored = (table.schema.metadata or {}).get(RESULT_KEY)
             result = stored and msgspec.json.decode(stored, type=Result)
             if not result:  # a list. If the job's snapshot is retired, its result says so
-                if (rest := list_without(table, self._wanted[ID])) is not None:
+                if is_own and (rest := list_without(table, self._wanted[ID])) is not None:
                     return {file.name: rest}
-            elif self._staying.get(result.snapshot) != result.snapshot_digest:
+            elif not self._keeps_its_snapshot(result, is_own):
                 named = pc.is_in(self._wanted[ID], table.column(0).combine_chunks()).to_numpy()
                 if named.any() and is_own:
                     self._reach.matched |= named
@@ -294,13 +327,21 @@ class Look:
         self._clean.add(file.name)
         return {}
 
+    def _keeps_its_snapshot(self, result: Result, is_own: bool) -> bool:
+        if is_own:
+            return self._staying.get(result.snapshot) == result.snapshot_digest
+        staying = self._staying if self._purge.reaches_live else {}
+        return all(
+            staying.get(each.snapshot) == each.digest for each in result.reads if each.uid == self._purge.uid
+        )
+
 
 async def layout_in(data: Data, held: Held, name: str, places: Whereabouts) -> Layout:
     """A backup's, with its files where they are now."""
     content = await data.replicas.read(await identify(data.context, name, places.get(name, ())))
     layout = decode_layout(bytes(content))
-    if {each.file.name for each, _ in layout.stored()} != {
-        name for name in held.files if "-segment-" in name
-    }:
+    # A backup that was made while its layout was out of reach holds no segment.
+    segments = {name for name in held.files if "-segment-" in name}
+    if segments and segments != {each.file.name for each, _ in layout.stored()}:
         raise Unavailable("another file has taken the place of its layout")
     return places.moved_layout(layout)

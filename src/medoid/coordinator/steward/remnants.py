@@ -76,7 +76,8 @@ class Remnants:
         known = [each for each in holds if (each.backup, each.uid) not in doubtful]
         innocent = {item.file.name for item in listing.files}.union(*(each.files for each in known))
         suspects, away = self._suspects(stored, listing, innocent - {ids_file})
-        keeping = [each for each in unsearched if each.files & suspects]
+        # Even with none of its files in sight: a disk may yet bring them back.
+        keeping = [each for each in unsearched if each.uid != UNKNOWN or each.files & suspects]
         left = suspects.difference(*(each.files for each in keeping))
         live = {each.uid for each in (*listing.unreadable, *(each for each, _ in listing.layouts))}
         backups = {each.backup for each in keeping} | strangers(purge, stored.created, holds, live)

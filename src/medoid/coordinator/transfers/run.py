@@ -19,6 +19,7 @@ from medoid.catalog.layout import digest_of
 from medoid.catalog.transfers import (
     DRIVERS,
     EXPORTING,
+    HUSHED,
     RUNNING,
     TRANSFERS,
     Transfer,
@@ -26,7 +27,7 @@ from medoid.catalog.transfers import (
     transfer_blob,
 )
 from medoid.coordinator.data.plane import Data
-from medoid.errors import NotFound, Unavailable
+from medoid.errors import Forbidden, NotFound, Unauthorized, Unavailable
 from medoid.net.dealing import Dealer
 from medoid.protocol.nodes import NodeInfo
 
@@ -35,6 +36,7 @@ T = TypeVar("T")
 _KEPT = 86_400  # seconds for which an ended transfer is known, at most
 _A_CORE = 2  # pieces at once, since each also waits for the network and the disks
 _A_NODE = 4
+_QUOTING_NO_ROW = Unauthorized.status, Forbidden.status, NotFound.status
 _LOST = "its cause is no longer known, as after a purge: run it again"
 
 
@@ -50,6 +52,16 @@ class Report(msgspec.Struct):
 def without_report(info: Transfer) -> Transfer:
     failure = info.failure and replace(info.failure, error=f"the {info.kind} has failed, and {_LOST}")
     return replace(info, **msgspec.structs.asdict(Report(failure=failure)))
+
+
+def _report_of(info: Transfer, is_hushed: bool) -> bytes:
+    report = Report(*(getattr(info, name) for name in Report.__struct_fields__))
+    if is_hushed:
+        may_quote = info.failure and info.failure.status not in _QUOTING_NO_ROW
+        report = replace(
+            report, skipped=[], notes=[], failure=(without_report(info) if may_quote else info).failure
+        )
+    return msgspec.msgpack.encode(report)
 
 
 class Run:
@@ -104,7 +116,7 @@ class Run:
         kept = math.ceil(min(self.data.context.config.job_ttl, _KEPT))
         lease, name = int((await self._etcd.call("lease/grant", {"TTL": max(kept, 60)}))["ID"]), info.transfer
         ops = [TRANSFERS.put(name, without_report(info), lease), RUNNING.delete(name), DRIVERS.delete(name)]
-        ops.append(BLOBS.delete_under(transfer_blob(name)))
+        ops += [BLOBS.delete_under(transfer_blob(name)), HUSHED.delete(name)]
         if info.folder and (held := await EXPORTING.get(self._etcd, digest_of(info.folder))):
             ops += [EXPORTING.delete(held.key), *map(PINS.delete, held.record.pins)]
         unreported = BLOBS.delete(report_blob(info.collection, name))
@@ -116,16 +128,13 @@ class Run:
             await self._with_report(info, ops, lease)
 
     async def _with_report(self, info: Transfer, ops: list[Op], lease: int = 0) -> None:
-        report = msgspec.msgpack.encode(Report(*(getattr(info, name) for name in Report.__struct_fields__)))
-        blobs, is_running = (
-            {report_blob(info.collection, info.transfer): report},
-            RUNNING.exists(info.transfer),
-        )
+        name = info.transfer
         while True:
+            is_hushed = await HUSHED.get(self._etcd, name) is not None
+            blobs = {report_blob(info.collection, name): _report_of(info, is_hushed)}
+            when = [RUNNING.exists(name), *[HUSHED.absent(name)] * (not is_hushed)]
             async with self.data.blobs.staged(blobs, lease=lease) as (in_time, named):
-                outcome = await self._etcd.txn(
-                    [is_running, *in_time], ops + named, [RUNNING.read(info.transfer)]
-                )
+                outcome = await self._etcd.txn([*when, *in_time], ops + named, [RUNNING.read(name)])
             if outcome.succeeded or not outcome.reads[0]:
                 return
             await asyncio.sleep(0.1)

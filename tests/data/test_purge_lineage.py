@@ -1,0 +1,232 @@
+"""A purge follows its rows through annotations, drops and transfers, and spares other teams."""
+
+import asyncio
+
+import pyarrow as pa
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from medoid.api.jobs import Failure
+from medoid.api.results import outline_of, reissued
+from medoid.api.transfers import SkippedRow
+from medoid.catalog.jobs import JOBS, job_blob
+from medoid.catalog.transfers import DRIVERS, RUNNING, TRANSFERS, Transfer
+from medoid.coordinator.data.purge_watch import PurgeWatch
+from medoid.coordinator.transfers.run import Run
+from medoid.errors import NotFound
+from medoid.rows.annotating import is_among
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.times import times_in_text
+from tests.data.helpers import coordinator
+from tests.data.test_purge_annotations import annotated, entries
+from tests.support.backups import back_up
+from tests.support.cluster import team_client
+from tests.support.purging import NODES, Crowd, holders
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=3, coordinators=1)
+
+
+@pytest.fixture(autouse=True)
+def no_backup_is_left(cluster):
+    yield
+    cluster.up().transport().request("DELETE", "/v1/catalog/backups")
+
+
+def begin_purge(collection, ids):
+    collection._await_purge = lambda info, _: info  # the steward is the test's
+    collection.delete(ids, purge=True)
+
+
+def on_coordinator(cluster, act):
+    async def run():
+        async with coordinator(cluster) as data:
+            await data.clock.refresh()
+            return await act(data)
+
+    return asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_a_kept_result_in_a_backup_loses_the_values_of_purged_entries(
+    cluster, steward, tmp_path, is_finished
+):
+    crowd = Crowd(cluster)
+    notes, secret = crowd.points.annotate(f"{crowd.name}-notes"), f"secret of {crowd.name}"
+    notes.insert(crowd.names, person=[secret] + ["other"] * 199)
+    kept, plain = crowd.keep(2, with_=notes.name, stratify="person"), crowd.keep(3)
+    before = kept.wait()
+    assert secret in repr(before.groups)
+    back_up(cluster, file := tmp_path / "backup.json")
+    begin_purge(notes, crowd.names[:1])
+    if is_finished:
+        steward.until()
+        assert not holders(cluster, [secret.encode()], NODES)
+    crowd.restore(file)
+    after = cluster.client().job(kept.id).wait()
+    assert (after.ids, after.groups, after.repeatable) == (before.ids, {}, False)
+    steward.until()
+    assert cluster.client().job(plain.id).wait().repeatable
+    assert not holders(cluster, [secret.encode()], NODES)
+
+
+def test_the_purge_of_a_dropped_annotation_reaches_the_results_that_read_it(cluster, steward):
+    crowd = Crowd(cluster)
+    labels = annotated(cluster, crowd, "label")
+    job, plain = crowd.points.submit(2, with_=labels.name, columns=["label"]), crowd.points.submit(2)
+    result, picks = job.wait(), plain.wait().ids
+    labels.drop()
+    begin_purge(cluster.client().dropped_collection(labels.name), result.ids[:1])
+    steward.until()
+    with pytest.raises(NotFound, match="erased by a purge"):
+        cluster.client().job(job.id).wait()
+    assert cluster.client().job(plain.id).wait().ids == picks
+
+
+def test_a_result_that_records_no_sources_is_reached_by_its_owners_purge_alone(cluster, steward):
+    crowd = Crowd(cluster)
+    picks = (job := crowd.points.submit(2)).wait().ids
+
+    async def as_release_4_wrote_it(data):
+        stored = await JOBS.get(data.context.etcd, job.id)
+        await data.context.etcd.txn((), [JOBS.put(job.id, replace(stored.record, sources=UNSET))])
+
+    on_coordinator(cluster, as_release_4_wrote_it)
+    crowd.points.drop()
+    begin_purge(team_client(cluster).create_collection(crowd.name, 2, id_type="string"), picks)
+    steward.until()
+    assert cluster.client().job(job.id).wait().ids == picks
+    begin_purge(cluster.client().dropped_collection(crowd.name), picks)
+    steward.until()
+    with pytest.raises(NotFound, match="erased by a purge"):
+        cluster.client().job(job.id).wait()
+
+
+def test_a_result_that_outlived_its_rows_loses_the_groups_that_only_its_parameters_name(cluster, steward):
+    crowd = Crowd(cluster)
+    (job := crowd.points.submit(2, objective="rbf", gamma=0.1)).wait()
+
+    async def as_auto_leaves_it_for_thousands_of_groups(data):
+        table = decode_table(await data.blobs.read(name := job_blob(job.poll(), "result")))
+        request = replace(outline_of(table).request, group_parameters=(("somebody", 2.0),))
+        async with data.blobs.staged({name: encode_table(reissued(table, request=request))}) as along:
+            await data.context.etcd.txn(*along)
+
+    on_coordinator(cluster, as_auto_leaves_it_for_thousands_of_groups)
+    assert cluster.client().job(job.id).wait().request.group_parameters
+    crowd.points.drop()
+    crowd.purge(["her row"])
+    steward.until()
+    assert not cluster.client().job(job.id).wait().request.group_parameters
+
+
+@pytest.mark.parametrize("source", ["rows", "entries"])
+def test_a_download_is_cut_off_by_its_owners_purge_after_a_drop(cluster, steward, source):
+    crowd = Crowd(cluster)
+    read = crowd.points if source == "rows" else annotated(cluster, crowd, "label")
+    read.snapshot("v1")
+
+    def purge(collection):
+        begin_purge(collection, crowd.names[:1])
+        steward.until()
+
+    async def download(data):
+        watch = PurgeWatch.of_snapshot(data, read.info.uid, "v1")
+        read.drop()
+        await asyncio.to_thread(purge, team_client(cluster).create_collection(read.name, 2, id_type="string"))
+        await watch._look()
+        own = cluster.client().dropped_collection(crowd.name) if source == "rows" else crowd.points
+        await asyncio.to_thread(purge, own)
+        with pytest.raises(NotFound, match="a purge has stopped"):
+            await watch._look()
+
+    on_coordinator(cluster, download)
+
+
+def test_dropped_collections_are_purged_alone_beside_a_namesake_with_other_ids(cluster, steward, tmp_path):
+    crowd, client = Crowd(cluster), cluster.client()
+    labels = annotated(cluster, crowd, "label")
+    crowd.points.drop()
+    (later := client.create_collection(crowd.name, 2)).insert([7], [[1, 0]])
+    later.annotate(marks := f"{crowd.name}-marks").insert([7], n=[1])
+    back_up(cluster, file := tmp_path / "backup.json")
+    begin_purge(client.dropped_collection(crowd.name), [crowd.names[0], "7"])
+    crowd.restore(file)
+    steward.until()
+    assert sorted(entries(cluster, labels.name)) == crowd.names[1:]
+    assert [list(entries(cluster, name)) for name in (crowd.name, marks)] == [[7], [7]]
+
+
+def running(cluster, collection, **facts):
+    """A transfer that the test drives, and whose report quotes a row."""
+    facts = {"kind": "import", "team": "admin", **facts}
+    info = Transfer(transfer=f"of-{collection}", collection=collection, started=0, **facts)
+
+    async def begin(data):
+        name = info.transfer
+        records = [TRANSFERS.put(name, info), RUNNING.put(name, info.team), DRIVERS.put(name, "test")]
+        await data.context.etcd.txn((), records)
+        info.skipped = [SkippedRow(0, "quoted", "its vector is zero", None)]
+        await Run(data, info).report()
+
+    on_coordinator(cluster, begin)
+    return info
+
+
+def fail(cluster, info):
+    failed = replace(info, state="failed", failure=Failure("quoted too", 400))
+    on_coordinator(cluster, lambda data: Run(data, info).end(failed))
+
+
+def quotes(cluster, info):
+    return repr(cluster.client().transfer(info.transfer).poll()).count("quoted")
+
+
+def test_a_transfer_that_runs_through_a_purge_does_not_store_its_bad_rows_again(cluster, steward):
+    crowd = Crowd(cluster)
+    info = running(cluster, crowd.name)
+    assert quotes(cluster, info) == 1
+    crowd.purge(crowd.names[:1])
+    steward.until()
+    fail(cluster, info)
+    assert quotes(cluster, info) == 0
+
+
+def test_the_purge_of_an_annotation_reaches_the_error_of_an_export_that_read_it(cluster, steward):
+    crowd = Crowd(cluster)
+    labels = annotated(cluster, crowd, "label")
+    fail(cluster, info := running(cluster, crowd.name, kind="export", annotations=[f"{labels.name}@v1"]))
+    assert quotes(cluster, info) == 2
+    begin_purge(labels, crowd.names[:1])
+    steward.until()
+    assert quotes(cluster, info) == 0
+
+
+def test_a_purge_spares_the_reports_of_another_teams_namesake(cluster, steward):
+    crowd = Crowd(cluster)
+    crowd.points.drop()
+    team_client(cluster, team="vision").create_collection(crowd.name, 2)
+    fail(cluster, info := running(cluster, crowd.name, team="vision"))
+    begin_purge(cluster.client().dropped_collection(crowd.name), crowd.names[:1])
+    steward.until()
+    assert quotes(cluster, info) == 2
+
+
+@pytest.mark.parametrize(
+    "values, ids",
+    [
+        (pa.array([2301.0012, 2301.00121]), ["2301.00120", "02301.00121", "x"]),
+        (pa.array([20.0, 21.0]), [20]),
+        (pa.array([20, 21]), ["20", "21.0"]),
+        (
+            times_in_text(pa.array(["2024-03-01T11:00", "2024-03-01T12:00"])),
+            ["2024-03-01T12:00+01:00", "2024-02-30"],
+        ),
+        (pa.array([True, False]), ["TRUE"]),
+    ],
+)
+def test_ids_are_found_in_a_column_that_was_read_as_another_type(values, ids):
+    assert is_among(pa.chunked_array([values]), pa.chunked_array([ids])).to_pylist() == [True, False]

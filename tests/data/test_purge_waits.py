@@ -1,0 +1,137 @@
+"""What a purge cannot search or change keeps it open, and delays nothing else."""
+
+import asyncio
+
+import pytest
+
+from medoid.catalog.layout import decode_layout
+from medoid.coordinator.data import tail
+from medoid.coordinator.data.whereabouts import read_named, whereabouts
+from medoid.coordinator.steward.held import HeldFiles
+from medoid.errors import NotFound
+from tests.data.helpers import coordinator, copies
+from tests.data.test_purge_annotations import annotated, entries
+from tests.support.backups import back_up
+from tests.support.purging import Crowd, stop_without
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=3, coordinators=1)
+
+
+def file_names(cluster):
+    return {path.name for path in copies(cluster)}
+
+
+def assert_retired(crowd, snapshot):
+    with pytest.raises(NotFound, match="retired"):
+        crowd.ids(snapshot)
+
+
+def test_a_later_purge_goes_on_while_an_annotation_is_out_of_reach(cluster, steward):
+    crowd = Crowd(cluster)
+    crowd.points.snapshot()
+    before, (first, second) = file_names(cluster), crowd.names[:2]
+    (labels := annotated(cluster, crowd, "label")).snapshot()
+    bring_back = stop_without(cluster, lambda path: "-segment-" in path.name and path.name not in before)
+    cluster.up()
+    state = crowd.purge([first])
+    steward.do("purge", "purge")
+    assert state()["waits_for_annotations"] == [labels.name]
+    crowd.write([first])
+    kept = crowd.keep(1, snapshot=crowd.points.snapshot("v2").name, candidates_ids=[first])
+    crowd.purge([second])
+    steward.do("purge", "purge")
+    assert_retired(crowd, "v2")
+    bring_back()
+    cluster.up()
+    steward.until()
+    assert cluster.client().job(kept.id).wait().ids == [first]  # a new row, which the first purge spares
+    assert sorted(entries(cluster, labels.name)) == crowd.names[2:]
+
+
+def test_a_kept_result_that_is_out_of_reach_leaves_no_snapshot_readable(cluster, steward):
+    crowd = Crowd(cluster)
+    snapshot, before = crowd.points.snapshot("v1").name, file_names(cluster)
+    picks = (kept := crowd.keep(1, snapshot=snapshot)).wait().ids
+    bring_back = stop_without(cluster, lambda path: "-blob-" in path.name and path.name not in before)
+    cluster.up()
+    state = crowd.purge(picks)
+    steward.do("purge", "purge")
+    assert (state()["state"], state()["waits_for_jobs"]) == ("erasing", [kept.id])
+    assert_retired(crowd, snapshot)
+    bring_back()
+    cluster.up()
+    steward.until()
+    assert (state()["waits_for_jobs"], crowd.left_of(picks)) == ([], set())
+
+
+@pytest.mark.parametrize("is_away_again", [False, True])
+def test_a_backup_that_was_made_without_its_layout_loses_the_rows(cluster, steward, tmp_path, is_away_again):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    crowd.points.snapshot()
+    bring_back = stop_without(cluster, lambda path: "-layout-" in path.name or "-segment-" in path.name)
+    back_up(cluster.up(), file, code=3)
+    if is_away_again:
+        crowd.points.drop()
+        state = crowd.purge(crowd.names[:1])
+        steward.until("waiting")
+        assert len(state()["waits_for_backups"]) == 1
+    else:
+        bring_back()
+        cluster.up()
+        crowd.purge(crowd.names[:1])
+        steward.until()
+    bring_back()  # as an old disk does
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names[1:])
+
+
+def test_no_layout_keeps_the_fingerprint_of_a_purged_row(cluster, steward, tmp_path, monkeypatch):
+    crowd = Crowd(cluster)
+    crowd.points.snapshot()
+    crowd.write(crowd.names[:100])
+    monkeypatch.setattr(tail, "_FEW_TABLETS", 0)
+
+    async def seal_into_the_tail():
+        async with steward.steward() as (data, _):
+            await data.sealer.seal((await data.collections.get(crowd.name)).record)
+
+    asyncio.run(seal_into_the_tail())
+    back_up(cluster, tmp_path / "backup.json")
+
+    async def count():
+        async with coordinator(cluster) as data:
+            collection = (await data.collections.get(crowd.name)).record
+            names = [(await data.layouts.head(collection)).record.layout.name]
+            (held,) = await HeldFiles(data.context.etcd, data.replicas).read()
+            names += [name for name in held.files if "-layout-" in name]
+            places = await whereabouts(data.context)
+            files = [await read_named(data.context, data.replicas, name, places[name]) for name in names]
+            return [sum(map(len, decode_layout(content).outdated.values())) // 4 for _, content in files]
+
+    assert asyncio.run(count()) == [100, 100]
+    crowd.purge(crowd.names[:3])
+    steward.until()
+    assert asyncio.run(count()) == [97, 97]
+
+
+def test_entries_that_a_missing_part_could_bring_back_wait_for_their_import(cluster, steward):
+    crowd = Crowd(cluster)
+    groups, (purged, member, other) = crowd.points.annotate(f"{crowd.name}-groups"), crowd.names[:3]
+    path, call = f"/v1/collections/{groups.name}", cluster.transport().call
+    begun = call("POST", f"{path}/imports", message={"fingerprint": "two parts"})["import_id"]
+
+    def send(part, representative):
+        rows = [{"id": member, "representative": representative}]
+        call("POST", f"{path}/rows", message={"rows": rows}, query={"import_id": begun, "part": part})
+
+    send(1, purged)
+    state = crowd.purge([purged])
+    steward.do("purge", "purge", "purge")
+    assert (state()["state"], state()["waits_for_annotations"]) == ("erasing", [groups.name])
+    send(0, other)
+    call("POST", f"{path}/imports/{begun}/finish")
+    steward.until()
+    assert entries(cluster, groups.name) == {}
