@@ -154,6 +154,8 @@ async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_
         await coordinators.forget(data.context.etcd, "coordinator-0")
         assert await look(new) == ("", "refused")
         await Holds(data.context.etcd).release(None)
+        assert await look(new) == ("", "refused"), "that no backup is kept is not the operator's word"
+        await RecoveryWatch(data.context, data.clock).let_go()
     assert await look(new if has_new else None) == ("", has_new)
     async with coordinator(cluster, recovery=new if has_new else None) as data:
         await Backups(data).make(MakeBackup())

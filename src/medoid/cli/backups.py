@@ -121,10 +121,14 @@ def restore(
 @catalog.command()
 @click.option("--automatic", is_flag=True, help="Only for those that the cluster has made by itself.")
 def release(automatic: bool) -> None:
-    """Stop keeping files for backups. The backups made so far soon become unusable."""
+    """Stop keeping files for backups. The backups made so far soon become unusable.
+
+    Without --automatic, it also gives up a recovery location that no coordinator finds.
+    """
     cluster = connect()
-    if held := cluster.call("GET", _BACKUPS, HeldBackups).backups:
-        cluster.request("DELETE", _BACKUPS, query={"through": held[-1].id, "automatic": automatic or None})
+    held = cluster.call("GET", _BACKUPS, HeldBackups).backups
+    through = held[-1].id if held else "none"  # so that a late request spares those made since
+    cluster.request("DELETE", _BACKUPS, query={"through": through, "automatic": automatic or None})
     click.echo(f"No files are kept for {'automatic ' * automatic}backups now")
 
 

@@ -22,6 +22,7 @@ T = TypeVar("T")
 _PATIENCE = 20.0  # seconds for a call
 _PATIENCE_WITH_CONTENT = 120.0
 _THREADS = 32
+_LARGEST_TRIAL = 8 << 20
 _DRAFT = re.compile(r"\.(?P<of>.+)\.(?P<begun>[0-9]+)-[0-9a-f]+\.partial")
 
 
@@ -55,12 +56,32 @@ class Location:
 
     async def write(self, name: str, content: bytes) -> None:
         """Durably. A reader finds the old content or the new, whole."""
-        await self._store.call(_PATIENCE_WITH_CONTENT, self._store.write, self._path(name), content, False)
+        await self._write(name, content, exclusive=False)
 
     async def create(self, name: str, content: bytes) -> bool:
         """Like `write`, unless the name is taken. Returns whether the file now holds this content."""
-        await self._store.call(_PATIENCE_WITH_CONTENT, self._store.write, self._path(name), content, True)
+        await self._write(name, content, exclusive=True)
         return await self.read(name) == content  # a client that retries takes its own file for another's
+
+    async def _write(self, name: str, content: bytes, exclusive: bool) -> None:
+        store = self._store
+        try:
+            await store.call(_PATIENCE_WITH_CONTENT, store.write, self._path(name), content, exclusive)
+        except Unavailable:
+            store.refused = min(max(store.refused, len(content), 1), _LARGEST_TRIAL)
+            raise
+
+    @property
+    def has_refused(self) -> bool:
+        """Whether a write has failed, and `require_writable` has not passed since."""
+        return bool(self._store.refused)
+
+    async def require_writable(self, name: str) -> None:
+        """After a write has failed, try one of its size under this name. A full disk still reads well."""
+        if size := self._store.refused:
+            await self.write(name, os.urandom(size))
+            await self._store.call(_PATIENCE, self._store.delete, self._path(name))
+            self._store.refused = 0
 
     async def names(self, folder: str = "") -> list[str]:
         """Of what lies directly in the folder, sorted. There are none if there is no such folder."""
@@ -92,6 +113,8 @@ class _Store:
         password = url.partition("://")[2].rpartition("@")[0].partition(":")[2]
         self._secrets = {password, unquote(password), url.partition("?")[2]} - {""}
         self._threads = threading.Semaphore(_THREADS)
+        self.refused = 0
+        """The bytes of a write that has failed."""
 
     async def call(self, patience: float, work: Callable[..., T], *arguments: object) -> T:
         """In a thread that nothing waits for: a dead mount must not take the shared pool, or delay exit."""

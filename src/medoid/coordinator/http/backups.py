@@ -16,6 +16,7 @@ from medoid.api.operations import (
 from medoid.coordinator.automatic_backups import AutomaticBackups
 from medoid.coordinator.backups import Backups
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.recovery_watch import RecoveryWatch
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.restoring import restore
 
@@ -71,8 +72,10 @@ class BackupRoutes:
         return await self._backups.mark_saved(call.path["backup"])
 
     async def _release(self, call: Call) -> None:
-        """Stop keeping files for backups."""
+        """Stop keeping files for backups, and give up a recovery location that no coordinator finds."""
         await self._backups.release(call.query.through, call.query.automatic)
+        if not call.query.automatic:
+            await RecoveryWatch(self._data.context, self._data.clock).let_go()
 
     async def _abandon(self, call: Call) -> None:
         """Have the nodes delete the files of another, lost catalog."""
