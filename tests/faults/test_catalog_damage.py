@@ -310,3 +310,8 @@ async def test_a_voters_fresh_copy_confirms_no_damage(tmp_path):
                 await catalog.txn((), ())
                 with pytest.raises(Unavailable, match="says otherwise"):
                     await catalog.call("kv/txn", {"success": [read("precious")]}, patience=0)
+
+                machines.kill("etcd", 3 - away - leader)  # the only one that can say otherwise
+                with pytest.raises(Unavailable):
+                    await catalog.get("precious")
+                assert [await catalog.is_echo(urls[i]) for i in (leader, away)] == [False, True]

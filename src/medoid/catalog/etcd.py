@@ -328,6 +328,7 @@ class Etcd:
         wary: bool = True,
         are_originals: Callable[[Sequence[str]], Awaitable[bool]] | None = None,
         cover: Callable[["Etcd", Answer, Awaitable[str]], Awaitable[None]] | None = None,
+        is_uncompared: Callable[[str], Awaitable[bool]] | None = None,
     ) -> None:
         """One that is not `wary` takes one member's word, about any catalog. That is for the keepers, who
         must act just when members disagree."""
@@ -346,6 +347,7 @@ class Etcd:
         self._behind: set[str] = set()
         self._wary = wary
         self._are_originals = are_originals
+        self._is_uncompared = is_uncompared
         self._cover = cover
         self._founding: bytes | None = None
         self._session = session
@@ -712,9 +714,16 @@ class Etcd:
                     await ask(third)
                 except _Contradicted:
                     raise
-                except Unavailable:  # these two are then all that there is to go by
-                    continue
+                except Unavailable as error:
+                    if any(await all_of(map(self.is_echo, (member, witness)))):
+                        raise Unavailable(
+                            f"of {member} and {witness}, one may be the other's copy: {error}"
+                        ) from None
         return witness
+
+    async def is_echo(self, member: str) -> bool:
+        """Whether its database came from the leader, damage and all, and has yet to be compared."""
+        return bool(self._is_uncompared and await self._is_uncompared(member))
 
     async def call_member(self, url: str, path: str, body: dict[str, Any], timeout: float) -> dict[str, Any]:
         reply = await self.call_unchecked(url, path, body, timeout)

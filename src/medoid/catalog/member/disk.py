@@ -68,6 +68,7 @@ class Disk:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._database = self._inode()
+        self._compared: int | None = None
         self._is_copy = (folder / _COPIED).exists()
         self._defragmented_at = -1
 
@@ -115,8 +116,15 @@ class Disk:
         names = (path.stem for path in self._folder.glob("member/snap/*-*.snap"))
         return max((int(name.rpartition("-")[2], 16) for name in names), default=0)
 
+    def is_uncompared(self) -> bool:
+        return self.unvetted_copy() not in (None, self._compared)
+
+    def note_compared(self, copy: int | None) -> None:
+        """That copy has the present records of both others, whatever its history is."""
+        self._compared = copy
+
     def note_copied(self) -> None:
-        self._is_copy = True
+        self._is_copy, self._compared = True, None
         with contextlib.suppress(OSError):
             write_private(self._folder / _COPIED, b"")
 

@@ -140,6 +140,7 @@ class _Keeper:
             nonce=self._nonce,
             listed=self._config.members,
             is_copy=self._disk.unvetted_copy() is not None,
+            is_uncompared=self._disk.is_uncompared(),
         )
 
     def _read_disk(self) -> Contents | None:
@@ -379,6 +380,7 @@ class _Keeper:
                     if self._disk.unvetted_copy() == copy:
                         self._disk.note_vetted()
                 elif await vetting.all_agree():  # only their history differs, and that is soon dropped
+                    self._disk.note_compared(copy)
                     await asyncio.sleep(_VETTING_REST * (time.monotonic() - began))
                 elif (copies := await self._copies_among_voters()) is not None and all(
                     self._config.address < other for other in copies

@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Sequence
 
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.member.absentees import Absentees
-from medoid.catalog.member.admission import STANCE
+from medoid.catalog.member.admission import STANCE, Stance
 from medoid.catalog.member.config import keeper_address
 from medoid.errors import Error
 from medoid.net.addresses import Address
@@ -22,13 +22,21 @@ from medoid.net.security import Security
 
 _GAP = 1.0  # seconds; too short for so many writes
 _PATIENCE = 0.25  # after which the third member is asked instead
+_LONG_PATIENCE = 10.0  # once that has been silent too
 
 
 @contextlib.asynccontextmanager
 async def open_catalog(urls: Sequence[str], security: Security) -> AsyncIterator[Etcd]:
     """The catalog, as a coordinator uses it."""
     async with open_session(security) as session, Peers(security) as keepers:
-        yield Etcd(urls, session, are_originals=_Originals(keepers).include, cover=Absentees(keepers).cover)
+        originals = _Originals(keepers)
+        yield Etcd(
+            urls,
+            session,
+            are_originals=originals.include,
+            cover=Absentees(keepers).cover,
+            is_uncompared=originals.is_uncompared,
+        )
 
 
 class _Originals:
@@ -53,6 +61,12 @@ class _Originals:
 
     async def _ask(self, member: str, at: float) -> None:
         with contextlib.suppress(Error):
-            keeper = keeper_address(Address.parse(member)).url(tls=True)
-            if not (await self._keepers.call(keeper, STANCE, None, timeout=_GAP)).is_copy:
+            if not (await self._stance_of(member, _GAP)).is_copy:
                 self._known_at[member] = at
+
+    async def is_uncompared(self, member: str) -> bool:
+        return (await self._stance_of(member, _LONG_PATIENCE)).is_uncompared
+
+    async def _stance_of(self, member: str, timeout: float) -> Stance:
+        keeper = keeper_address(Address.parse(member)).url(tls=True)
+        return await self._keepers.call(keeper, STANCE, None, timeout=timeout)

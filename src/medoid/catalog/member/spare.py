@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.lease import Lease
+from medoid.catalog.member.admission import Stance
 from medoid.catalog.member.config import MemberConfig, name_of
 from medoid.catalog.member.deputies import Memory
 from medoid.catalog.member.roster import DEPUTIES, ROSTER, SPARES, Deputies, Roster
@@ -31,12 +32,12 @@ class Spare:
         store: Etcd,
         seat: Seat,
         memory: Memory,
-        answers: Callable[[Address], Awaitable[object]],
+        stance_of: Callable[[Address], Awaitable[Stance | None]],
     ) -> None:
         self._config = config
         self._etcd = store
         self._seat = seat
-        self._keeper_answers = answers
+        self._stance_of = stance_of
         self._lease = Lease(store)
         self._memory = memory
         self._claimed: dict[Address, bytes | None] = {}
@@ -55,8 +56,9 @@ class Spare:
                     return
                 if replaces in roster.members and await self._seat.claim(roster, replaces):
                     continue
+                gone = await self._look(roster)
                 await self._offer()
-                if (gone := await self._look(roster)) and await self._claim(roster, gone):
+                if gone and await self._claim(roster, gone):
                     continue
             except (Unavailable, Refused) as error:
                 log.info("cannot watch the members just now: %s", error)
@@ -64,10 +66,14 @@ class Spare:
             await asyncio.sleep(1)
 
     async def _offer(self) -> None:
+        """Only while its disk takes writes, since it cannot claim a seat otherwise."""
         await self._lease.renew()
         name = name_of(self._config.address)
         offer = SPARES.put(name, self._config.address, self._lease.id)
-        await self._etcd.txn([SPARES.absent(name)], [offer])
+        if await self._memory.testify():
+            await self._etcd.txn([SPARES.absent(name)], [offer])
+        else:
+            await self._etcd.txn((), [SPARES.delete(name)])
 
     async def _look(self, roster: Roster) -> Address | None:
         """The member whose log has long stood still while both others' grew, by their own reports.
@@ -100,8 +106,12 @@ class Spare:
             return None
         (member,) = stalled
         overdue = self._still[member] / self._config.takeover_after
-        is_gone = overdue >= _MENDING or (overdue >= 1 and not await self._keeper_answers(member))
-        return member if is_gone else None
+        is_gone = overdue >= _MENDING or (overdue >= 1 and not await self._stance_of(member))
+        if not is_gone:
+            return None
+        # If one of the two that are left has just copied the other, it may have the only sound database.
+        left = await asyncio.gather(*map(self._stance_of, roster.others(member)))
+        return None if any(each and each.is_uncompared for each in left) else member
 
     async def _note(self, roster: Roster) -> bool:
         leaving = {*self._claimed, roster.handover and roster.handover.leaving}

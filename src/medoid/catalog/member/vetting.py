@@ -61,6 +61,7 @@ class Vetting:
         if await self._agree(one, other):
             if await self._agree(self._config.address, one):
                 self._disk.note_copied()  # the history may still be damaged
+                self._disk.note_compared(self._disk.unvetted_copy())
                 return ""
             # The leader answers by an index in its memory, and a copy builds its own from the file.
             status = await self._status(one)
