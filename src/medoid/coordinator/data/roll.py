@@ -46,6 +46,8 @@ class _Draft(NamedTuple):
     """By the blob's name, all that it names."""
     published: Stored[Published] | None
     on_nodes: Stored[File] | None
+    is_lost: bool
+    """No node has shown that file, so the roll is published anew."""
 
 
 async def latest_roll(location: Location) -> tuple[str, Roll] | None:
@@ -81,6 +83,10 @@ class Rolls:
         self._etcd = context.etcd
         self._clock = clock
         self._replicas = replicas
+        self._lost = ""
+
+    def note_lost(self, name: str) -> None:
+        self._lost = name
 
     async def location(self) -> Location | None:
         """Where the rolls go. An earlier release purges without telling it, so not before the upgrade."""
@@ -135,7 +141,7 @@ class Rolls:
         if not is_out:
             same = PUBLISHED.unchanged(published) if published else PUBLISHED.absent("")
             note = PUBLISHED.put("", Published(name, draft.digest, roll.at[1]))
-            if published:
+            if published and not draft.is_lost:
                 await self._etcd.txn([same], [note])
             elif not await self._put_on_nodes(draft, replace(roll, moved_to=str(location)), [same], [note]):
                 return False
@@ -196,7 +202,9 @@ class Rolls:
             ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
         )
         digest = digest_of(replace(roll, at=(0, 0)), [entry.revision for entry in changed])
-        return _Draft(roll, digest, blobs | mends, PUBLISHED.one(published), BLOBS.one(on_nodes))
+        last = BLOBS.one(on_nodes)
+        is_lost = bool(last and last.record.name == self._lost)
+        return _Draft(roll, digest, blobs | mends, PUBLISHED.one(published), last, is_lost)
 
     async def _with_nodes(self, roll: Roll) -> Roll:
         return replace(
@@ -210,8 +218,8 @@ def _name_of(roll: Roll) -> str:
 
 
 def _is_out(draft: _Draft, published: Stored[Published]) -> bool:
-    return published.record.digest == draft.digest
+    return published.record.digest == draft.digest and not draft.is_lost
 
 
 def _is_on(draft: _Draft, on_nodes: Stored[File]) -> bool:
-    return on_nodes.key == _ON_NODES + draft.digest
+    return on_nodes.key == _ON_NODES + draft.digest and not draft.is_lost

@@ -13,6 +13,7 @@ from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BATCHES, BLOBS, HEADS, Head, SnapshotRecord
 from medoid.catalog.layout import Manifest, manifest_name
 from medoid.catalog.losses import ACCEPTED, BLOCKED, Blocked
+from medoid.catalog.rolls import is_roll
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter
 from medoid.coordinator.steward.losses.finding import Missing, explain, find_missing, report
@@ -54,6 +55,9 @@ class LossWatch:
 
     async def tend(self, listing: Listing) -> None:
         """The steward's part."""
+        for name, copies in (await self._survey.short(listing)).items():
+            if not copies and is_roll(name):
+                self._data.rolls.note_lost(name)
         for missing in await self.look(listing):
             try:
                 await self.remake(missing)
