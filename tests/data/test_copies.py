@@ -21,9 +21,9 @@ SIZES = 10, 2 << 20
 class Nodes:
     """Those that are `silent` answer nothing. Those that are `hung` answer pings, but store nothing."""
 
-    def __init__(self, targets=TARGETS, failing=(), silent=(), hung=(), slow=()):
+    def __init__(self, targets=TARGETS, failing=(), silent=(), hung=(), slow=(), delay=1):
         self.targets, self.failing, self.silent, self.hung, self.slow = targets, failing, silent, hung, slow
-        self.doubted = set()
+        self.doubted, self.delay = set(), delay
         self.copier = Copier(self)
 
     def answers(self, url):
@@ -39,7 +39,7 @@ class Nodes:
         async def send(target):
             if target.name in (*self.silent, *self.hung):
                 await asyncio.Event().wait()
-            await asyncio.sleep(1 if target.name in self.slow else 0)
+            await asyncio.sleep(self.delay if target.name in self.slow else 0)
             if target.name in self.failing:
                 raise Unavailable("no room")
             synced.add(target.name)
@@ -82,6 +82,11 @@ async def test_writes_go_on_with_two_machines(fault):
     assert await nodes.write(10) == on("a1", "c1")
     assert await nodes.write(2 << 20) == on("a1", "c1")
     assert await Nodes(TARGETS[:4], failing={"b1"}).write(10) == on("a1", "c1")
+
+
+async def test_a_third_disk_that_takes_seconds_still_gets_every_copy():
+    nodes = Nodes(TARGETS[:4], slow={"b1"}, delay=3.5)
+    assert [await nodes.write(size) for size in SIZES] == [on("a1", "b1", "c1")] * 2
 
 
 async def test_a_hung_disk_is_not_waited_for_again_until_it_has_stored_a_copy():

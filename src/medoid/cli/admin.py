@@ -7,7 +7,7 @@ from typing import get_args
 
 import click
 
-from medoid.api.operations import NewToken, NodeState, Role, Status, TokenInfo
+from medoid.api.operations import NewToken, NodeState, Role, Status, TokenInfo, some_of
 from medoid.catalog.tokens import PREFIX, id_of
 from medoid.cli import options
 from medoid.cli.display import clock, note, print_json, print_table
@@ -93,7 +93,8 @@ def drain(names: tuple[str, ...], timeout: float | None) -> None:
     draining = set(cluster.call("POST", "/v1/nodes/drain", list[str], {"names": names}))
     while True:
         time.sleep(1)
-        states = [node for node in cluster.call("GET", "/v1/nodes", list[NodeState]) if node.name in draining]
+        everyone = cluster.call("GET", "/v1/nodes", list[NodeState])
+        states = [node for node in everyone if node.name in draining]
         if stopped := next((node for node in states if not node.draining), None):
             raise Unavailable(f"{stopped.name} has been told to stop draining")
         if any(node.drained is None for node in states):
@@ -103,11 +104,12 @@ def drain(names: tuple[str, ...], timeout: float | None) -> None:
             )
         if not (left := sum(node.copies_to_move for node in states)):
             return click.echo(f"Drained {len(draining)} nodes. Next: medoid nodes remove {' '.join(names)}")
+        silent = [node.name for node in everyone if not (node.up or node.draining)]
+        cause = f" (not answering: {some_of(silent)})" * bool(silent)
         if timeout is not None and time.monotonic() - began > timeout:
-            raise Unavailable(f"{left:,} copies are yet to move; the drain goes on")
-        if left != shown:
-            note(f"{left:,} copies to move")
-            shown = left
+            raise Unavailable(f"{left:,} copies are yet to move; the drain goes on{cause}")
+        if (line := f"{left:,} copies to move{cause}") != shown:
+            note(shown := line)
 
 
 @nodes.command()

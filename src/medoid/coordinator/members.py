@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from medoid.api.operations import some_of
 from medoid.catalog import etcd
 from medoid.catalog.clock import TIME
 from medoid.catalog.etcd import Etcd
@@ -17,12 +18,13 @@ from medoid.catalog.least_release import LEAST_RELEASE
 from medoid.catalog.placement import ABSENCES, TRIPLES, Absences, Triples
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.catalog.turns import Turns
+from medoid.coordinator.safety import Domains
 from medoid.errors import Conflict, Error, NotFound
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
-from medoid.protocol.crews import MANY_NODES
+from medoid.protocol.crews import MANY_NODES, roll_call
 from medoid.protocol.nodes import WHO, Join, NodeInfo
 from medoid.protocol.release import LEAST_BESIDE, RELEASE, WHICH_RELEASE
 
@@ -73,6 +75,21 @@ class Members:
         """The nodes that answered when `status` last asked."""
         self.triples = Stored("", Triples(), 0, 0)
         self.absences = Stored("", Absences(), 0, 0)
+        self._domains = self.nodes, Domains(self.nodes)
+
+    @property
+    def domains(self) -> Domains:
+        if self._domains[0] is not self.nodes:
+            self._domains = self.nodes, Domains(self.nodes)
+        return self._domains[1]
+
+    def safety_in_reach(self) -> int:
+        """The copies that a new file can get, as far as is known."""
+        return self.domains.safety(filter(self.is_up, self.nodes))
+
+    def are_too_few(self) -> bool:
+        """Whether a new file would get fewer copies than with every node up."""
+        return self.safety_in_reach() < self.domains.safety(self.nodes)
 
     def is_up(self, name: str) -> bool:
         node = self.nodes.get(name)
@@ -281,23 +298,31 @@ class Members:
 
         Many nodes take several writes. `begun` is called after each.
         """
-        left = list(names)
+        await self.refresh()
+        left, heard = list(names), await roll_call(self._peers, [*self.nodes.values()] * draining)
         while left:
             await self.refresh()
             if unknown := set(left) - self.nodes.keys():
                 raise NotFound(f"there is no node {min(unknown)!r}")
-            staying = {
-                node.machine for node in self.nodes.values() if not (node.draining or node.name in names)
-            }
-            if draining and len(staying) < COPIES:
-                raise Conflict(
-                    f"that would leave fewer than {COPIES} machines to hold copies: add nodes first"
-                )
+            if draining:
+                self._require_enough_without(set(names), heard)
             some = left[: etcd.MAX_OPS]
             if await self._mark([self.nodes[name] for name in some], draining):
                 del left[: len(some)]
                 begun()
         await self.refresh()
+
+    def _require_enough_without(self, leaving: set[str], heard: Collection[str]) -> None:
+        """A machine that does not answer holds no copy within reach, so draining it takes none away."""
+        serving = {name for name, node in self.nodes.items() if not node.draining}
+        living = {name for name in serving if self.nodes[name].url in heard}
+        after = Domains(self.nodes | {name: replace(self.nodes[name], draining=True) for name in leaving})
+        too_few = f"that would leave fewer than {COPIES} machines to hold copies"
+        if after.safety(serving - leaving) < COPIES:
+            raise Conflict(f"{too_few}: add nodes first")
+        if after.safety(living - leaving) < after.safety(living):
+            racks, silent = ", or only one rack" * after.has_racks, sorted(serving - living - leaving)
+            raise Conflict(f"{too_few}{racks}: start {some_of(silent)}, or add nodes first")
 
     async def date_drains(self) -> None:
         """Those that an earlier release or a restore has recorded. One with no date does not end."""

@@ -1,9 +1,11 @@
 """Find out what is up and what is wrong."""
 
 import asyncio
+import contextlib
 import statistics
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Sequence
+from functools import cache
 from typing import Any
 
 from msgspec.structs import replace
@@ -13,6 +15,8 @@ from medoid.catalog import coordinators
 from medoid.catalog.member import roster
 from medoid.catalog.member.config import MEMBERS, client_url, name_of
 from medoid.coordinator.context import Context
+from medoid.coordinator.looks import Check, Looks
+from medoid.coordinator.safety import margins
 from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.addresses import Address
@@ -22,10 +26,7 @@ from medoid.protocol.copies import COPIES
 from medoid.protocol.crews import roll_call
 from medoid.protocol.nodes import NodeInfo
 
-Check = Callable[[], Awaitable[Health]]
-
 _SLOW = 0.4  # seconds beyond the median ping
-_MOST_DOWN = 0.25  # of the machines
 _ETCD_PATIENCE = 1.5
 _CATALOG_PATIENCE = 4.0
 _CHECK_PATIENCE = 8.0
@@ -38,6 +39,7 @@ class Prober:
         self._context = context
         self._probes = SingleFlight[Status]()
         self._coordinators: list[coordinators.CoordinatorInfo] = []
+        self._looks = cache(Looks)
 
     async def await_health(self, checks: Sequence[Check], nodes: int, seconds: float, safe: bool) -> Status:
         """The cluster cannot know how many nodes are yet to join, so the caller says."""
@@ -60,20 +62,21 @@ class Prober:
         (members, etcd_health), (others, catalog_health) = await asyncio.gather(
             self._etcd(), self._processes(ask_nodes)
         )
-        parts = [etcd_health, catalog_health]
+        parts, processes = [etcd_health, catalog_health], [*members, *others]
         if not catalog_health.problems:
-            parts += await asyncio.gather(*map(_run, checks))
-        processes = [*members, *others]
+            basis = self._context.members.nodes, others
+            parts += await all_of(self._looks(check).take(basis, _CHECK_PATIENCE) for check in checks)
         problems = [line for part in parts for line in part.problems]
         machines = {each.machine for each in others if each.role == "node"}
         if len(machines) < COPIES and not catalog_health.problems:
             problems.append(f"nodes have joined from {len(machines)} machines, and copies need {COPIES}")
-        passing, outages = {line for part in parts for line in part.passing}, list(_grave_outages(processes))
+        outages = margins(processes)
+        passing = {line for part in (*parts, outages) for line in part.passing}
         return Status(
             healthy=all(process.up for process in processes) and not problems,
-            safe=not (problems or outages),
-            needs_person=[*outages, *(line for line in problems if line not in passing)],
-            problems=problems,
+            safe=not (problems or outages.problems),
+            needs_person=[line for line in outages.problems + problems if line not in passing],
+            problems=problems + outages.passing,
             notes=[line for part in parts for line in part.notes],
             gauges=[gauge for part in parts for gauge in part.gauges],
             processes=processes,
@@ -169,34 +172,18 @@ class Prober:
         return [*members, *waiting], health
 
     async def _ask_member(self, url: str) -> dict[str, Any]:
+        store = self._context.etcd
         try:
-            return await self._context.etcd.call_member(url, "maintenance/status", {}, _ETCD_PATIENCE)
+            reply = await store.call_member(url, "maintenance/status", {}, _ETCD_PATIENCE)
         except Error:
             return {}
-
-
-def _grave_outages(processes: Sequence[Process]) -> Iterator[str]:
-    """Those that the cluster cannot make up for, or after which one more would stop it."""
-    up = [each for each in processes if each.up]
-    machines, heard = ({each.machine for each in some if each.role == "node"} for some in (processes, up))
-    if len(heard) < max(min(COPIES, len(machines)), (1 - _MOST_DOWN) * len(machines)):
-        yield f"nodes answer on only {len(heard):,} of {len(machines):,} machines"
-    down = {each.role for each in processes if not each.up}
-    if "etcd" in down and sum(each.role == "etcd" for each in up) < MEMBERS:
-        yield "an etcd member is down, and no spare can take its seat"
-    if "coordinator" in down and sum(each.role == "coordinator" for each in up) < 2:
-        yield "only one coordinator is left"
+        with contextlib.suppress(Error, TimeoutError):
+            if await asyncio.wait_for(store.is_echo(url), _ETCD_PATIENCE):
+                reply["isLearner"] = True  # it cannot stand in for another member yet either
+        return reply
 
 
 def _spare(address: Address) -> Process:
     """It is up, for its offer ends with its lease."""
     url = client_url(address)
     return Process(name=name_of(address), role="etcd", machine=address.host, url=url, up=True, spare=True)
-
-
-async def _run(check: Check) -> Health:
-    try:
-        async with asyncio.timeout(_CHECK_PATIENCE):
-            return await check()
-    except (Error, TimeoutError) as error:
-        return Health(problems=[f"part of the status could not be read: {str(error) or 'timed out'}"])

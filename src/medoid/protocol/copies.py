@@ -20,6 +20,7 @@ _VITAL_KINDS = "layout", "manifest"
 _SMALL, _LARGE = 1 << 20, 4 << 20
 _SPARE_AFTER = 0.2  # seconds beyond a copy's usual time
 _HUNG_AFTER = 4  # times the patience, beyond the same
+_FOR_A_THIRD = 7.0  # seconds more. A small copy then has nearly all the time that its call has
 _LOOK_AGAIN = 0.1
 _LAG, _LAGS = 0.02, 3  # seconds beyond a copy's usual time, and so many times in a row
 _AVOIDED_FOR = 5.0
@@ -98,7 +99,8 @@ class Copier:
         # A spare for a large file adds to the load that has made its copy late, and repair must then move it.
         late_after = usual + _SPARE_AFTER + max(patience(size) - patience(_LARGE), 0)
         while writing.start_more(late_after, spares=math.inf):
-            if any(map(self._works, writing.hopes(usual + _HUNG_AFTER * patience(size)))):
+            slack = max(usual, _FOR_A_THIRD * (len(writing.stored) < COPIES))
+            if any(map(self._works, writing.hopes(slack + _HUNG_AFTER * patience(size)))):
                 await writing.wait(_LOOK_AGAIN)
             elif (rest := until - time.monotonic()) > 0:
                 await writing.wait(min(rest, _LOOK_AGAIN))

@@ -113,7 +113,8 @@ class Backlog:
     def _partitions(self, collection: Collection) -> int:
         return collection.partitions << self._splits.get(collection.uid, 0)
 
-    def is_due(self, collection: Collection, now: int) -> bool:
+    def is_due(self, collection: Collection, now: int = 0) -> bool:
+        """Without the time, whether it is due by its size alone."""
         waiting = self.batches.get(collection.uid)
         if not waiting:
             return False

@@ -78,6 +78,7 @@ class Epochs:
         batches: Sequence[Stored[Batch]],
         imports: set[int],
         is_purge: bool,
+        can_wait: bool = False,
     ) -> bool:
         """Publish the epoch after `head`, unless another sealer does first.
 
@@ -122,7 +123,8 @@ class Epochs:
                     replaced={number: count for number, count in replaced.items() if number in imports},
                 ), new
 
-            return await self._layouts.update(collection, publish, stamp)
+            files = [batch.record.file for batch in batches]
+            return await self._layouts.update(collection, publish, stamp, can_wait, files)
 
     async def _build(
         self,

@@ -1,7 +1,7 @@
 """Reading a collection's layout, and replacing it by compare-and-swap."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -70,20 +70,33 @@ class Layouts:
         ops = [HEADS.put(uid, head)]
         return file, ops + [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
 
-    async def update(self, collection: Collection, change: Change, stamp: int) -> bool:
+    async def update(
+        self,
+        collection: Collection,
+        change: Change,
+        stamp: int,
+        can_wait: bool = False,
+        batches: Sequence[File] = (),
+    ) -> bool:
         """Apply `change` to the current layout, again if another writer comes first, unless it gives None.
 
         `stamp` is that of the files and copies that the change adds. False does not prove that nothing
         happened, since a commit may lose to its own retry.
+
+        A change that `can_wait` raises `Weakens` rather than list a file with fewer copies than those that it
+        replaces: the layout, segments, and the `batches` that it seals.
         """
         uid, unrestored = collection.uid, await no_restore(self._etcd)
         for _ in range(_ATTEMPTS):
             old = await self.head(collection)
-            changed = change(old.record, await self.load(uid, old.record, collection.partitions))
-            if changed is None:
+            before = await self.load(uid, old.record, collection.partitions)
+            if (changed := change(old.record, before)) is None:
                 return False
             head, layout = changed
             file, ops = await self.staged(uid, old.record, head, layout, stamp)
+            if can_wait:
+                had, has = _files(old.record.layout, before), _files(file, layout)
+                self._replicas.domains.require_as_safe(has - had, [*had - has, *batches])
             outcome = await self._etcd.txn(
                 [HEADS.unchanged(old), floor_allows(stamp), unrestored],
                 ops,
@@ -100,3 +113,7 @@ class Layouts:
             mismatch = f"the head at revision {old.revision}, and found it at {now and now.revision}"
         log.info("a layout of %s was not committed: expected %s", collection.name, mismatch)
         return False
+
+
+def _files(own: File | None, layout: Layout) -> set[File]:
+    return {segment.file for segment, _ in layout.stored()} | ({own} if own else set())

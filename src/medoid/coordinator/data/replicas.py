@@ -12,6 +12,7 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import File
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.targets import Chooser
+from medoid.coordinator.safety import Domains
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.protocol.copies import COPIES, copies_of, send_copy
@@ -34,6 +35,10 @@ class Replicas(Chooser):
         super().__init__(context)
         self._clock = clock
         self._relays = Hedges(4)
+
+    @property
+    def domains(self) -> Domains:
+        return self._members.domains
 
     def ref(self, file: File) -> FileRef:
         nodes = self._members.nodes
@@ -77,13 +82,17 @@ class Replicas(Chooser):
         self, file: File, stamp: int, tried: Sequence[Target], use_reserve: bool = True
     ) -> File:
         """A new file with its third copy, if any node can take one. Its writer knew only of those `tried`."""
-        if not 0 < len(file.holders) < COPIES:
+        domains, answers = self.domains, self._peers.answers
+        if not 0 < (copies := domains.copies(file.holders)) < COPIES:
             return file
-        held = {target.machine for target in tried if target.name in file.holders}
+        able = [
+            each for each in self._walk(random.getrandbits(32), random.getrandbits(32)) if answers(each.url)
+        ]
+        if domains.copies(each.name for each in able) < COPIES:  # a drain must not cost the file a copy
+            leaving = (node for node in self._members.nodes.values() if node.draining and answers(node.url))
+            able += (Target(node.name, node.machine, node.url, node.rack) for node in leaving)
         others = [
-            target
-            for target in self._walk(random.getrandbits(32), random.getrandbits(32))
-            if target.machine not in held and target not in tried and self._peers.answers(target.url)
+            each for each in able if each not in tried and domains.copies([*file.holders, each.name]) > copies
         ]
         send = partial(self._copy_to, Copy(self.ref(file), stamp, use_reserve))
         return replace(file, holders=file.holders + await self._copier.add(send, file.size, others))

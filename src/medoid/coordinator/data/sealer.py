@@ -23,6 +23,7 @@ from medoid.coordinator.data.backlog import Backlog, next_epoch
 from medoid.coordinator.data.epochs import Epochs
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.safety import Weakens
 from medoid.errors import Error, Unavailable
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
 
@@ -32,6 +33,7 @@ _POLL = 0.01
 _LONGEST_POLL = 0.1
 _ATTEMPTS = 3
 _REST_AFTER_FAILURE = 3.0  # in which a coordinator that reaches the nodes can take over
+_REST_FOR_COPIES = 30.0  # in which what the seal wrote in vain is deleted
 
 
 class Sealer:
@@ -90,26 +92,30 @@ class Sealer:
             now = await self._clock.now()
             for stored in await COLLECTIONS.scan(self._etcd):
                 if self._backlog.is_due(stored.record, now) and stored.record.uid not in self._resting:
-                    self._start(stored.record)
+                    # A seal that only age calls for must not cost rows a copy.
+                    can_wait = not self._backlog.is_due(stored.record)
+                    if not (can_wait and self._context.members.are_too_few()):
+                        self._start(stored.record, can_wait)
 
-    def _start(self, collection: Collection) -> asyncio.Task[None]:
+    def _start(self, collection: Collection, can_wait: bool = False) -> asyncio.Task[None]:
         """The step in progress, which outlives a caller that gives up."""
 
         def finished(task: asyncio.Task[None]) -> None:
             if self._steps.get(collection.uid) is task:
                 del self._steps[collection.uid]
             if not task.cancelled() and (error := task.exception()):
-                self._resting[collection.uid] = time.monotonic() + _REST_AFTER_FAILURE
+                rest = _REST_FOR_COPIES if isinstance(error, Weakens) else _REST_AFTER_FAILURE
+                self._resting[collection.uid] = time.monotonic() + rest
                 trace = None if isinstance(error, Error) else error
                 log.warning("%s is not sealed: %s", collection.name, error, exc_info=trace)
 
         step = self._steps.get(collection.uid)
         if step is None or step.done():
-            step = self._steps[collection.uid] = asyncio.create_task(self._step(collection))
+            step = self._steps[collection.uid] = asyncio.create_task(self._step(collection, can_wait))
             step.add_done_callback(finished)
         return step
 
-    async def _step(self, collection: Collection) -> None:
+    async def _step(self, collection: Collection, can_wait: bool = False) -> None:
         """Seal one epoch, or wait while another coordinator does. The lock only saves work."""
         uid, lease = collection.uid, self._context.lease.id
         take = SEALERS.put(uid, self._context.config.name, lease)
@@ -128,11 +134,13 @@ class Sealer:
                 await asyncio.sleep(poll := min(1.2 * poll, _LONGEST_POLL))
             return
         try:
-            await self._seal_epoch(collection)
+            await self._seal_epoch(collection, can_wait=can_wait)
         finally:
             await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [SEALERS.delete(uid)])
 
-    async def _seal_epoch(self, collection: Collection, through: float = math.inf) -> None:
+    async def _seal_epoch(
+        self, collection: Collection, through: float = math.inf, can_wait: bool = False
+    ) -> None:
         uid = collection.uid
         head = await self._head(collection)
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
@@ -159,7 +167,7 @@ class Sealer:
                 and latest.record.uid == uid
                 and await self._bound(purges.get(waiting[0].created), head)
             ):
-                if await self._epochs.seal(latest.record, head.record, waiting, imports, is_purge):
+                if await self._epochs.seal(latest.record, head.record, waiting, imports, is_purge, can_wait):
                     sealed += waiting
                 else:
                     await self._clock.refresh()

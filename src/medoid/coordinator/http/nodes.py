@@ -9,7 +9,7 @@ from medoid.catalog import coordinators
 from medoid.coordinator import members
 from medoid.coordinator.context import Context
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.status import Check
+from medoid.coordinator.looks import Check
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.protocol.coordinators import is_running
 from medoid.protocol.crews import roll_call

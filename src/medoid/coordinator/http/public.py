@@ -20,7 +20,8 @@ from medoid.coordinator.http.backups import BackupRoutes
 from medoid.coordinator.http.nodes import NodeRoutes
 from medoid.coordinator.http.once import Once
 from medoid.coordinator.http.routes import Call, Route, Router
-from medoid.coordinator.status import Check, Prober
+from medoid.coordinator.looks import Check
+from medoid.coordinator.status import Prober
 from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import all_of, every

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, Collection, Head
+from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, Collection, File, Head
 from medoid.catalog.jobs import any_running
 from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
 from medoid.catalog.purges import PURGES
@@ -25,6 +25,7 @@ from medoid.coordinator.members import Members
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.errors import Error
 from medoid.net.loops import breathing
+from medoid.protocol.copies import COPIES
 from medoid.protocol.files import COMPACT_SPAN, Compact, Target
 from medoid.rows.placement import Span
 
@@ -63,6 +64,7 @@ class Compaction:
         self._resting: dict[tuple[str, Span], float] = {}
         self._rewritten: list[tuple[float, str, int]] = []
         """When, in which collection, and how many bytes."""
+        self._in_reach = COPIES
         self._busy_at = -math.inf
         self._waiting_since: dict[str, float] = {}
 
@@ -86,6 +88,7 @@ class Compaction:
             self._busy_at = now
         self._waiting_since = {uid: since for uid, since in self._waiting_since.items() if uid in heads}
         self._failures = {uid: count for uid, count in self._failures.items() if uid in heads}
+        self._in_reach = self._context.members.safety_in_reach()
         # Read after the heads. Pruning would take the rows that a purge has yet to count.
         uncounted = {each.record.uid for each in await PURGES.scan(store) if each.record.is_uncounted}
         for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
@@ -101,6 +104,13 @@ class Compaction:
         self, collection: Collection, head: Head, idle: float, importing: bool, stamp: int
     ) -> bool:
         uid, quiet = collection.uid, idle > _QUIET_AFTER
+        domains = self._replicas.domains
+
+        def would_weaken(file: File | None) -> bool:
+            return bool(file and self._in_reach < COPIES and domains.safety(file.holders) > self._in_reach)
+
+        if would_weaken(head.layout):
+            return False
         layout = await self._layouts.load(uid, head)
         since = self._waiting_since.pop(uid, time.monotonic())
         is_bad_time = time.monotonic() < min(self._busy_at + _LULL, since + _LONGEST_WAIT)
@@ -119,7 +129,7 @@ class Compaction:
             return None if new is old else (now, new)
 
         if regrouped(head, layout):
-            return await self._layouts.update(collection, regrouped, stamp)
+            return await self._layouts.update(collection, regrouped, stamp, can_wait=True)
         epochs: list[int] = []
         if any(tablet.dead or any(s.shared for s in tablet.segments) for tablet in layout.tablets):
             # Read after the head: any snapshot that is made later has the head's epoch or a later one.
@@ -151,6 +161,7 @@ class Compaction:
                 file, built = await builds.run(
                     tablet, COMPACT_SPAN, order, size, holders=_holders_if_cut(tablet)
                 )
+                domains.require_as_safe([file] * bool(built.versions), (each.file for each in segments))
             except Error as error:
                 log.warning("%s: %s", collection.name, error)
                 self._resting[uid, tablet.span] = time.monotonic() + _REST_AFTER_FAILURE
@@ -176,6 +187,12 @@ class Compaction:
                 inputs = {tablet.span: tablet.segments[run.start : run.stop]}
             else:
                 continue
+            if safer := [at for at in run if would_weaken(tablet.segments[at].file)]:
+                # What has been sealed since the outage began is still merged, or it would pile up.
+                run = range(safer[-1] + 1, run.stop)
+                if len(group) > 1 or len(run) < 2:
+                    continue
+                inputs = {tablet.span: tablet.segments[run.start : run.stop]}
             size = sum(tablet.segments[at].own_size for at in run)
             if len(group) == 1 and waits(tablet, run):
                 continue
@@ -187,7 +204,8 @@ class Compaction:
             return False
         self._failures.pop(uid, None)
         await in_waves(work, RATE, lanes=1)
-        return bool(merged) and await self._layouts.update(collection, partial(_with_merged, merged), stamp)
+        change = partial(_with_merged, merged)
+        return bool(merged) and await self._layouts.update(collection, change, stamp, can_wait=True)
 
 
 def _holders_if_cut(tablet: Tablet) -> tuple[str, ...]:

@@ -82,11 +82,11 @@ async def check_health(store: Etcd, survey: Survey, losses: LossWatch, now: int,
             f"{each.files:,} results and the like were last checked {now - each.at} s ago" for each in counts
         ]
     )
-    listing = await survey.take(blobs=not counts)
+    listing = await survey.take(blobs=not counts, hurried=True)
     if short := await survey.short(listing):
         # A copy may have been on its way, or its file on the way out.
         await asyncio.sleep(_SECOND_LOOK)
-        listing = await survey.take(blobs=not counts)
+        listing = await survey.take(blobs=not counts, hurried=True)
         short = {name: count for name, count in (await survey.short(listing)).items() if name in short}
     counts.append(await _count(survey, listing.files, listing, short, now))
     await losses.check(listing, health)
@@ -114,7 +114,8 @@ async def _describe(
     if lost:
         health.problems.append(f"{lost:,} of {files:,} files have no copy within reach.")
     if missing:
-        health.problems.append(f"{missing:,} copies are missing, of {sum(by_copies):,} files.")
+        racks = " A file that lies in only one rack lacks one." * survey.domains.has_racks
+        health.problems.append(f"{missing:,} copies are missing, of {sum(by_copies):,} files.{racks}")
         health.passing.append(health.problems[-1])
     if broken := [backup for each in counts for backup in each.broken_backups]:
         health.problems.append(

@@ -76,7 +76,8 @@ class Repair:
         machines = len({node.machine for node in self._replicas.open_nodes() if node.name not in gone})
         self._draining = {name for name, node in self._survey.nodes.items() if node.draining}
         short = await self._survey.short(listing)
-        rehomed = await self._rehome(listing) if machines >= COPIES and listing.layouts else []
+        may_rehome = listing.layouts and machines >= COPIES and not self._context.members.are_too_few()
+        rehomed = await self._rehome(listing) if may_rehome else []
         async for listed in breathing(listing.files):
             if listed.homes and listed.record in rehomed:
                 continue
@@ -135,10 +136,9 @@ class Repair:
         for collection, layout in listing.layouts:
             if layout.placed_on != placement.fingerprint:
                 homes, placed_on = await self._replicas.homes(collection.uid, layout.partition_homes())
+                change = partial(Layout.with_homes, homes=homes, placed_on=placed_on)
                 async with self._clock.stamp() as stamp:
-                    if await self._update(
-                        collection, partial(Layout.with_homes, homes=homes, placed_on=placed_on), stamp
-                    ):
+                    if await self._update(collection, change, stamp, can_wait=True):
                         rehomed.append(collection)
         return rehomed
 
@@ -187,13 +187,15 @@ class Repair:
             yield from survey.nodes  # those few may all be full
 
         def in_order() -> Iterator[str]:
-            failed = []
+            failed, crowding = [], []
             for name in chain(homes, file.holders, spares()):
                 if (name, file.name) in self._failed:
                     failed.append(name)
+                elif len(wanted) >= COPIES - 1 and survey.domains.copies([*wanted.values(), name]) < COPIES:
+                    crowding.append(name)  # it would leave them all in one rack
                 else:
                     yield name
-            yield from failed
+            yield from failed + crowding
 
         for name in in_order():
             node, held = survey.nodes.get(name), survey.holdings.get(name)
@@ -210,7 +212,8 @@ class Repair:
             if len(wanted) >= copies_of(file.name) and len(answering) >= QUORUM:
                 break
         needy = [name for name in answering if name not in file.holders or not survey.has(name, file)]
-        if answering == [*wanted.values()] and len(wanted) >= COPIES and set(answering) != set(file.holders):
+        are_enough = answering == [*wanted.values()] and survey.domains.copies(answering) >= COPIES
+        if are_enough and set(answering) != set(file.holders):
             # A holder is dropped only once three or more others have just verified their copies.
             return _Asked(needy + [name for name in answering if name not in needy], are_all=True)
         return _Asked(needy)
@@ -237,7 +240,7 @@ class Repair:
         done = [
             name for name, ok in zip(nodes, await asyncio.gather(*map(copy_to, nodes)), strict=True) if ok
         ]
-        if asked.are_all and len(done) >= COPIES and set(done) != set(file.holders):
+        if asked.are_all and survey.domains.copies(done) >= COPIES and set(done) != set(file.holders):
             return replace(file, holders=tuple(done))
         if all(name in file.holders and survey.has(name, file) for name in done):
             return None
@@ -283,9 +286,13 @@ class Repair:
             unchanged, put = BLOBS.unchanged(stored), BLOBS.put(key, file)
         await self._context.etcd.txn([unchanged, floor_allows(stamp)], [put])
 
-    async def _update(self, collection: Collection, change: Callable[[Layout], Layout], stamp: int) -> bool:
+    async def _update(
+        self, collection: Collection, change: Callable[[Layout], Layout], stamp: int, can_wait: bool = False
+    ) -> bool:
         try:
-            return await self._layouts.update(collection, lambda head, layout: (head, change(layout)), stamp)
+            return await self._layouts.update(
+                collection, lambda head, layout: (head, change(layout)), stamp, can_wait
+            )
         except Error as error:
             log.warning("the layout of %s stays as it is: %s", collection.name, error)
             return False

@@ -23,6 +23,7 @@ from medoid.catalog.segment_names import (
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.safety import Domains
 from medoid.coordinator.steward.held import Held, HeldFiles
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import all_of, breathing
@@ -130,16 +131,19 @@ class Survey:
         self.holdings: dict[str, Holdings] = {}
         self.asked_for = 0.0
         """The seconds of the last survey that went to the nodes."""
-        self._overdue: set[str] = set()
-        self._shown: dict[str, tuple[str, set[str]]] = {}
-        """The machine and the files of each node that answers."""
+        self.domains = Domains({})
+        self._shown: dict[str, set[str]] = {}
+        """The files of each node that answers."""
         self._anywhere: set[str] | None = None
 
     def forget(self) -> None:
         self.holdings, self._shown = {}, {}
 
-    async def take(self, blobs: bool = True) -> Listing:
-        """List the catalog, then bring `nodes` and `holdings` up to date."""
+    async def take(self, blobs: bool = True, hurried: bool = False) -> Listing:
+        """List the catalog, then bring `nodes` and `holdings` up to date.
+
+        If `hurried`, a disk that has failed before gets little time.
+        """
         holds: list[Held] | None
         try:  # first, so that the nodes already have every file that they name
             holds = await self._held.read() if blobs and self._held else []
@@ -164,14 +168,12 @@ class Survey:
 
         async def ask(name: str) -> None:
             async with turns:
-                await self._ask(nodes[name], holdings[name])
+                await self._ask(nodes[name], holdings[name], hurried)
 
         await asyncio.gather(*(ask(name) for name, node in nodes.items() if node.url not in relayed))
         self.nodes, self.holdings, self.asked_for = nodes, holdings, time.monotonic() - began
-        machines = {node.url: node.machine for node in nodes.values()}  # names with one URL are one disk
-        self._shown = {
-            name: (machines[nodes[name].url], held.names) for name, held in holdings.items() if held.answers
-        }
+        self.domains = Domains(nodes)
+        self._shown = {name: held.names for name, held in holdings.items() if held.answers}
         self._anywhere = None
         listing.holds_unreadable = holds is None
         listing.exposed = await self._exposed(holds, listing) if holds else []
@@ -227,16 +229,13 @@ class Survey:
     def showing(self, file: File) -> list[str]:
         """All the nodes that have it, listed or not."""
         if self._anywhere is None:
-            self._anywhere = set[str]().union(*(names for _, names in self._shown.values()))
+            self._anywhere = set[str]().union(*self._shown.values())
         return [name for name in self.nodes if self.has(name, file)] if file.name in self._anywhere else []
 
     def copies(self, file: File) -> int:
-        """The machines on which a listed holder has just shown the file."""
-        machines, shown = set(), self._shown  # this runs for every file, several times a round
-        for name in file.holders:
-            if (node := shown.get(name)) and file.name in node[1]:
-                machines.add(node[0])
-        return len(machines)
+        """What those count for that its listed holders have just shown."""
+        shown = self._shown  # this runs for every file, several times a round
+        return self.domains.copies([name for name in file.holders if file.name in shown.get(name, ())])
 
     async def _exposed(self, holds: list[Held], listing: Listing) -> list[Listed]:
         listed, needed_by = {each.file.name for each in listing.files}, dict[str, Held]()
@@ -250,8 +249,8 @@ class Survey:
         exposed = []
         async for name, hold in breathing(needed_by.items()):
             nodes = holders[name]
-            safe = {node.machine for node in nodes if node.name in self._shown and not node.draining}
-            if len(safe) < COPIES:
+            safe = (node.name for node in nodes if node.name in self._shown and not node.draining)
+            if self.domains.copies(safe) < COPIES:
                 exposed.append(Listed(File(name, 0, "", tuple(node.name for node in nodes)), hold))
         return exposed
 
@@ -285,22 +284,17 @@ class Survey:
             listing.old_segments = {stored.key: set(stored.record) for stored in notes}
         return listing
 
-    async def _ask(self, node: NodeInfo, held: Holdings) -> None:
+    async def _ask(self, node: NodeInfo, held: Holdings, hurried: bool) -> None:
         peers = self._context.peers
-        began, timeout = time.monotonic(), _BRIEF if node.name in self._overdue else _PATIENCE
+        began, timeout = time.monotonic(), _BRIEF if hurried and held.fails else _PATIENCE
         held.is_slow = True
         try:
             if not peers.is_up(node.url):
                 raise Unreachable
             inventory = await peers.call(node.url, INVENTORY, held.version, timeout=timeout)
-        except asyncio.CancelledError:
-            if time.monotonic() - began > _PATIENCE / 2:  # or it would use up the next caller's time too
-                self._overdue.add(node.name)
-            raise
         except Error as error:
             held.answers = False
-            held.fails = node.name in self._overdue or not isinstance(error, Unreachable)
+            held.fails = peers.is_up(node.url) or not isinstance(error, Unreachable)
             return
-        self._overdue.discard(node.name)
         held.is_slow = time.monotonic() - began > _SLOW
         held.update(inventory)

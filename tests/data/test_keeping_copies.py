@@ -1,0 +1,163 @@
+"""No step that can wait takes a copy away, and repair gives every kept file its own."""
+
+import asyncio
+import contextlib
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from medoid.catalog.etcd import put
+from medoid.coordinator.members import CHANGED, NODES, Members
+from medoid.coordinator.steward import repair
+from tests.data.helpers import Tracked, copies
+from tests.support.backups import back_up
+from tests.support.cluster import eventually
+from tests.support.losses import blobs, layout_file, waiting
+from tests.support.stepping import Stepper
+
+
+def stepped(start_cluster, nodes):
+    cluster = start_cluster(nodes=nodes, coordinators=1)
+    return cluster, Stepper(cluster).take_over()
+
+
+def let_pass(steward, seconds):
+    end = steward.seconds + seconds
+    steward.run_until(lambda: steward.seconds >= end, within=2 * seconds)
+
+
+def files_of(points):
+    return {layout_file(points), *waiting(points), *(each.file for each, _ in points.layout().stored())}
+
+
+@pytest.mark.parametrize("is_known", [True, False], ids=["known to be down", "not yet missed"])
+def test_merges_and_seals_wait_for_the_third_machine(start_cluster, is_known):
+    cluster, steward = stepped(start_cluster, 3)
+    merged, sealed = Tracked(cluster, partitions=1, dim=128), Tracked(cluster, partitions=1)
+    for start in 0, 2000:
+        merged.insert(range(start, start + 2000))
+        merged.snapshot(f"v{start}")
+    sealed.insert(range(10))
+    sealed.snapshot("v1")
+    sealed.insert(range(10, 20))
+    before = files_of(merged) | files_of(sealed)
+    assert {len(file.holders) for file in before} == {3} and waiting(sealed)
+
+    cluster.kill("node-2")
+    with contextlib.nullcontext() if is_known else mock.patch.object(Members, "is_up", return_value=True):
+        let_pass(steward, 75)
+    assert files_of(merged) | files_of(sealed) == before
+
+    cluster.up()
+    steward.run_until(lambda: not waiting(sealed) and len(list(merged.layout().stored())) == 1, within=240)
+    merged.check()
+    sealed.check()
+
+
+def test_what_is_sealed_during_an_outage_is_merged_apart_from_safer_rows(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1, dim=128)
+    for start in range(0, 8000, 2000):
+        points.insert(range(start, start + 2000))
+        points.snapshot()
+        cluster.kill("node-2")
+
+    def holders():
+        return [len(each.file.holders) for each, _ in points.layout().stored()]
+
+    assert holders() == [3, 2, 2, 2]
+    steward.run_until(lambda: len(holders()) < 4, within=240)
+    assert holders() == [3, 2]
+    points.check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/seal-takes-third-copy-away.md")
+def test_a_snapshot_during_an_outage_takes_no_copy_away(start_cluster):
+    cluster, _ = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(10))
+    cluster.kill("node-2")
+    points.snapshot("v1")
+    assert any(len(file.holders) == 3 for file in files_of(points))
+
+
+def test_a_drain_counts_only_living_machines_and_costs_no_write_a_copy(start_cluster):
+    cluster, _ = stepped(start_cluster, 4)
+    cluster.kill("node-3")
+    assert "start node-3" in cluster.run("nodes", "drain", "node-2", "--timeout", 0, code=2).stderr
+    cluster.up()
+    assert "drain goes on" in cluster.run("nodes", "drain", "node-2", "--timeout", 0, code=3).stderr
+
+    cluster.kill("node-3")
+    points = Tracked(cluster, partitions=1)
+    eventually(lambda: "a drain cannot end" in str(cluster.status()["needs_person"]))
+    points.insert(range(10))
+    assert [set(file.holders) for file in waiting(points)] == [{"node-0", "node-1", "node-2"}]
+    cluster.run("nodes", "undrain", "node-2")
+    assert "drain goes on" in cluster.run("nodes", "drain", "node-3", "--timeout", 0, code=3).stderr
+
+
+def label(cluster, first):
+    """Those three nodes become one rack, and the others two more. Returns the others."""
+
+    async def write():
+        async with cluster.etcd() as store:
+            nodes = {each.key: each.record for each in await NODES.scan(store)}
+            others = sorted(nodes.keys() - set(first))
+            racks = dict.fromkeys(first, "a") | {name: "bc"[at % 2] for at, name in enumerate(others)}
+            labelled = [NODES.put(name, replace(nodes[name], rack=rack)) for name, rack in racks.items()]
+            await store.txn((), [*labelled, put(CHANGED, b"")])
+            return others
+
+    return asyncio.run(write())
+
+
+def test_a_file_that_only_a_backup_needs_is_spread_over_the_racks(start_cluster, tmp_path):
+    cluster, steward = stepped(start_cluster, 5)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(100))
+    back_up(cluster, tmp_path / "backup.json")
+    (file,) = [each.file for each, _ in points.layout().stored()]
+    points.call("DELETE")
+    others = label(cluster, file.holders)
+    eventually(lambda: "only one rack" in str(cluster.status()["problems"]))
+    steward.run_until(lambda: file.name in {path.stem for path in copies(cluster, "segment", others)})
+    steward.run_until(cluster.is_healthy)
+
+
+def test_repair_takes_a_spare_from_another_rack_when_the_homes_are_full(start_cluster):
+    cluster, steward = stepped(start_cluster, 6)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(100))
+    points.snapshot()
+    (file,) = [each.file for each, _ in points.layout().stored()]
+    *full, roomy = label(cluster, file.holders)
+
+    async def choose():
+        async with steward.steward() as (data, acting):
+            await acting._survey.take()
+            for name in full:
+                acting._survey.holdings[name].full = True
+            listed = repair.Listed(file, None, (file.holders[0], *full))
+            asked = acting._repair._nodes_to_ask(listed, frozenset()).nodes
+            async with data.clock.stamp() as stamp:
+                return asked, (await data.replicas.completed(file, stamp, [])).holders
+
+    asked, completed = asyncio.run(choose())
+    assert set(asked) == {roomy, *file.holders[:2]}
+    assert len(set(completed) - set(file.holders)) == 1, "a new file gets such a copy before it is listed"
+
+
+def test_a_lost_roll_is_made_again(start_cluster, tmp_path):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1)
+    back_up(cluster, tmp_path / "backup.json")
+    (lost,) = blobs(points, "roll/")
+    cluster.kill("node")
+    for path in copies(cluster, "roll"):
+        path.unlink()
+    cluster.up()
+    steward.run_until(lambda: blobs(points, "roll/") != [lost])
+    assert len(blobs(points, "roll/")) == 1
+    steward.run_until(cluster.is_healthy)
