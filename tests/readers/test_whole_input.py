@@ -1,14 +1,34 @@
 """No part of an input is lost or retyped without a word."""
 
 import json
+import os
 import shutil
+from datetime import datetime
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from medoid.errors import BadRequest
-from medoid.readers import read_ids
-from medoid.rows.schema import ID, VECTOR
-from tests.readers.saving import IDS, NUMBERS, PAIRS, ROWS, X, jsonl, parquet, raw, read, shards, table
+from medoid.readers import open_source, read_ids
+from medoid.rows.schema import ID, VECTOR, Schema
+from tests.readers.saving import (
+    IDS,
+    NUMBERS,
+    PAIRS,
+    ROWS,
+    X,
+    arrow,
+    jsonl,
+    npy,
+    parquet,
+    raw,
+    read,
+    shards,
+    table,
+)
+from tests.support.stores import web_server
 
 pytestmark = pytest.mark.usefixtures("in_own_folder")
 
@@ -95,3 +115,88 @@ def test_named_shards_that_restart_their_ids_are_refused(stems, order):
     with pytest.raises(BadRequest, match="would lose 100%"):
         read(paths)
     assert read(paths, as_given=True)[VECTOR][12:] == (-X).tolist()
+
+
+def test_versions_that_would_be_one_number_stay_text(caplog):
+    versions = ["1.1", "1.9", "1.10"]
+    assert column([*versions, "2"]) == [*versions, "2"] and "'1.1', '1.10'" in caplog.text
+    for number, version in enumerate(versions):
+        parquet(f"d/version={version}/a.parquet", id=IDS[number::3], emb=ROWS[number::3])
+        table(f"e/{number}.csv", [["id", "emb", "version"], [number, ROWS[number], version]])
+    assert read()["version"][::4] == read("e")["version"] == versions
+    for numbers in ["1.10", "1.25", "2.50"], ["0.5", "0.50", "0.05"], ["1", "1.0", "10"]:
+        assert column(numbers) == list(map(float, numbers))
+
+
+def test_json_may_give_a_time_with_or_without_a_zone():
+    times = ["2024-03-01T09:30:00Z", "2024-03-01T10:30:00.000000000+01:00", "2024-03-01 09:30", None]
+    jsonl("a.jsonl", *({"id": n, "emb": ROWS[n], "seen": time} for n, time in enumerate(times)))
+    rows, _ = open_source("a.jsonl", into=Schema(dim=6, attributes={"seen": "timestamp"})).read_all()
+    assert rows["seen"].to_pylist() == [datetime(2024, 3, 1, 9, 30)] * 3 + [None]
+
+
+def cut_stream(path, rows):
+    """After the batch, of five rows, that ends there."""
+    arrow(path, id=IDS[:rows], emb=ROWS[:rows])
+    os.truncate(path, os.path.getsize(path) - 8)
+
+
+def test_a_stream_that_is_cut_between_two_batches_is_refused():
+    cut_stream("a.arrows", 10)
+    with pytest.raises(BadRequest, match="no end mark"):
+        read("a.arrows")
+    with pytest.raises(BadRequest, match="no end mark"):
+        read_ids("a.arrows", "int64")
+    assert read("a.arrows", as_given=True)[ID] == IDS[:10]
+
+
+def test_a_lone_batch_is_cut_if_other_shards_have_the_end_mark(caplog):
+    cut_stream("d/0.arrows", 5)
+    assert read()[ID] == IDS[:5] and "no end mark" in caplog.text
+    arrow("d/1.arrows", id=IDS[6:], emb=ROWS[6:])
+    with pytest.raises(BadRequest, match=r"0\.arrows: .*no end mark"):
+        read()
+
+
+@pytest.mark.parametrize("log", [f"_delta_log/{0:020}.json", "metadata/v1.metadata.json"])
+def test_urls_that_are_named_bring_no_deleted_rows_of_a_table(tmp_path, log):
+    shards("t/data/a.parquet", "t/data/b.parquet")
+    with web_server(tmp_path) as server:
+        urls = [f"{server.url}/t/data/{name}.parquet" for name in "ab"]
+        assert read(urls)[ID] == IDS
+        jsonl(f"t/{log}", {"add": {"path": "data/a.parquet"}}, {"remove": {"path": "data/b.parquet"}})
+        with pytest.raises(BadRequest, match="deleted and outdated rows"):
+            read(urls)
+        assert read(urls[0], as_given="delta" not in log)[ID] == IDS[:6]
+
+
+@pytest.mark.parametrize("status", [200, 403, 500])
+def test_a_named_url_is_read_whatever_its_server_says_to_other_names(tmp_path, status):
+    shards("t/a.parquet")
+    with web_server(tmp_path) as server:
+        server.intercept = lambda request: None if request.path.endswith(".parquet") else (status, {})
+        assert read(f"{server.url}/t/a.parquet")[ID] == IDS
+
+
+@pytest.mark.parametrize("form", ["plain", "dictionary", "categorical", "arrow", "metadata"])
+def test_a_small_file_with_much_text_is_read_in_bounded_memory(monkeypatch, form):
+    monkeypatch.setattr("medoid.readers.shard._MOST_BYTES", 4 << 20, raising=False)
+    monkeypatch.setattr("medoid.readers.typed_tables._PIECE_BYTES", 2 << 20, raising=False)
+    ids, vectors = np.arange(40_000), np.ones((40_000, 2), "f4")
+    notes = pa.DictionaryArray.from_arrays((ids >= 20_000).astype("i4"), ["short", "x" * 10_000])
+    rows = pa.table({"id": ids, "note": notes} | ({} if form == "metadata" else {"emb": list(vectors)}))
+    os.mkdir("d")
+    if form == "arrow":
+        with pa.ipc.new_file("d/a.arrow", rows.schema) as writer:
+            writer.write_table(rows)
+    else:
+        options = {"store_schema": form == "categorical", "use_dictionary": form != "plain"}
+        pq.write_table(rows, "d/a.parquet", compression="zstd", write_batch_size=64, **options)
+    if form == "metadata":
+        npy("d/a.npy", vectors)
+    before, seen, size = pa.total_allocated_bytes(), [], 0
+    for batch in open_source("d").batches(0):
+        assert pa.total_allocated_bytes() - before < 50 << 20
+        seen += batch.rows[ID].to_pylist()
+        size += sum(map(len, batch.rows["note"].to_pylist()))
+    assert seen == ids.tolist() and size == 20_000 * 10_005

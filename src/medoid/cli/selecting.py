@@ -1,7 +1,7 @@
 """`medoid select` and `medoid score`."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -76,8 +76,13 @@ def score(**values: Any) -> None:
     _run(values)
 
 
-def take_files(values: dict[str, Any]) -> tuple[str, list[str], dict[str, Any]]:
-    """From a command's options: the collection, or else the paths and the options for reading them."""
+def take_files(
+    values: dict[str, Any], for_others: Container[str] = ()
+) -> tuple[str, list[str], dict[str, Any]]:
+    """From a command's options: the collection, or else the paths and the options for reading them.
+
+    With a collection, only the options `for_others` may be given: they are for other files than the rows'.
+    """
     target, paths = values.pop("target"), values.pop("paths")
     reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
     if paths and (values["with_"] or values["save_as"] is not None):
@@ -86,9 +91,9 @@ def take_files(values: dict[str, Any]) -> tuple[str, list[str], dict[str, Any]]:
         return "", list(paths), reading
     if len(target) != 1:
         raise click.UsageError("name one COLLECTION[@SNAPSHOT], or files with --from")
-    if reading:
-        raise click.UsageError(f"--{next(iter(reading)).replace('_', '-')} applies only with --from")
-    return target[0], [], {}
+    for name in (name for name in reading if name not in for_others):
+        raise click.UsageError(f"--{name.replace('_', '-')} applies only with --from")
+    return target[0], [], reading
 
 
 def _run(values: dict[str, Any]) -> None:

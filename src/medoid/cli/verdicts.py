@@ -1,8 +1,6 @@
 """`medoid dedup`, `downsample` and `match`."""
 
-import contextlib
 import sys
-from collections.abc import Iterator
 from typing import Any
 
 import click
@@ -12,9 +10,11 @@ from medoid.cli.display import RoundProgress, list_skipped, note, print_json
 from medoid.cli.paths import TakesPaths
 from medoid.cli.selecting import FROM, TARGET, take_files, wait_or_cancel
 from medoid.client import writers
+from medoid.client.against import open_against, open_like_rows
 from medoid.client.verdicts import Verdicts
-from medoid.errors import BadRequest
+from medoid.readers.files import File
 
+_FOR_AGAINST = ("id_column", "vector_column", "metadata", "id_from_path", "on_bad_row", "as_given")
 _COMMON = options.together(
     options.where,
     options.seed,
@@ -65,28 +65,33 @@ def match(**values: Any) -> None:
     """Find each row's nearest among other rows, exactly.
 
     Prints the IDs of the rows that pass, unless they go to --out. The options after --from apply only with
-    it.
+    it, but for those that say how to read the files of --against.
     """
     _run("match", values)
 
 
 def _run(kind: str, values: dict[str, Any]) -> None:
     out, as_json = values.pop("out"), values.pop("as_json")
-    target, paths, reading = take_files(values)
+    target, paths, reading = take_files(values, _FOR_AGAINST if kind == "match" else ())
     request = options.chosen(values)
     request.pop("recompute", None)  # these jobs always do
     if (detach := request.pop("detach", False)) and (paths or out):
         raise click.UsageError("--detach goes with neither --from nor --out; see `medoid jobs result`")
     if out:
         writers.check_table_path(out)
-        writers.refuse_inputs([out], _files_of(request.get("against")))
     if paths:
         return deliver(_run_here(kind, paths, reading, request, out), out, as_json)
     from medoid.client.client import Client
 
     name, snapshot = options.split_target(target)
     with RoundProgress("prepare  snapshot"):
-        job = getattr(Client().collection(name), f"submit_{kind}")(**request, snapshot=snapshot)
+        collection = Client().collection(name)
+        if kind == "match" and not collection.names_collection(request["against"]):
+            request["against"] = open_against(request["against"], reading)
+            _spare(request["against"].files_read, out)
+        elif reading:
+            raise click.UsageError(f"--{next(iter(reading)).replace('_', '-')} applies only to files")
+        job = getattr(collection, f"submit_{kind}")(**request, snapshot=snapshot)
     if detach:
         return print_json(job.info) if as_json else click.echo(job.id)
     wait_or_cancel(job, lambda verdicts: deliver(verdicts, out, as_json, "save_as" in request))
@@ -100,18 +105,17 @@ def _run_here(
     request.pop("partial", None)
     with RoundProgress("prepare  read"):
         points = Points.read(paths, **reading)
-    writers.refuse_inputs([out] if out else [], (path for file in points.files if (path := file.on_disk)))
+        if kind == "match":
+            request["against"] = open_like_rows(request["against"], reading)
+            _spare(request["against"].files_read, out)
+    _spare(points.files, out)
     list_skipped(points.skipped)
     with RoundProgress() as progress:
         return getattr(points, kind)(**request, progress=progress.show_stages)
 
 
-def _files_of(against: str | None) -> Iterator[str]:
-    from medoid.readers.files import find_files
-
-    with contextlib.suppress(BadRequest):  # it may name a collection
-        for found in find_files(against) if against else ():
-            yield from (path for file in found.files if (path := file.on_disk))
+def _spare(inputs: list[File], out: str | None) -> None:
+    writers.refuse_inputs([out] if out else [], (path for file in inputs if (path := file.on_disk)))
 
 
 def deliver(verdicts: Verdicts, out: str | None, as_json: bool, is_saved: bool = False) -> None:

@@ -37,6 +37,7 @@ from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
 from medoid.api.transfers import KnownFiles
 from medoid.api.verdicts import SubmitDedup, SubmitDownsample, SubmitMatch, SubmitVerdicts
+from medoid.client.against import rows_to_match
 from medoid.client.job import Job
 from medoid.client.options import (
     IdList,
@@ -52,7 +53,7 @@ from medoid.client.options import (
 from medoid.client.result import Result
 from medoid.client.streams import download, in_even_pieces, in_pieces
 from medoid.client.transport import Transport, path_of
-from medoid.client.verdicts import Verdicts, rows_to_match
+from medoid.client.verdicts import Verdicts
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, Unavailable
 from medoid.pool import Pool
 from medoid.readers import read_ids
@@ -136,6 +137,11 @@ class Collection:
             raise BadRequest("insert takes IDs and vectors, or one table that holds both")
         if not len(batch):
             return 0
+        if batch.column_names == [ID]:  # as when a series of values is taken for the IDs
+            raise BadRequest(
+                "these are IDs with no column of values, so their entries would be erased. Give "
+                "insert(ids, NAME=values) or a table, such as series.reset_index(); or use delete"
+            )
         checked_by = self.schema
         rows = check_rows(batch, checked_by)
         if len(in_pieces(rows)) == 1:  # the cluster checks it again, as a whole
@@ -236,7 +242,7 @@ class Collection:
 
     def _refuse_miss(self, file: str, lists: pa.ChunkedArray, is_purge: bool) -> None:
         go_on = "If that is meant, add --allow-unmatched"
-        if not len(lists):
+        if lists.num_chunks and not len(lists):
             raise BadRequest(f"{file} holds no ID to delete. {go_on}")
         # A purge keeps no trace of its IDs, so after the first any list may be a repeat.
         ask = Delete([], purge=True, dry_run=True)
@@ -425,7 +431,7 @@ class Collection:
     def submit_match(self, against: Any, **options: Any) -> Job:
         """Start `match`, and wait only until the cluster has the rows to match against."""
         against = against.name if isinstance(against, Collection) else against
-        if isinstance(against, str) and self._names_collection(against):
+        if isinstance(against, str) and self.names_collection(against):
             return self._submit_verdicts(SubmitMatch, against=against, **options)
         pieces = list(in_even_pieces([rows_to_match(against, self.schema)]))
         job = self._submit_verdicts(SubmitMatch, against_pieces=len(pieces), **options)
@@ -445,8 +451,8 @@ class Collection:
             raise
         return job
 
-    def _names_collection(self, text: str) -> bool:
-        """Rather than files."""
+    def names_collection(self, text: str) -> bool:
+        """Whether `match` takes this `against` for a collection, and not for files."""
         if not re.match(NAME_PATTERN, name := text.partition("@")[0]):
             return False
         try:

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from medoid.api.jobs import StageTrace
 from medoid.api.results import list_digest, reissued, rescored, result_table, with_public_names
+from medoid.client.against import rows_to_match
 from medoid.client.options import (
     FileOptions,
     IdList,
@@ -31,7 +32,7 @@ from medoid.client.options import (
 )
 from medoid.client.result import Result
 from medoid.client.ticking import ticking
-from medoid.client.verdicts import Verdicts, rows_to_match
+from medoid.client.verdicts import Verdicts
 from medoid.errors import BadRequest, Unavailable
 from medoid.jobs import id_filter, id_lists, local, parameter
 from medoid.jobs.eligible import has_id
@@ -100,6 +101,7 @@ class Points:
         self.id_column = id_column
         self.skipped: list[BadRow] = []
         self.files: list[File] = []
+        self._file_options: Mapping[str, Any] = {}
         self._last: tuple[object, Result] | None = None
         """The latest result, and all that its picks depend on."""
         schema = infer_schema(batch)
@@ -131,7 +133,7 @@ class Points:
         key = options.get("placement_key", source.placing.get("placement_key", DEFAULT_PLACEMENT_KEY))
         points = cls(rows, partitions=partitions, placement_key=key, threads=threads)
         points.name, points.skipped, points.id_column = "files", list(skipped), source.id_column
-        points.files = source.files_read
+        points.files, points._file_options = source.files_read, options
         return points
 
     def __len__(self) -> int:
@@ -185,7 +187,7 @@ class Points:
         **options: Any,
     ) -> Verdicts:
         """Each row's nearest in files, an array or a table, if it passes."""
-        pieces = {piece_name(0): rows_to_match(against, self.schema)}
+        pieces = {piece_name(0): rows_to_match(against, self.schema, self._file_options)}
         return self._verdicts("match", {"above": above, "below": below, "top": top}, pieces, options)
 
     def _verdicts(

@@ -1,6 +1,5 @@
-"""What `dedup`, `downsample` and `match` return, and the rows that `match` takes."""
+"""What `dedup`, `downsample` and `match` return."""
 
-import os
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Self
@@ -10,11 +9,7 @@ import pyarrow as pa
 
 from medoid.api import verdicts
 from medoid.api.verdicts import VERDICTS_KEY
-from medoid.client.options import is_table, open_files
 from medoid.client.writers import PathLike, write_tables
-from medoid.jobs.match import against
-from medoid.rows.batches import from_arrays, from_table
-from medoid.rows.schema import Schema
 
 
 class Verdicts(verdicts.Verdicts, dict=True):
@@ -64,16 +59,3 @@ class Verdicts(verdicts.Verdicts, dict=True):
 
     def __copy__(self) -> Self:
         return self.over(self.to_json().encode(), vars(self)["source"])
-
-
-def rows_to_match(rows: Any, schema: Schema) -> pa.Table:
-    """From files, an array or a table. Rows without IDs are numbered."""
-    if isinstance(rows, str | os.PathLike):
-        source = open_files(rows, {"attributes": []}, row_numbers=True)
-        against.check_size(source.expected_rows * against.row_bytes(source.schema))
-        batch, _ = source.read_all()
-    else:
-        batch = from_table(rows, for_collection=False) if is_table(rows) else from_arrays(None, rows)
-    checked = against.checked(batch, schema)
-    against.check_size(checked.nbytes)
-    return checked

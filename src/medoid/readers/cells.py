@@ -1,7 +1,7 @@
 """What the text in a CSV cell stands for: a number, a date, or only itself."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +16,8 @@ from medoid.rows.vector_text import NUMBER
 _THOUSANDS = r"-?[0-9]{1,3}([,.'\s][0-9]{3})+([.,][0-9]+)?"
 _LOCAL_DATE = r"[0-9]{1,4}(?P<gap>[./ -])([0-9]{1,2}|[A-Za-z]{3,9})(?P=gap)[0-9]{2,4}( .*)?"
 _ROUNDED = r"^-?([1-9]([.,][0-9]+[eE]\+?|[eE]\+)[0-9]+|[1-9][0-9]{15,}\.0+)$"
+_VERSION = r"[0-9]+(\.(0|[1-9][0-9]{0,2}))?"
+_MOST_VERSIONS = 256
 _SAVETXT = r"-?[0-9]\.[0-9]{18}e[+-][0-9]+"
 
 # Missing values, in a column that otherwise holds no text. Among text, NA may be Namibia.
@@ -65,6 +67,18 @@ def long_integers(cells: pa.Array) -> pa.Array:
     """Those with more digits than a float keeps."""
     cells = cells.filter(pc.greater(pc.binary_length(cells), 15))
     return cells.filter(pc.match_substring_regex(cells, r"^\s*[+-]?[0-9]{16,}\s*$"))
+
+
+def versions(cells: pa.Array, known: Set[str] = frozenset()) -> set[str] | None:
+    """These cells' texts and the `known` ones, if they are few, and all may be versions such as 1.10."""
+    texts = _values(cells.unique(), False).drop_null()
+    are_versions = max(len(texts), len(known)) <= _MOST_VERSIONS and _matches(texts, _VERSION) is not False
+    return {*known, *texts.to_pylist()} if are_versions else None
+
+
+def same_number(texts: Set[str]) -> list[str]:
+    """Two of these versions that would be one float, if there are any."""
+    return next(([text, f"{text}0"] for text in sorted(texts) if "." in text and f"{text}0" in texts), [])
 
 
 def rounded(cells: pa.Array) -> pa.Array:

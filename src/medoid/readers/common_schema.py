@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.errors import BadRequest, Conflict
+from medoid.readers import cells
 from medoid.readers.files import reading
 from medoid.readers.reader import Reader, widest
 from medoid.readers.shard import Shard
@@ -110,6 +111,12 @@ def _common_kind(name: str, readers: list[Reader], required: AttributeType | Non
     kind = required or widest([sent for sent in senders if sent in get_args(AttributeType)] or typed[:1])
     if kind == "float64" and not required and any(name in reader.long_integers for reader in readers):
         kind = "string"
+    floats = senders.get("float64", [])
+    if kind == "float64" and not required and all(name in each.versions for each in floats):
+        pair = cells.same_number({text for each in floats for text in each.versions[name]})
+        if pair and all(each.is_text for each in readers):
+            kind = "string"
+            floats[0].notes[name] = f"column {name!r} is text, since {listed(pair)} would be one number"
     for sent, some in senders.items():
         for reader in some:
             is_readable = name in reader.kinds or name in reader.untyped

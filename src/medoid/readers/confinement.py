@@ -52,6 +52,7 @@ class Confinement:
                     raise not_allowed(origin)
                 self._filesystems[origin] = filesystem = _confined(origin, allowed, barred)
                 filesystem.origin, filesystem.most_read = origin, self._most_read
+                filesystem.above = partial(_above, origin)
             return self._filesystems[origin]
 
 
@@ -65,6 +66,13 @@ def _confined(origin: str, allowed: frozenset[str], barred: frozenset[str]) -> A
     if origin.startswith(WebFileSystem.protocol):
         return WebFileSystem(check=partial(_check, allowed, barred))
     return _store(origin.partition("://")[0], allowed, barred)
+
+
+def _above(origin: str) -> Any:
+    """Only to ask whether a table's log lies above a file that may be read. It is given no user's path."""
+    if origin.startswith(WebFileSystem.protocol):
+        return WebFileSystem(check=partial(_check, frozenset([origin + "/"]), frozenset()))
+    return fsspec.filesystem(origin.partition("://")[0], use_listings_cache=False)
 
 
 def _check(allowed: frozenset[str], barred: frozenset[str], url: str) -> None:

@@ -67,6 +67,7 @@ class CsvReader(Reader):
         taken: set[str] = set(self._vectors.columns) if self._vectors else set()
         self.names = [name for name in self._columns if name not in taken]
         self._spellings = {name: set(SPELLINGS) for name in self.names}
+        self.versions = {name: set() for name in self.names}
         self._infer_schema()
 
     def keep_empty_rows(self, at_the_end: bool) -> None:
@@ -147,6 +148,9 @@ class CsvReader(Reader):
         self.not_integers = {name for name, spellings in self._spellings.items() if not spellings}
         doubted = () if self._is_result and quotes else self.not_integers
         self.not_ids = {name: why for name, why in self.not_ids.items() if name in doubted}
+        self.versions = {
+            name: each for name, each in self.versions.items() if self.kinds.get(name) == "float64"
+        }
         self.has_gaps = self._up_to_the_last > self.rows
 
     def _heed_quotes(self, quotes: set[tuple[int, bool]]) -> None:
@@ -185,6 +189,9 @@ class CsvReader(Reader):
                 self.notes |= cells.why_text(name, column, self._decimal_comma)
         if self.kinds.get(name) in ("int64", "float64") and len(cells.long_integers(column)):
             self.long_integers.add(name)
+        known = self.versions.pop(name, None)
+        if known is not None and (texts := cells.versions(column, known)) is not None:
+            self.versions[name] = texts
         if len(present := column.filter(pc.not_equal(column, ""))):
             self._spellings[name] = {how for how in self._spellings[name] if SPELLINGS[how](present)}
         if "plain" not in self._spellings[name] and name not in self.not_ids:

@@ -1,23 +1,19 @@
 """Which files of a folder are the input, by the same rules for every format.
 
 A file that cannot hold rows like the others' is left out, one that may but cannot be read is refused, and so
-are several sets, a set that lacks shards, and files whose rows a table's log may have deleted.
+are several sets, and a set that lacks shards.
 """
 
 import glob
-import json
 import posixpath
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor
 from functools import cache
 from itertools import product
-from pathlib import Path
-from typing import Any
-from urllib.parse import unquote
 
-from medoid.errors import BadRequest, Forbidden
+from medoid.errors import BadRequest
 from medoid.readers import listing
 from medoid.readers.files import File, Found, reading
 from medoid.readers.formats import FORMATS, format_of
@@ -32,8 +28,6 @@ _TELLING = 8  # rows
 _TEXTS = 256  # rows
 _MANY = 1 << 14  # so many rows of two versions overlap, even if ten million were shuffled
 _NAME_THEM = "name the files to read, for instance with a pattern such as '*.parquet'"
-# These keep the files of deleted and rewritten rows, and only their log says which files count.
-_TABLE_LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
 _TABLE_ENDINGS = {ending for ending, kind in FORMATS.items() if kind != "arrays"} - {".json"}
 _COUNTED = re.compile(r"(?i)(.*?)([0-9]+)([-_. ]?of[-_. ]?([0-9]+))[^/]*?((?:\.[a-z][a-z0-9]*)*)")
 _COUNTED_FOLDER = re.compile(r"(?i).*[0-9][-_. ]?of[-_. ]?[0-9][^/]*")
@@ -233,53 +227,6 @@ def _versions(one: Shard, other: Shard) -> BadRequest:
     return BadRequest(
         f"{names} may be more than one set of {_held(one.vectors)} for the same points; {_NAME_THEM}"
     )
-
-
-def refuse_logged_table(files: Sequence[File], advice: str, named: Container[File] = ()) -> None:
-    """Only Delta's log is read, and only to let its current files be named one by one."""
-    under = defaultdict[str, list[File]](list)
-    for file in files:
-        folder = re.sub(r"(/[^/=]+=[^/]*)+$", "", file.folder)
-        # Spark streams CSV and JSON too.
-        while folder.strip("/") and (file.suffix == ".parquet" or file.stem.startswith("part-")):
-            under[folder].append(file)
-            if re.fullmatch("https?:(//[^/]*)?|", folder := posixpath.dirname(folder)):
-                break  # a site's front page lists no folder above
-    for folder, inside in under.items():
-        with reading(inside[0].name):
-            try:
-                kind = _table_kind(filesystem := inside[0].filesystem, folder)
-            except Forbidden:  # a node does not look above the locations that it may read
-                continue
-            current = _current_files(filesystem, folder) if kind == "Delta" and inside[0] in named else ()
-        for file in (each for each in inside if kind and not (each in named and each.path in current)):
-            raise BadRequest(
-                f"{file.name} is in a table of {kind}, whose files include deleted and outdated rows; "
-                f"write the current rows as plain Parquet, or {advice}"
-            )
-
-
-def _table_kind(filesystem: Any, folder: str) -> str | None:
-    for log in listing.held(filesystem, folder, list(_TABLE_LOGS)):
-        return _TABLE_LOGS[log]
-    parent, name = posixpath.split(folder)
-    has_notes = name == "data" and listing.held(filesystem, parent, ["metadata"])
-    if has_notes and listing.matches(filesystem, f"{glob.escape(parent)}/metadata/*.metadata.json"):
-        return "Iceberg"
-    return None
-
-
-def _current_files(filesystem: Any, table: str) -> set[str]:
-    """Those that a commit added, and that have lost no row since. Old commits are cleaned up first."""
-    is_current = {}
-    for commit in sorted(Path(table, "_delta_log").glob("[0-9]" * 20 + ".json")):
-        with filesystem.open(str(commit), "rb") as file:
-            lines = file.read().decode().split("\n")
-        for line in map(json.loads, filter(str.strip, lines)):
-            if action := line.get("add") or line.get("remove"):
-                is_whole = "add" in line and not action.get("deletionVector")
-                is_current[f"{table}/{unquote(action['path'])}"] = is_whole
-    return set(filter(is_current.get, is_current))
 
 
 class FirstRows(Question, frozen=True):

@@ -65,6 +65,7 @@ class _Facts(msgspec.Struct, array_like=True):
     dim: int | None
     vector_type: VectorType
     notes: dict[str, str]
+    versions: dict[str, set[str]] = {}
 
 
 class ReaderHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):

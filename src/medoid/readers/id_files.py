@@ -20,6 +20,8 @@ from medoid.readers.lists import lines_of, read_list
 from medoid.readers.notes import log
 from medoid.readers.reader import Reader
 from medoid.readers.spreadsheet import unescape_text
+from medoid.readers.table_logs import refuse_logged_table
+from medoid.readers.typed_tables import NO_END, refuse_cut_streams
 from medoid.rows.attributes import Column, is_text
 from medoid.rows.columns import ID_NAMES, ID_WORD, PICKS, find_id_column, is_frame_index, is_result, listed
 from medoid.rows.ids import cast_ids, refuse_mask
@@ -149,7 +151,7 @@ def _lists_at(path: PathLike) -> tuple[list[File], list[str]]:
     matches = find_files(path)
     files = [file for each in matches for file in (_lists_in(each) if each.is_folder else each.files)]
     if matches[0].is_folder or matches[0].name != shown(path):
-        folders.refuse_logged_table(files, "name each list to read")
+        refuse_logged_table(files, "name each list to read")
         folders.refuse_missing_shards(files, "name each list to read")
     for each in matches:
         folders.refuse_set_apart(each, _may_hold_ids)
@@ -219,6 +221,9 @@ def _from_file(
         if kind in ("text", "arrays") or not (kind or foreign_format(file)):
             return _List(_from_list(read_list(file), id_type), kind == "arrays")
         reader = open_reader(file, has_vectors=False, stands_alone=kind != "JSON")
+        refuse_cut_streams([reader], "save it again if it is whole")
+        if NO_END in reader.notes:
+            log.warning(f"{file.name}: {reader.notes[NO_END]}")
         is_whole = not reader.is_text or is_result(reader.names)
         if reader.is_one_object and reader.names[1:] and file.suffix not in (".jsonl", ".ndjson"):
             raise BadRequest(f"it is one object, so its ID may be that of a list in {listed(reader.names)}")

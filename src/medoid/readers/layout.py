@@ -30,6 +30,8 @@ from medoid.readers.json_rows import is_json
 from medoid.readers.known import Known, is_known
 from medoid.readers.reader import Reader
 from medoid.readers.shard import Shard
+from medoid.readers.table_logs import refuse_logged_table
+from medoid.readers.typed_tables import refuse_cut_streams
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
 
@@ -66,7 +68,8 @@ class Layout:
         given: list[Found] = [each for own in each_of(self._find, metadata) for each in own]
         self.paths = [[file for each in own for file in each.files] for own in by_path]
         found, doubted = [each for own in by_path for each in own], [] if options.as_given else self._doubted
-        folders.refuse_logged_table(doubted, _GO_ON, self._one_by_one)
+        if not options.as_given:
+            refuse_logged_table([file for own in self.paths for file in own], _GO_ON, self._one_by_one)
         for file in (file for each in found for file in each.files if file.place.endswith("/" + MARKER)):
             raise BadRequest(f"{file.name} says that {UNFINISHED}")
         self._folders = [each for each in found if each.is_folder]
@@ -101,6 +104,7 @@ class Layout:
             folders.refuse_set_apart(each, partial(self._holds_rows, used, readers))
         if not options.is_share and not (len(taken) == 1 and taken[0] in self._one_by_one):
             folders.refuse_missing_shards(list({*taken} & {*doubted}), _GO_ON)
+        refuse_cut_streams([] if options.as_given else readers, _GO_ON)
         self.notes += filter(None, [folders.shortfall(folders.with_counted_folders(taken + passed))])
         hidden = [name for each in found + given for name in each.hidden]
         self._leave_out(_without(files, taken + paired), readers, hidden)

@@ -143,10 +143,16 @@ def _keys(filesystem: Any, root: str) -> Iterator[tuple[str, bool]]:
     yield from ((folder, True) for folder in folders)
 
 
-def held(filesystem: Any, folder: str, names: Sequence[str]) -> list[str]:
-    """Those of these folders that lie in a folder. A web server may answer any name, so its page is read."""
+def held(filesystem: Any, folder: str, names: Sequence[str], by_page: bool) -> list[str]:
+    """Those of these folders that lie in a folder. A web server may answer any name.
+
+    So its page is read, or else a made-up name is tried too.
+    """
     if not is_web(filesystem):
         return [name for name in names if is_there(filesystem, f"{folder}/{name}")]
+    if not by_page:
+        there = [name for name in names if is_there(filesystem, f"{folder}/{name}/")]
+        return there if there and not is_there(filesystem, f"{_made_up(folder)}/") else []
     try:
         linked = {each["name"] for each in _entries(filesystem, folder)}
         return [name for name in names if f"{folder}/{name}" in linked]

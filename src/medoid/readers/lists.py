@@ -62,6 +62,9 @@ class PartitionReader(Reader):
         self.rows, self.names = rows, list(self._values)
         self.kinds = {name: kind or "string" for name, kind in kinds.items()}
         self.all_null = {name for name, kind in kinds.items() if kind is None}
+        for name in (name for name, kind in kinds.items() if kind == "float64" and name not in known):
+            if texts := cells.versions(self._cell(name, "string")):
+                self.versions[name] = texts
 
     def _cell(self, name: str, kind: AttributeType) -> pa.Array:
         """Folders are padded so that they sort, and month=09 is the number 9."""

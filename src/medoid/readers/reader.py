@@ -1,5 +1,6 @@
 """What each file format provides."""
 
+import math
 import string
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator, Mapping
@@ -47,6 +48,7 @@ class Reader(ABC):
         self.dim: int | None = None
         self.vector_type: VectorType = "float32"
         self.notes: dict[str, str] = {}  # what the user should know, by the column or topic that it is about
+        self.versions: dict[str, set[str]] = {}  # the texts of a column of floats that may be such as 1.10
 
     def id_type(self, name: str) -> IdType:
         """The type that holds every value of this column as an ID."""
@@ -91,18 +93,19 @@ class Reader(ABC):
         """
 
 
-def in_batches(tables: Iterable[pa.Table], rows: int) -> Iterator[pa.Table]:
-    """The same rows, exactly `rows` at a time until the last."""
+def in_batches(tables: Iterable[pa.Table], rows: int, most_bytes: float = math.inf) -> Iterator[pa.Table]:
+    """The same rows, exactly `rows` at a time until the last. Fewer only if they pass `most_bytes`."""
     waiting: list[pa.Table] = []
-    count = 0
+    count = size = 0
     for table in tables:
         waiting.append(table)
-        count += table.num_rows
-        while count >= rows:
+        count, size = count + table.num_rows, size + table.nbytes
+        while count >= rows or (count and size > most_bytes):
             joined = pa.concat_tables(waiting)
             yield joined.slice(0, rows)
-            count -= rows
+            count = max(count - rows, 0)
             waiting = [joined.slice(rows)] if count else []
+            size = sum(each.nbytes for each in waiting)
     if count:
         yield pa.concat_tables(waiting)
 

@@ -1,5 +1,6 @@
 """One file of vectors, joined row by row with its metadata file if it has one."""
 
+import math
 import re
 from collections.abc import Iterator, Mapping
 
@@ -11,6 +12,8 @@ from medoid.readers.lists import PartitionReader
 from medoid.readers.reader import Reader, in_batches
 from medoid.rows.columns import is_result, listed
 from medoid.rows.schema import AttributeType
+
+_MOST_BYTES = 1 << 27  # of a batch, however far its file unfolds
 
 
 class Shard:
@@ -48,7 +51,7 @@ class Shard:
     def tables(
         self, columns: Mapping[str, AttributeType], rows: int, id_column: str | None
     ) -> Iterator[pa.Table]:
-        """The vectors and those of the columns that this shard has, exactly `rows` at a time."""
+        """The vectors and those of the columns that this shard has, `rows` at a time unless they are long."""
         streams = []
         for reader in self.readers:
             own = {
@@ -58,7 +61,7 @@ class Shard:
             }
             if own or reader is self.vectors:
                 streams.append(_read(reader, own, rows))
-        for parts in zip(*streams, strict=True):
+        for parts in _in_step(streams):
             ids = [part[id_column] for part in parts if id_column in part.column_names]
             if len(ids) > 1 and not ids[0].cast(pa.large_string()).equals(ids[1].cast(pa.large_string())):
                 raise BadRequest(
@@ -97,11 +100,22 @@ class Shard:
             )
 
 
+def _in_step(streams: list[Iterator[pa.Table]]) -> Iterator[list[pa.Table]]:
+    """Equally many rows of each."""
+    nothing = pa.table({})
+    held = [next(stream, nothing) for stream in streams]
+    while count := min(map(len, held)):
+        yield [table[:count] for table in held]
+        pairs = zip(held, streams, strict=True)
+        held = [table[count:] if len(table) > count else next(stream, nothing) for table, stream in pairs]
+
+
 def _read(reader: Reader, columns: Mapping[str, AttributeType], rows: int) -> Iterator[pa.Table]:
-    left = reader.rows
+    # A node has a bound of its own, and must cut a file just as a node of another release does.
+    left, most = reader.rows, math.inf if hasattr(reader.file.filesystem, "most_read") else _MOST_BYTES
     with reading(reader.file.name):
-        for table in in_batches(reader.tables(columns, rows), rows):
-            if table.num_rows != min(rows, left):
+        for table in in_batches(reader.tables(columns, rows), rows, most):
+            if table.num_rows > left or (table.num_rows < min(rows, left) and table.nbytes <= most):
                 break
             table.validate(full=True)  # an array's text is not checked to be UTF-8 as it is read
             reader.file.check_unchanged()

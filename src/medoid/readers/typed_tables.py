@@ -1,11 +1,13 @@
 """Files whose columns have types: Parquet, and Arrow's own (Feather, and Hugging Face's saved data sets)."""
 
 from abc import abstractmethod
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from medoid.api.export import attributes_in, stamp_in
@@ -13,7 +15,7 @@ from medoid.errors import BadRequest
 from medoid.readers.files import File, reading
 from medoid.readers.parquet_parts import refuse_joined
 from medoid.readers.reader import Columns, Reader
-from medoid.rows.attributes import attribute_type
+from medoid.rows.attributes import attribute_type, decoded, is_text
 from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, named_ranges
 from medoid.rows.ids import as_id_column
 from medoid.rows.origins import origins_in
@@ -21,7 +23,12 @@ from medoid.rows.schema import AttributeType
 from medoid.rows.vector_columns import SAMPLE_ROWS, VectorColumns
 from medoid.rows.vectors import usual_length, vector_type_of
 
+NO_END = "$end"  # the topic of a note
+
 _SCAN_ROWS = 1 << 16
+_TEXT_ROWS = 256  # read at a time, since nothing says beforehand how far their texts unfold
+_PIECE_BYTES = 1 << 26
+_LONE_BATCH = "its stream has one batch and no end mark, so it may be cut short after that batch"
 
 
 class _TypedReader(Reader):
@@ -79,7 +86,7 @@ class _TypedReader(Reader):
         start = 0
         for batch in self._batches([name for name in columns if name not in self._ranges], rows):
             batch.validate(full=True)  # Arrow trusts a file's offsets, and that its text is UTF-8
-            yield self._whole(pa.Table.from_batches([batch]), start).select(columns)
+            yield from _by_unfolded_size(self._whole(pa.Table.from_batches([batch]), start).select(columns))
             start += len(batch)
 
     def _whole(self, table: pa.Table, start: int) -> pa.Table:
@@ -129,7 +136,9 @@ class ParquetReader(_TypedReader):
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
         with self.file.open(in_order=False) as source:
-            yield from _open(source).iter_batches(rows, columns=columns, use_threads=False)
+            has_text = any(self.kinds.get(name) == "string" for name in columns)
+            step = min(rows, _TEXT_ROWS) if has_text else rows
+            yield from _joined(_open(source).iter_batches(step, columns=columns, use_threads=False), rows)
 
 
 class ArrowReader(_TypedReader):
@@ -145,12 +154,53 @@ class ArrowReader(_TypedReader):
             if not isinstance(reader, pa.RecordBatchReader):
                 yield from map(reader.get_batch, range(reader.num_record_batches))
                 return
-            yield from reader
+            end, count = source.tell(), 0
+            for batch in reader:
+                end, count = source.tell(), count + 1
+                yield batch
+            if source.tell() == end:
+                self.notes[NO_END] = (
+                    _LONE_BATCH if count == 1 else "its stream has no end mark, so it may be cut short"
+                )
             if source.read(1):
                 raise BadRequest("more follows the end of its stream; save each table in a file of its own")
 
     def _opened(self, source: Any) -> Any:
         return (pa.ipc.open_file if self.file.head.startswith(b"ARROW1") else pa.ipc.open_stream)(source)
+
+
+def refuse_cut_streams(readers: Sequence[Reader], advice: str) -> None:
+    """The end mark is optional, but Arrow's writers leave it. A lone batch is often saved without them."""
+    marked = {each.file.suffix for each in readers if NO_END not in each.notes}
+    for reader in (each for each in readers if NO_END in each.notes):
+        if reader.notes[NO_END] != _LONE_BATCH or reader.file.suffix in marked:
+            raise BadRequest(f"{reader.file.name}: {reader.notes[NO_END]}; fetch it again, or {advice}")
+
+
+def _joined(batches: Iterable[pa.RecordBatch], rows: int) -> Iterator[pa.RecordBatch]:
+    """Into pieces of about `rows`, or fewer if they are long."""
+    waiting, count, size = [], 0, 0
+    for batch in batches:
+        waiting.append(batch)
+        count, size = count + len(batch), size + batch.get_total_buffer_size()
+        if count >= rows or size >= _PIECE_BYTES:
+            piece = pa.concat_batches(waiting) if waiting[1:] else batch
+            waiting, count, size = [], 0, 0
+            yield piece
+    if waiting:
+        yield pa.concat_batches(waiting)
+
+
+def _by_unfolded_size(table: pa.Table) -> Iterator[pa.Table]:
+    """In pieces that stay small when their dictionaries of text are spelt out."""
+    columns = (each for each in table.columns if pa.types.is_dictionary(each.type))
+    folded = (each.combine_chunks() for each in columns if is_text(each.type.value_type))
+    sizes = sum(
+        pc.binary_length(decoded(each.dictionary)).take(each.indices).fill_null(0).to_numpy()
+        for each in folded
+    )
+    starts = np.flatnonzero(np.diff(np.cumsum(sizes) // _PIECE_BYTES)) + 1
+    return (table[start:end] for start, end in pairwise([0, *starts.tolist(), len(table)]))
 
 
 def _open(source: Any) -> pq.ParquetFile:

@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest, Conflict, TooLarge
 from medoid.rows.schema import ARROW_TYPES, AttributeType
+from medoid.rows.times import times_in_text
 
 MAX_ATTRIBUTES = 256
 MAX_NAME_LENGTH = 256
@@ -117,6 +118,8 @@ def cast_attribute(name: str, column: Column, kind: AttributeType) -> Column:
     try:
         own_type = pc.CastOptions(ARROW_TYPES[sent], allow_time_truncate=True)
         column = decoded(column)
+        if (sent, kind) == ("string", "timestamp"):
+            return times_in_text(column)
         if pa.types.is_decimal(column.type) and kind == "int64":  # a float on the way would round it
             return column.cast(pa.decimal256(76, column.type.scale)).cast(target)
         if pa.types.is_decimal(column.type):  # Arrow's own cast often misses the nearest float

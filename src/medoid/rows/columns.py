@@ -22,10 +22,14 @@ _OWN_COLUMNS = (
 MOST_NESTED = 64  # an object with more keys than this does not become attributes
 
 
+class NoIdColumn(BadRequest):
+    """The table lacks the column that was named for its IDs."""
+
+
 def find_id_column(names: Sequence[str], named: str | None) -> str | None:
     """The named column, else the only one with a usual name for IDs. None if there is no such column."""
     if named is not None:
-        return existing(named, names)
+        return existing(named, names, NoIdColumn)
     if is_result(names) and ID not in names:  # it may have an attribute "ID"
         return "id"
     for usual in ({ID}, {"id"}, ID_NAMES):

@@ -37,6 +37,10 @@ class NoVectors(BadRequest):
     """Nothing in a table or file clearly holds vectors."""
 
 
+class OtherVectors(BadRequest):
+    """The table lacks the column that was named, and has vectors in another."""
+
+
 class _Rank(IntEnum):
     FLOATS = 0
     TEXT = 1  # of floats, such as "[0.5, 1]"
@@ -77,7 +81,7 @@ class VectorColumns:
             # If so, it must not be passed over.
             has_others = any(like.length > FEW and like.rank < _Rank.UNREADABLE for like in likes.values())
             named = named or _choose(likes, [*others, *runs])
-            existing(named, [*others, *runs], BadRequest if has_others else NoVectors)
+            existing(named, [*others, *runs], OtherVectors if has_others else NoVectors)
         self.name = named
         self.columns = [name for _, name in runs[self.name]] if self.name in runs else [self.name]
         self.in_text = attribute_type(sample[self.columns[0]].type) == "string"

@@ -1,0 +1,58 @@
+"""The rows that `match` looks for."""
+
+import logging
+import os
+from collections.abc import Mapping
+from typing import Any, cast
+
+import pyarrow as pa
+
+from medoid.client.options import FileOptions, is_table, open_files
+from medoid.client.writers import PathLike
+from medoid.jobs.match import against
+from medoid.readers import Source
+from medoid.rows.batches import from_arrays, from_table
+from medoid.rows.columns import NoIdColumn
+from medoid.rows.schema import Schema
+from medoid.rows.vector_columns import NoVectors, OtherVectors
+
+_log = logging.getLogger(__name__)
+
+_FOR_ANY_FILES = ("id_column", "vector_column", "on_bad_row", "as_given")
+
+
+def open_against(path: PathLike, options: Mapping[str, Any]) -> Source:
+    """Rows without IDs are numbered."""
+    return open_files(path, cast(FileOptions, {**options, "attributes": []}), row_numbers=True)
+
+
+def open_like_rows(path: PathLike, of_rows: Mapping[str, Any]) -> Source:
+    """With the options that the rows' own files were read with, but for a column that these files lack."""
+    options = {name: of_rows[name] for name in _FOR_ANY_FILES if of_rows.get(name) is not None}
+    try:
+        return open_against(path, options)
+    except (NoIdColumn, NoVectors, OtherVectors) as error:
+        if (
+            name := options.pop("id_column" if isinstance(error, NoIdColumn) else "vector_column", None)
+        ) is None:
+            raise
+        source = open_like_rows(path, options)
+        if any(name in shard.columns for shard in source.files):  # only some lack it
+            raise
+        return source
+
+
+def rows_to_match(rows: Any, schema: Schema, of_rows: Mapping[str, Any] | None = None) -> pa.Table:
+    """From files, which may be open already, an array or a table."""
+    if isinstance(rows, str | os.PathLike):
+        rows = open_like_rows(rows, of_rows or {})
+    if isinstance(rows, Source):
+        against.check_size(rows.expected_rows * against.row_bytes(rows.schema))
+        batch, skipped = rows.read_all()
+        for row in skipped:
+            _log.warning(f"skipped {row}")
+    else:
+        batch = from_table(rows, for_collection=False) if is_table(rows) else from_arrays(None, rows)
+    checked = against.checked(batch, schema)
+    against.check_size(checked.nbytes)
+    return checked
