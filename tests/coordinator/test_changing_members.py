@@ -41,7 +41,8 @@ class Changing(Simulation):
     def record(self, names, **fields):
         for name in names:
             self.nodes[name] = replace(self.nodes[name], **fields)
-        self.fleet = Fleet({name: node for name, node in self.nodes.items() if node.algorithm})
+        upgraded = {name: node for name, node in self.nodes.items() if node.algorithm}
+        self.fleet = Fleet(upgraded, self.nodes.values())
 
     def equip(self, names):
         size = LARGE if names is self.machines[0] else self.random.choice([SMALL, LARGE, LARGE])
