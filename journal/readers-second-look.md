@@ -48,6 +48,8 @@ These are left, since nothing in the input tells them from ordinary use:
 - `version=1.10` in a folder's name, and an unquoted `1.10` in CSV, are numbers.
 - Shards whose count is in their folders' names (`shard-0-of-3/a.parquet`) are not counted. This one could be told, and was not built.
 
+Three of these were fixed later: [`emb1 emb2`](bugs/named-shards-restart-ids.md), [`1.10`](bugs/versions-become-one-number.md) and [counted folders](bugs/missing-shard-folder-unnoticed.md).
+
 ## The size
 
 The readers had 4,125 lines. The fixes above added about 60, and merging repeated logic (a file's version, its archive, the turn at a filesystem, the first bad row) gave back 30.

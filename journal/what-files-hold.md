@@ -34,6 +34,7 @@ break CSV's rules or swallow rows. A cell that is wholly quoted, in a file with 
 ## Arrow's end mark
 
 It is optional, so its absence proves nothing, and a stream that is cut between two batches is now read as whole. A cut anywhere else is refused by Arrow.
+That lost rows, and was [taken back for all but a lone batch](bugs/arrow-stream-cut-between-batches.md).
 The server now writes the mark, so that 0.4.0 reads its downloads too. Reading every download back also showed that an infinity turned a column of JSON rows into text.
 
 ## Transposed arrays

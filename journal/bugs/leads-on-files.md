@@ -6,7 +6,7 @@ The rows from NumPy's times on came from a model that tested the earlier fixes t
 | lead | outcome |
 |---|---|
 | Appended Parquet files are read in part | Fixed: [appended-parquet-read-in-part](appended-parquet-read-in-part.md) |
-| An Arrow stream that is cut between batches | Refused, by its missing end mark; with a test |
+| An Arrow stream that is cut between batches | Refused, by its missing end mark, [unless it has just one batch](arrow-stream-cut-between-batches.md); with a test |
 | An `.npy` that is rewritten during its import | A local file's size and time are checked after each batch; with a test. [So are remote ones](remote-file-replaced-midway.md) |
 | A byte order mark inside joined lists | Removed; with a test |
 | An `.npz` skips its checksum on Python 3.12 | The header is now read past, not sought past. Column-major arrays still seek. The test makes 3.11 seek as 3.12 does |

@@ -66,6 +66,13 @@ def test_the_options_name_the_columns_to_match_against(match):
     assert cli(*match, "--against", "plain.parquet", "--above", 0.999).out.split() == [str(IDS[0])]
 
 
+def test_a_replaced_row_is_not_matched(match):
+    parquet("test/part-0.parquet", id=NAMES[:6], emb=ROWS[:6])
+    parquet("test/part-1.parquet", id=NAMES[:1], emb=ROWS[6:7])
+    found = cli(*match, "--against", "./test", "--above", 0.999).out
+    assert sorted(map(int, found.split())) == IDS[1:7]
+
+
 def test_a_match_that_finds_no_leak_stops_no_pipeline(rows):
     rows.match(-X[:1], above=0.999).write("leaks.csv")
     assert rows.select(3, exclude="leaks.csv").ids == rows.select(3).ids

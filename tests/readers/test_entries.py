@@ -142,6 +142,11 @@ def test_what_a_spreadsheet_has_left_is_refused(last, cause):
         entries("a.csv", "string")
 
 
+def test_ids_that_were_cut_out_of_a_result_lose_their_escapes():
+    save("a.csv", ["'-v1", "v2", "''=v3"], note=["'-", "a", "b"])
+    assert entries("a.csv", "string") == {ID: ["-v1", "v2", "'=v3"], "note": ["'-", "a", "b"]}
+
+
 def test_the_headers_of_joined_files_are_no_entries():
     rows = list(zip(NAMES, SCORES, strict=True))
     table("a.csv", [["id", "score"], *rows[:6], ["id", "score"], *rows[6:]])

@@ -58,6 +58,12 @@ def test_boxes_are_not_taken_for_their_pictures(others):
         ids("a.json")
 
 
+def test_a_table_that_is_split_by_its_ids_gives_no_other_column():
+    parquet("d/id=7/0.parquet", group_id=[3])
+    with pytest.raises(BadRequest, match="its folder's 'id'"):
+        ids()
+
+
 def test_a_document_may_describe_its_one_list():
     about = {"schema": {"fields": [{"name": "id"}, {"name": "a"}], "primaryKey": ["id"]}, "classes": ["cat"]}
     jsonl("a.json", about | {"data": [{"id": each} for each in IDS]})

@@ -1,5 +1,6 @@
 """No part of an input is lost or retyped without a word."""
 
+import io
 import json
 import os
 import shutil
@@ -10,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+import medoid
 from medoid.errors import BadRequest
 from medoid.readers import open_source, read_ids
 from medoid.rows.schema import ID, VECTOR, Schema
@@ -200,3 +202,79 @@ def test_a_small_file_with_much_text_is_read_in_bounded_memory(monkeypatch, form
         seen += batch.rows[ID].to_pylist()
         size += sum(map(len, batch.rows["note"].to_pylist()))
     assert seen == ids.tolist() and size == 20_000 * 10_005
+
+
+def saved(ending, part):
+    sink, columns = io.BytesIO(), {"id": np.array(IDS[part]), "emb": X[part]}
+    if ending == "safetensors":
+        tensor = {"dtype": "F32", "shape": X[part].shape, "data_offsets": [0, X[part].nbytes]}
+        header = json.dumps({"emb": tensor}).encode()
+        return len(header).to_bytes(8, "little") + header + X[part].tobytes()
+    if ending == "npz":
+        np.savez(sink, **columns)
+    else:
+        rows = pa.table(columns | {"emb": ROWS[part]})
+        with pa.ipc.new_file(sink, rows.schema) as writer:
+            writer.write_table(rows)
+    return sink.getvalue()
+
+
+@pytest.mark.parametrize("ending", ["npz", "feather", "safetensors"])
+@pytest.mark.parametrize("first", [3, 6, 9])
+def test_files_that_were_joined_into_one_are_refused(ending, first):
+    raw(f"a.{ending}", saved(ending, slice(first)) + saved(ending, slice(first, 12)))
+    with pytest.raises(BadRequest, match="files joined"):
+        read(f"a.{ending}")
+
+
+def test_the_cells_of_an_arrow_file_may_hold_such_files():
+    arrow("a.feather", pa.ipc.new_file, id=IDS, emb=ROWS, file=[saved("feather", slice(1))] * 12)
+    assert read("a.feather")[ID] == IDS
+
+
+def test_the_folders_of_metadata_give_attributes():
+    for number, split in enumerate(["train", "test"]):
+        npy(f"d/emb_{number}.npy", X[number::2])
+        parquet(f"meta/split={split}/meta_{number}.parquet", id=IDS[number::2])
+    assert read(metadata="meta")["split"] == ["train"] * 6 + ["test"] * 6
+
+
+@pytest.mark.parametrize("form", ["list", "lines", "split"])
+def test_a_json_matrix_with_a_column_of_ids_is_refused(form):
+    matrix = [[one, *row] for one, row in PAIRS]
+    split = {"columns": ["id", *"abcdef"], "index": NUMBERS, "data": matrix}
+    jsonl("a.json", *{"list": [matrix], "lines": matrix, "split": [split]}[form])
+    with pytest.raises(BadRequest, match="first value of each vector is an integer"):
+        read("a.json")
+    assert read("a.json", vector_column="*")[VECTOR] == matrix
+
+
+def test_saved_picks_erase_no_attribute_of_their_rows():
+    parquet("d/part-0.parquet", id=IDS, vector=ROWS, lang=["en"] * 12)
+    medoid.Points.read("d").select(2, columns=["vector"]).write("d/picks.parquet")
+    with pytest.raises(BadRequest, match=r"picks\.parquet has IDs .* lacks 'lang'"):
+        read()
+    parquet("d/picks.parquet", id=IDS[:1], vector=ROWS[1:2])
+    assert read()[ID] == [*IDS, IDS[0]]
+
+
+@pytest.mark.xfail(strict=True, reason="a setting for the whole batch has the same bytes")
+def test_a_text_about_one_row_of_a_batch_stays_out_of_the_others():
+    jsonl("a.json", {"ids": IDS, "embeddings": ROWS, "note": "the third is of Ann"})
+    assert "note" not in read("a.json")
+
+
+@pytest.mark.xfail(strict=True, reason="two shards of one model's vectors may have the same bytes")
+def test_two_models_tables_with_neither_ids_nor_texts_are_refused():
+    parquet("d/resnet50.parquet", emb=ROWS)
+    parquet("d/resnet101.parquet", emb=X[:, ::-1].tolist())
+    with pytest.raises(BadRequest):
+        read()
+
+
+@pytest.mark.xfail(strict=True, reason="a file and its correction have the same bytes")
+def test_named_files_with_unlike_names_may_not_restart_their_ids():
+    parquet("books.parquet", id=NUMBERS, emb=ROWS)
+    parquet("web.parquet", id=NUMBERS, emb=(-X).tolist())
+    with pytest.raises(BadRequest):
+        read(["books.parquet", "web.parquet"])

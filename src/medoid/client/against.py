@@ -13,6 +13,7 @@ from medoid.jobs.match import against
 from medoid.readers import Source
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.columns import NoIdColumn
+from medoid.rows.placement import last_of_each_id
 from medoid.rows.schema import Schema
 from medoid.rows.vector_columns import NoVectors, OtherVectors
 
@@ -48,9 +49,12 @@ def rows_to_match(rows: Any, schema: Schema, of_rows: Mapping[str, Any] | None =
         rows = open_like_rows(rows, of_rows or {})
     if isinstance(rows, Source):
         against.check_size(rows.expected_rows * against.row_bytes(rows.schema))
-        batch, skipped = rows.read_all()
+        read, skipped = rows.read_all()
         for row in skipped:
             _log.warning(f"skipped {row}")
+        batch = last_of_each_id(read) if len(read) else read
+        if replaced := len(read) - len(batch):
+            _log.warning(f"replaced {replaced:,} rows to match against, since a later row has the same ID")
     else:
         batch = from_table(rows, for_collection=False) if is_table(rows) else from_arrays(None, rows)
     checked = against.checked(batch, schema)

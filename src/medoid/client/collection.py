@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Unpack
 
 import msgspec
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -64,7 +63,7 @@ from medoid.rows.checks import check_rows
 from medoid.rows.describe import Description
 from medoid.rows.ids import are_padded, show_id
 from medoid.rows.ipc import encode_table
-from medoid.rows.placement import hash_ids, last_write_order
+from medoid.rows.placement import last_of_each_id
 from medoid.rows.schema import ID, AttributeType, Schema
 
 _log = logging.getLogger(__name__)
@@ -149,7 +148,7 @@ class Collection:
             return len(rows)
         if self.refresh().schema.attributes != checked_by.attributes:
             rows = check_rows(batch, self.schema)
-        self._insert_pieces(_last_of_each_id(rows))
+        self._insert_pieces(last_of_each_id(rows))  # pieces land in any order
         return len(rows)
 
     def _insert_pieces(self, rows: pa.Table) -> None:
@@ -543,9 +542,3 @@ def _check_finite(options: Mapping[str, Any]) -> None:
         # JSON would carry these as null, which stands for the default.
         if isinstance(value := plain(options.get(name)), float) and not math.isfinite(value):
             raise BadRequest(f"{name} must be a finite number, not {value}")
-
-
-def _last_of_each_id(rows: pa.Table) -> pa.Table:
-    """Pieces land in any order, so an ID that appears twice is settled first."""
-    last = last_write_order(hash_ids(rows[ID]), rows[ID])
-    return rows if len(last) == len(rows) else rows.take(np.sort(last))

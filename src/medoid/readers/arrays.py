@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from medoid.errors import BadRequest
 from medoid.readers.files import File
+from medoid.readers.joined_files import joined
 from medoid.readers.reader import Columns, Reader
 from medoid.rows.attributes import attribute_type
 from medoid.rows.batches import vector_array
@@ -185,6 +186,8 @@ def _infer_schema(source: Any, suffix: str) -> dict[str, _Array]:
     if suffix == ".npz":
         arrays = {}
         with zipfile.ZipFile(source) as archive:
+            if min((member.header_offset for member in archive.infolist()), default=0):
+                raise joined(".npz")
             for member in archive.infolist():
                 if member.flag_bits & 1:
                     raise BadRequest("it is encrypted")
@@ -232,16 +235,19 @@ def _safetensors(source: Any, size: int) -> dict[str, _Array]:
         raise BadRequest("it does not start with a safetensors header")
     header = msgspec.json.decode(_exactly(source, length), type=dict[str, msgspec.Raw])
     header.pop("__metadata__", None)
-    arrays = {}
+    arrays, last = {}, 8 + length
     for name, raw in header.items():
         tensor = msgspec.json.decode(raw, type=_Tensor)
         start, end = (8 + length + offset for offset in tensor.data_offsets)
+        last = max(last, end)
         if tensor.dtype in _TENSOR_TYPES:
             dtype = np.dtype(_TENSOR_TYPES[tensor.dtype])
             array = _Array(tensor.shape, dtype, start, bfloat16=tensor.dtype == "BF16")
             arrays[name] = _sized(array, min(end, size))
         else:  # such as float8, which NumPy lacks
             arrays[name] = _Array(tensor.shape, np.dtype("V1"), start)
+    if last < size:
+        raise joined(".safetensors")
     return arrays
 
 

@@ -15,6 +15,7 @@ from medoid.readers.csv_quotes import RunawayQuotes
 from medoid.readers.files import File
 from medoid.readers.reader import Columns, Reader, widest
 from medoid.readers.spreadsheet import unescape_text
+from medoid.rows.attributes import Column
 from medoid.rows.columns import is_result
 from medoid.rows.schema import AttributeType
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, NoVectors, VectorColumns
@@ -89,6 +90,10 @@ class CsvReader(Reader):
             elif not (alone or self._is_metadata):
                 table[FAULT] = block[FAULT]
             yield pa.table(table)
+
+    def as_ids(self, column: Column) -> Column:
+        """A list or a table of entries may have been cut out of a result, and still have its escapes."""
+        return column if self._has_vectors or self._is_result else unescape_text(column)
 
     def _convert(self, name: str, column: pa.Array, kind: AttributeType) -> pa.Array:
         column = unescape_text(column) if self._is_result else column

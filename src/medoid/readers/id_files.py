@@ -19,7 +19,6 @@ from medoid.readers.json_shapes import BARE
 from medoid.readers.lists import lines_of, read_list
 from medoid.readers.notes import log
 from medoid.readers.reader import Reader
-from medoid.readers.spreadsheet import unescape_text
 from medoid.readers.table_logs import refuse_logged_table
 from medoid.readers.typed_tables import NO_END, refuse_cut_streams
 from medoid.rows.attributes import Column, is_text
@@ -231,6 +230,8 @@ def _from_file(
         name = id_column if id_column in names else find_id_column(names, None)
         if name is None and not names and not reader.rows:
             return _List(cast_ids([], id_type))
+        for key in (key for key in file.partition if name is None and key.lower() in ID_NAMES):
+            raise BadRequest(f"its IDs may be in its folder's {key!r}; save them in a column named 'id'")
         # The lone column of a CSV file may have no header, and then its name would be a lost ID.
         if name is None and (len(names) != 1 or kind == "CSV" or not _is_lone_id(reader, names[0])):
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
@@ -245,6 +246,4 @@ def _from_file(
         table = pa.concat_tables(tables) if tables else pa.table({name: pa.array([], pa.string())})
         if FAULT in table.column_names and (row := pc.index(table[FAULT].is_valid(), True).as_py()) >= 0:
             raise BadRequest(f"row {row}: {table[FAULT][row].as_py()}")
-        # A list may have been cut out of a result, whose reader would have removed the escapes.
-        ids = unescape_text(table[name]) if kind == "CSV" and not is_result(reader.names) else table[name]
-        return _List(cast_ids(ids, id_type), is_whole, _kept(reader))
+        return _List(cast_ids(reader.as_ids(table[name]), id_type), is_whole, _kept(reader))

@@ -16,7 +16,7 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.readers import cells
 from medoid.readers.files import File, reading
 from medoid.readers.json_shapes import Row, rows_in
-from medoid.readers.reader import Columns, Reader, widest
+from medoid.readers.reader import MATRIX_KEYS, Columns, Reader, widest
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
 from medoid.rows.columns import ID_NAMES, MOST_NESTED, is_result
 from medoid.rows.schema import ARROW_TYPES, ID, VECTOR, AttributeType
@@ -92,6 +92,8 @@ class JsonReader(Reader):
     def _find_vectors(self, block: list[Row], named: str | None) -> None:
         sound = [row for row in block if FAULT not in row][:SAMPLE_ROWS]
         sample = {name: _sample([row.get(name) for row in sound]) for name in _names(sound)}
+        if named == "*":
+            named = next(filter(sample.__contains__, MATRIX_KEYS), named)
         self._vectors = VectorColumns(sample, named)
         self.vector = self._vectors.name
 

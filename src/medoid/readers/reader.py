@@ -11,9 +11,14 @@ import pyarrow as pa
 from medoid.api.export import Kinds, Stamp
 from medoid.errors import BadRequest
 from medoid.readers.files import File
+from medoid.rows.attributes import Column
 from medoid.rows.schema import AttributeType, IdType, Origin, VectorType
 
 Columns = Mapping[str, AttributeType]
+MATRIX_KEYS = (
+    "vector",
+    "data",
+)  # under which a bare matrix in JSON is read, and under which pandas saves one
 
 
 class Reader(ABC):
@@ -49,6 +54,16 @@ class Reader(ABC):
         self.vector_type: VectorType = "float32"
         self.notes: dict[str, str] = {}  # what the user should know, by the column or topic that it is about
         self.versions: dict[str, set[str]] = {}  # the texts of a column of floats that may be such as 1.10
+
+    @property
+    def names_vectors(self) -> bool:
+        """Whether the file says that its numbers are vectors, as a bare matrix does not."""
+        is_bare = self.is_text and self.vector in MATRIX_KEYS and {"index", "columns"}.issuperset(self.names)
+        return bool(self.vector) and not is_bare
+
+    def as_ids(self, column: Column) -> Column:
+        """A column of `tables`, as the IDs that it stands for."""
+        return column
 
     def id_type(self, name: str) -> IdType:
         """The type that holds every value of this column as an ID."""

@@ -80,13 +80,15 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
         reader = shard.columns[name := self.id_column or ID]
         with reading(reader.file.name):
             for table in reader.tables({name: "string"}, 1 << 18, alone=True):
-                yield pa.table({ID: usable_ids(table[name], self.schema.id_type).drop_null()})
+                yield pa.table(
+                    {ID: usable_ids(shard.vectors.as_ids(table[name]), self.schema.id_type).drop_null()}
+                )
 
     def _check(self, shard: Shard, first_row: int, start: int, table: pa.Table) -> Batch:
         faults = table[FAULT] if FAULT in table.column_names else pa.nulls(table.num_rows)
         kept = {VECTOR, *self.schema.attributes}
         if self.id_column is not None:
-            ids = table[self.id_column]
+            ids = shard.vectors.as_ids(table[self.id_column])
         elif self.id_from_path is None:
             ids = pa.array(np.arange(len(table)) + start + first_row)
         else:

@@ -29,9 +29,10 @@ class Shard:
             self._check_metadata(self.metadata)
             self.readers.append(self.metadata)
         self.columns = {name: reader for reader in self.readers for name in reader.names}
-        if folders := self._folders():
-            self.readers.append(PartitionReader(file, self.rows, folders, vectors.exported or {}))
-            self.columns |= dict.fromkeys(self.readers[-1].names, self.readers[-1])
+        for each in self.files:
+            if folders := self._folders(each):
+                self.readers.append(PartitionReader(each, self.rows, folders, vectors.exported or {}))
+                self.columns |= dict.fromkeys(folders, self.readers[-1])
 
     @property
     def rows(self) -> int:
@@ -69,10 +70,10 @@ class Shard:
                 )
             yield pa.table({name: part[name] for part in parts for name in part.column_names})
 
-    def _folders(self) -> list[str]:
+    def _folders(self, file: File) -> list[str]:
         """The attributes that folders such as lang=en give. An export must read back to its digest, so it
         takes only those that it has lost to them, when it was split."""
-        vectors, file = self.vectors, self.vectors.file
+        vectors = self.vectors
         names = [name for name in file.partition if name not in self.columns]
         if not vectors.stamp:
             return names

@@ -15,7 +15,7 @@ import xxhash
 from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, MadeIds
 from medoid.errors import BadRequest
 from medoid.pool import Pool
-from medoid.readers import account, common_schema, entry_tables, repeats
+from medoid.readers import account, common_schema, erasing, repeats
 from medoid.readers.files import File, PathLike, UrlToFs, shown
 from medoid.readers.known import Known, digest, mark_of
 from medoid.readers.layout import Layout
@@ -99,8 +99,7 @@ def examine(
     source = Source(layout.shards, options, into, pool)
     source.known_files, source.notes = layout.known_files, layout.notes + source.notes
     if source.id_column is not None and not options.as_given:
-        if not has_vectors:
-            entry_tables.refuse_erasing(layout.shards, source.recipe)
+        erasing.refuse_erasing(layout.shards, source.recipe)
         repeats.refuse_repeats(repeats.by_path(layout.shards, layout.paths), source.recipe, pool)
     return source
 
@@ -169,7 +168,7 @@ class Source:
             id_column=self.id_column,
             id_from_path=options.id_from_path,
             skip_bad_rows=options.skip_bad_rows,
-            names_vectors=bool(options.vector_column or files[0].vectors.vector),
+            names_vectors=bool(options.vector_column) or files[0].vectors.names_vectors,
             rows=self.expected_rows,
             batch_bytes=BATCH_BYTES,
         )

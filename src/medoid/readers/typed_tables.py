@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from medoid.api.export import attributes_in, stamp_in
 from medoid.errors import BadRequest
 from medoid.readers.files import File, reading
-from medoid.readers.parquet_parts import refuse_joined
+from medoid.readers.joined_files import refuse_joined_arrow, refuse_joined_parquet
 from medoid.readers.reader import Columns, Reader
 from medoid.rows.attributes import attribute_type, decoded, is_text
 from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, named_ranges
@@ -130,7 +130,7 @@ class ParquetReader(_TypedReader):
     def _infer_schema(self) -> pa.Schema:
         with self.file.open(in_order=False) as source:
             parquet = _open(source)
-            refuse_joined(source, parquet.metadata)
+            refuse_joined_parquet(source, parquet.metadata)
         self.rows = parquet.metadata.num_rows
         return parquet.schema_arrow
 
@@ -144,7 +144,9 @@ class ParquetReader(_TypedReader):
 class ArrowReader(_TypedReader):
     def _infer_schema(self) -> pa.Schema:
         with self.file.open() as source:
-            schema = self._opened(source).schema
+            schema = (reader := self._opened(source)).schema
+            if not isinstance(reader, pa.RecordBatchReader):
+                refuse_joined_arrow(source)
         self.rows = sum(map(len, self._batches([], 0)))
         return schema
 

@@ -169,6 +169,12 @@ def last_write_order(hashes: np.ndarray, ids: pa.Array | pa.ChunkedArray) -> np.
     return np.delete(order, tied[:-1][overwritten])
 
 
+def last_of_each_id(rows: pa.Table) -> pa.Table:
+    """In their own order."""
+    last = last_write_order(hash_ids(rows[ID]), rows[ID])
+    return rows if len(last) == len(rows) else rows.take(np.sort(last))
+
+
 def gather(table: pa.Table, rows: np.ndarray, each: Map = map) -> pa.Table:
     """The given distinct rows in one chunk. Each vector is copied once, however many chunks there are."""
     columns = []
