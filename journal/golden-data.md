@@ -36,6 +36,22 @@ No record needs version 4, so 0.3.0 starts on this data, and its `status` says H
 every row and the backup are whole in 0.4.0 (`tests/release/check_going_back.py`). Raising the clock's record to version 4 would stop 0.3.0 at once. That was not
 done: its coordinator takes the steward's seat before it reads any record, so one stray old process could halt the upkeep of an upgraded cluster.
 
+## Format 5
+
+`format-5-tablets/` is one folder of about 280 KB for all that the format adds. A folder for each part would have been easier to read, but each costs two or three clusters in every run of CI.
+
+- **Ten nodes,** since a tail needs more than eight tablets. The collection is written on four, and the six that join cut its tablets, so no limit is patched. The steward is stepped,
+  and never compacts, so the cut tablets still share their files.
+- **The recovery location** is a second archive. One test deletes the rolls and mends from the nodes and restores the automatic backup, so only the location can tell of the purges.
+- **A ranged batch** needs 256 KB. Its rows have one long note, which the archive compresses to nothing.
+- **Both kinds of `Purge.scope`** come from an entry that was corrected after the backups. It must stay in the opened catalog, and be gone after a restore.
+- **Finished transfers and purges are under a lease** of a day or more, so they are saved without it.
+- **A known file** is known by its path, which no test can have again. The test gives the real file its recorded path and time, so a change to how a mark is computed fails it.
+
+It was first recorded with changes that were never released, and has been recorded again by release 0.5.0 itself.
+
+It lacks a `prints` file, which takes an unsealed write of over 32,768 IDs and would more than double the folder, and the records of an export or import that is under way.
+
 ## Subsets
 
 NumPy does not promise that a seed gives the same numbers in every version, so the inputs come from SplitMix64 in integer

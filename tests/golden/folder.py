@@ -1,6 +1,7 @@
 """Saving a stopped cluster's data, and putting it under a new cluster.
 
 nodes.tar.xz     the nodes' data folders
+recovery.tar.xz  the recovery location, from format 5 on
 catalog.jsonl    etcd's keys and values, byte for byte, in the order of the revisions that created them
 """
 
@@ -14,6 +15,7 @@ from medoid.net.peers import open_session
 NODES = 4
 # These describe one cluster's processes and ports, and each process writes its own again.
 _OF_PROCESSES = ("/medoid/nodes", "/medoid/known-coordinators/", "/medoid/etcd-", "/medoid/witness/")
+_LONG_LEASED = "/medoid/transfers/", "/medoid/finished-purges/"  # other leases end with their process
 
 
 def save(cluster, folder):
@@ -22,6 +24,9 @@ def save(cluster, folder):
     with tarfile.open(folder / "nodes.tar.xz", "w:xz") as archive:
         for slot in cluster.slots("node"):
             archive.add(cluster.data_dir(slot.name), slot.name, filter=_without_owner)
+    with tarfile.open(folder / "recovery.tar.xz", "w:xz") as archive:
+        for catalog in cluster.home.recovery.iterdir():
+            archive.add(catalog, catalog.name, filter=_without_owner)
     records = sorted(_lasting_records(cluster), key=lambda record: record["created"])
     (folder / "catalog.jsonl").write_text("".join(json.dumps(record) + "\n" for record in records))
 
@@ -29,12 +34,20 @@ def save(cluster, folder):
 def load_files(cluster, folder):
     cluster.kill("coordinator")
     cluster.wipe("node")
-    with tarfile.open(folder / "nodes.tar.xz") as archive:
-        for member in archive:
-            if member.isfile():
-                path = cluster.dir / "data" / member.name
-                path.parent.mkdir(parents=True, exist_ok=True)
-                path.write_bytes(archive.extractfile(member).read())
+    _unpack(folder / "nodes.tar.xz", cluster.dir / "data")
+    if (location := folder / "recovery.tar.xz").exists():
+        _unpack(location, cluster.home.recovery)
+
+
+def read_files(archive):
+    with tarfile.open(archive) as opened:
+        return {each.name: opened.extractfile(each).read() for each in opened if each.isfile()}
+
+
+def _unpack(archive, target):
+    for name, content in read_files(archive).items():
+        (target / name).parent.mkdir(parents=True, exist_ok=True)
+        (target / name).write_bytes(content)
 
 
 def load_catalog(cluster, folder):
@@ -56,7 +69,7 @@ def _lasting_records(cluster):
     )
     for pair in reply["kvs"]:
         key, value = b64decode(pair["key"]).decode(), b64decode(pair["value"]).decode()
-        if "lease" not in pair and not key.startswith(_OF_PROCESSES):
+        if ("lease" not in pair or key.startswith(_LONG_LEASED)) and not key.startswith(_OF_PROCESSES):
             yield {"created": int(pair["create_revision"]), "key": key, "value": value}
 
 

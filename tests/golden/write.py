@@ -36,9 +36,11 @@ def write_data():
         client = cluster.client(token)
         client.create_collection("dropped", dim=2).drop()
         _leave_an_import_unfinished(cluster, client)
-        unsealed = {name: _write_through_last_snapshot(client, name) for name in history.COLLECTIONS}
+        unsealed = {name: write_through_last_snapshot(client, name) for name in history.COLLECTIONS}
         client.collection("words").delete_snapshot(history.DELETED_SNAPSHOT)
-        eventually(lambda: all(each.pruned.epoch for each in _tablets(cluster, "words")), 120, "a merge")
+        eventually(
+            lambda: all(each.pruned.epoch for each in layout_of(cluster, "words").tablets), 120, "a merge"
+        )
         jobs = [
             client.collection("numbers").submit(
                 20, snapshot="second", given=[10, 20], where="score > 150", columns=["label"], seed=1
@@ -52,24 +54,24 @@ def write_data():
             "snapshots": {name: client.collection(name).snapshots() for name in history.COLLECTIONS},
         }
         cluster.run("catalog", "backup", FOLDER / "backup.json")
-        assert all(len(each.segments) > 1 for each in _tablets(cluster, "numbers"))
+        assert all(len(each.segments) > 1 for each in layout_of(cluster, "numbers").tablets)
         for name, steps in unsealed.items():
-            _play(client.collection(name), steps)
+            play(client.collection(name), steps)
         folder.save(cluster, FOLDER)
     batches = [each for each in folder.read_catalog(FOLDER) if each["key"].startswith("/medoid/batches/")]
     assert len(batches) == sum(map(len, unsealed.values())), "a seal came between the last writes"
     (FOLDER / "answers.json").write_bytes(msgspec.json.encode(answers) + b"\n")
 
 
-def _write_through_last_snapshot(client, name):
+def write_through_last_snapshot(client, name):
     """Returns the steps that are left."""
     steps = history.STEPS[name]
     stop = max(at for at, step in enumerate(steps, 1) if isinstance(step, str))
-    _play(client.create_collection(name, **history.COLLECTIONS[name]), steps[:stop])
+    play(client.create_collection(name, **history.COLLECTIONS[name]), steps[:stop])
     return steps[stop:]
 
 
-def _play(collection, steps):
+def play(collection, steps):
     for step in steps:
         if isinstance(step, history.Insert):
             collection.insert(history.table(collection.name, step), id_column="id", vector_column="vector")
@@ -87,13 +89,13 @@ def _leave_an_import_unfinished(cluster, client):
     http.call("POST", f"{path}/rows", message=rows, query={"import_id": begun["import_id"], "part": 1})
 
 
-def _tablets(cluster, name):
+def layout_of(cluster, name):
     async def read():
         async with coordinator(cluster) as data:
             collection = (await data.collections.get(name)).record
             return await data.layouts.load(collection.uid, (await data.layouts.head(collection)).record)
 
-    return asyncio.run(read()).tablets
+    return asyncio.run(read())
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+import os
 import threading
 from collections import Counter
 
@@ -63,6 +64,9 @@ class _User(User):
             if self._is_old and reply.get("algorithm") == ALGORITHM_VERSION:
                 stored = self._load.patient.job(reply["job"]).wait()
                 reply["used"]["group_parameters"] = stored.request.group_parameters or ()
+                if stored.request.group_parameters:  # it is then shown `auto` for the job's own number
+                    hidden = [name for name, value in reply["used"].items() if value == "auto"]
+                    reply["used"] |= {name: getattr(stored.request, name) for name in hidden}
                 reply["cut_short"] = stored.cut_short
                 if self._load.earlier.algorithm <= SECOND.algorithm:
                     reply["near_copies"] = stored.near_copies
@@ -155,7 +159,8 @@ class Load(Workload):
     def check_history(self, single_faults):
         """Each result must be, bit for bit, what the release that it names gives in process."""
         ops = read_history(self._history)
-        report = check(ops, single_faults=single_faults, earlier={self.earlier.algorithm: self._old})
+        workers = min(8, len(os.sched_getaffinity(0)))
+        report = check(ops, single_faults=single_faults, workers=workers, earlier=self.earlier)
         pairs = Counter((op["client"], op["algorithm"]) for op in self._results())
         print(report, f"results by client and algorithm: {dict(pairs)}", sep="\n")
         assert not report.violations, report

@@ -2,6 +2,7 @@
 
 import inspect
 import json
+import typing
 
 import click
 
@@ -26,6 +27,9 @@ def names(value, path):
         for place, (name, parameter) in enumerate(inspect.signature(value).parameters.items()):
             by_name = parameter.kind in (parameter.KEYWORD_ONLY, parameter.VAR_KEYWORD)
             yield f"{path}({name})" if by_name else f"{path}({place}: {name})"
+            if typing.get_origin(parameter.annotation) is typing.Unpack:
+                (options,) = typing.get_args(parameter.annotation)
+                yield from (f"{path}({each})" for each in options.__annotations__)
     elif inspect.isclass(value):
         for name in (name for name in dir(value) if name == "__init__" or not name.startswith("_")):
             yield from names(getattr(value, name), f"{path}.{name}")
