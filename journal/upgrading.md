@@ -80,3 +80,17 @@ A fourth objective, 1 / (1 + squared distance), was added by the recipe in the d
 through two and three rounds with no change to greedy or the tree. But it reported a value of 23,960 where the true one was 8,464: exact scoring took
 any unknown objective for cosine. That is now an error, and a test holds every named objective's native formulas to its loss. The recipe also lacked
 two of the three lists of names. One list is gone. The command line keeps its own, so that it need not import NumPy to parse its options, and a test compares them.
+
+## A result that an earlier client shows with `auto`
+
+The first run of `roles_apart` from 0.4.0 to 0.5.0 passed its upgrade and its restores, and then the checker itself crashed, on the one result whose threshold read `auto`.
+Two of its groups had thresholds of their own, and a client of 0.4.0 had read it. That is meant, so that nobody takes one number for every group's, but the changelog had not said so and the check did not know.
+Our first fix blamed the earlier coordinator, and a second reader showed that it only passes the bytes on. The check now takes the number from the stored result, and only in that case.
+
+The second run passed, with 40 faults and 991 jobs, in 21 minutes on five shared cores.
+
+## The checker's time
+
+We took the checker for most of that run, and looked for something quadratic in it. It was about a quarter, and four fifths of a check is running each job again in process, at 0.2 to 0.3 s each.
+Replaying fewer would be looser. But one process did it all, since the bridge to the earlier release cannot be passed to a worker. Each worker now opens its own: the same history takes 76 s on five cores, for 290 CPU s.
+CI's fault runs gain nothing by it, as its cores are full. Their eleven checks take 13 to 43 s each, which is 1% of its work.

@@ -82,7 +82,7 @@ class Report:
 def check(ops, *, single_faults=False, workers=1, earlier=None):
     """With `single_faults`, a patient user must never be refused either.
 
-    `earlier` maps an earlier version of the algorithm to the `medoid` package that replays its results.
+    `earlier` is the release that replays the results of its own algorithm.
     """
     report, ops = Report(), [dict(op) for op in ops]  # `_link` adds to them
     shapes = {op["shape"]["name"]: model.Shape(**op["shape"]) for op in ops if op["kind"] == "collection"}
@@ -97,12 +97,13 @@ def check(ops, *, single_faults=False, workers=1, earlier=None):
     for name, shape in shapes.items():
         work += _check_collection(shape, by_collection[name], report)
         _check_listings(by_collection[name], report)
-    checked = functools.partial(_check_as_run, any(op["kind"] == "shrunk" for op in ops))
+    checked = functools.partial(_check_as_run, any(op["kind"] == "shrunk" for op in ops), earlier)
     if workers > 1:
+        shares = 4 * workers
         with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
-            found = list(pool.map(checked, work, chunksize=4))
+            found = list(pool.map(checked, (work[at::shares] for at in range(shares))))
     else:
-        found = (checked(each, earlier) for each in work)
+        found = [checked(work)]
     report.violations += [violation for violations in found for violation in violations]
     report.violations.sort(key=lambda violation: violation.op)
     report.figures = _figures(ops, shapes)
@@ -313,12 +314,13 @@ def _question(op):
     return json.dumps([op["request"] | {"with_": _joined(op)}, op["algorithm"]], sort_keys=True)
 
 
-def _check_as_run(is_shrunk, work, earlier=None):
-    with shrunk() if is_shrunk else contextlib.nullcontext():
-        return _check_snapshot(work, earlier)
+def _check_as_run(is_shrunk, earlier, work):
+    with contextlib.ExitStack() as stack, shrunk() if is_shrunk else contextlib.nullcontext():
+        packages = {earlier.algorithm: stack.enter_context(earlier.package())} if earlier else {}
+        return [violation for each in work for violation in _check_snapshot(each, packages)]
 
 
-def _check_snapshot(work, earlier):
+def _check_snapshot(work, packages):
     shape, export, results = work
     report, rows = Report(), shape.make(export["numbers"], export["versions"])
     if model.fingerprint(rows.vectors, rows.attributes()) != export["fingerprint"]:
@@ -339,7 +341,7 @@ def _check_snapshot(work, earlier):
             report.add("2", op, f"in process, {op['request']} is answered")
     if not (results := [op for op in results if op["kind"] in ("select", "score")]):
         return report.violations
-    releases = {op["algorithm"]: (earlier or {}).get(op["algorithm"], medoid) for op in results}
+    releases = {op["algorithm"]: packages.get(op["algorithm"], medoid) for op in results}
     runs = {key: in_process(shape, rows, results[0]["partitions"], each) for key, each in releases.items()}
     expected = {}
     optimum = planted_optimum(rows) if shape.planted else None

@@ -14,7 +14,7 @@ from medoid.coordinator.steward.steward import STEWARD
 from tests.data.helpers import Tracked, copies
 from tests.golden import folder, sparse
 from tests.operations.load import answer, fill
-from tests.release.earlier import LAST, THIRD
+from tests.release.earlier import FOURTH, LAST, THIRD
 from tests.release.keepsakes import Keepsakes
 from tests.support import foreground
 from tests.support.backups import lose_catalog
@@ -76,12 +76,12 @@ def test_the_third_release_refuses_format_4_and_harms_nothing(meets, of_the_thir
     assert_whole(cluster)
 
 
-def test_the_last_release_refuses_format_5_and_harms_nothing(start_cluster, tmp_path):
+def test_the_fourth_release_refuses_later_formats_and_harms_nothing(start_cluster, tmp_path):
     async def unsealed():
         async with cluster.etcd() as store:
             return [each.record for each in await BATCHES.scan(store)]
 
-    LAST.build()
+    FOURTH.build()
     cluster = start_cluster(nodes=3, coordinators=1)
     rows = Tracked(cluster)
     rows.insert(range(10))
@@ -99,14 +99,14 @@ def test_the_last_release_refuses_format_5_and_harms_nothing(start_cluster, tmp_
             (_READ_FILE, file, "a file has format 3; this release reads up to 2"),
             (_READ_RECORD, records.encode(batch).decode(), "format 5; this release reads up to 4"),
         ):
-            command = [LAST.python, "-P", "-c", read, argument]
+            command = [FOURTH.python, "-P", "-c", read, argument]
             assert refusal in subprocess.run(command, capture_output=True, text=True).stderr
 
-    old = Keepsakes(tmp_path, LAST, cluster.env).old
+    old = Keepsakes(tmp_path, FOURTH, cluster.env).old
     old("up", code=None)
     for command in ("export", rows.name, "rows"), ("select", rows.name, "-k", 2):
         done = old(*command, code=None)
-        assert done.returncode and "format 5; this release reads up to 4" in done.stdout + done.stderr
+        assert done.returncode and "format 6; this release reads up to 4" in done.stdout + done.stderr
     old("status", code=3)
     old("down")
     assert all(path.exists() for path in files)
@@ -137,7 +137,7 @@ def start_all(machines):
     return site
 
 
-@pytest.mark.parametrize("release", [LAST, THIRD], ids=lambda release: release.version)
+@pytest.mark.parametrize("release", [LAST, FOURTH, THIRD], ids=lambda release: release.version)
 def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_path):
     release.build()
     with Machines(tmp_path) as machines:
@@ -148,13 +148,13 @@ def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_
         with mock.patch.object(foreground, "MEDOID", release.command):
             machines.start("coordinator", 0)
             site.restart(3)
-        refusal = f"format 5; this release reads up to {release.algorithm}"
-        # Release 0.4.0 reads no further once it finds no node of its own, and it can let none in.
-        site.problem("no node runs the algorithm" if release is LAST else refusal)
+        refusal = f"format 6; this release reads up to {release.algorithm}"
+        # From 0.4.0 on, a coordinator reads no further once it finds no node of its own release.
+        site.problem("no node runs the algorithm" if release is not THIRD else refusal)
         old = Keepsakes(tmp_path, release, site.env).old
         for command in ("nodes", "drain", "m3"), ("select", "rows", "-k", 3, "--seed", 9):
-            # A client of 0.4.0 first waits for a later coordinator.
-            assert refusal in old(*command, code=3 if release is LAST else 1).stderr
+            # A client of 0.4.0 or later first waits for a later coordinator.
+            assert refusal in old(*command, code=3 if release is not THIRD else 1).stderr
 
         machines.start("coordinator", 1)  # which must become the steward, though the other was there first
         env = machines.env("http", coordinators=[1])

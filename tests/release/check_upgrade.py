@@ -14,7 +14,7 @@ from medoid.catalog.data import BATCHES
 from tests.faults.faults import FAULTS
 from tests.faults.rig import MACHINES, Rig
 from tests.faults.schedule import draw_schedule
-from tests.release.earlier import FIRST, LAST, SECOND, THIRD
+from tests.release.earlier import FIRST, FOURTH, LAST, SECOND, THIRD
 from tests.release.keepsakes import SAMPLE, Keepsakes
 from tests.release.load import Load
 from tests.support.cluster import MEDOID, Cluster, clean_env, eventually
@@ -28,7 +28,7 @@ def begin(load, keepsakes):
     load.start()
     load.go_on()
     keepsakes.back_up(keepsakes.old, load.named_snapshots())
-    if load.earlier in (THIRD, LAST):
+    if load.earlier in (THIRD, FOURTH, LAST):
         keepsakes.purge_a_note(keepsakes.old)
         keepsakes.await_purges()
 
@@ -52,7 +52,7 @@ def end(load, keepsakes, lose_catalog, single_faults):
     load.check_history(single_faults)
 
 
-@pytest.mark.parametrize("release", [LAST, THIRD, SECOND, FIRST], ids=lambda release: release.version)
+@pytest.mark.parametrize("release", [LAST, FOURTH, THIRD, SECOND, FIRST], ids=lambda release: release.version)
 def test_after_a_kill_with_writes_unsealed(release, old, tmp_path, request):
     async def unsealed():
         async with cluster.etcd() as etcd:
@@ -100,7 +100,7 @@ class Upgrading(Rig):
         command = super()._command(seat)
         if seat in self.upgraded:
             return command
-        if "--recovery" in command:  # which that release lacks
+        if self.release is FOURTH and "--recovery" in command:  # which that release lacks
             del command[(at := command.index("--recovery")) : at + 2]
         return self.release.command + command[len(MEDOID) :]
 
@@ -153,6 +153,7 @@ def strike(rig, load, seed):
     rig.wait_healthy()
 
 
+@pytest.mark.parametrize("release", [LAST, FOURTH], ids=lambda release: release.version)
 @pytest.mark.parametrize("order", [whole_machines, roles_apart])
 @pytest.mark.timeout(3600)  # faults and purges make its history, which is replayed, several times as long
 def test_a_machine_at_a_time(order, release, old, tmp_path, request):

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import medoid
-from tests.release.earlier import FIRST, ROOT
+from tests.release.earlier import FIRST, FOURTH, ROOT
 from tests.support.cluster import MEDOID, eventually
 
 SAMPLE = ROOT / "docs/sample"
@@ -108,8 +108,9 @@ class Keepsakes:
         run("catalog", "backup", self.backups[-1][0], "--keep", 20)
 
     def check_while_mixed(self, new_url, old_url):
-        """A new coordinator refuses a purge. One that an old one takes must outlast the upgrade."""
-        assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
+        """A purge that an old coordinator takes must outlast the upgrade."""
+        if self._release is FOURTH:
+            assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
         self.begin_an_old_purge(old_url)
         self.new("jobs", "keep", self._result["job"], url=new_url)
         wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}
