@@ -10,7 +10,7 @@ Only a sample of about 16,000 rows would last a minute, and that cannot place 8,
 
 | Option | Verdict |
 |---|---|
-| Let a named snapshot return before its frame | The first job would wait instead. Not built |
+| Let a named snapshot return before its frame | The first job would wait instead. Built later, for large ones: see the end |
 | Fit coarse cells first, and each one's finer cells apart | A small topic's rows scatter over the coarse cells, so its cell would never form. Not built |
 | Spread the old fit | 40% of it is one greedy, and its three rounds of k-means would take six more stages |
 | **Another fit, whose work is a sum over rows** | Chosen |
@@ -112,3 +112,13 @@ On three cores the old fit's threads did as well. With 4.3M rows, a named snapsh
 - Give the second view voters of its own.
 - Send votes as 4-bit differences from their centres.
 - The seal still makes about twelve trips to etcd, one after another.
+
+## Not waiting after all
+
+*This change is [shelved](shelved-work.md).*
+
+On 496 machines a named snapshot of 2B rows took 2.7 to 3.2 s, and an automatic one 0.75 to 1.1. Nothing that a snapshot promises needs its frame, and a job with a narrow filter never reads it.
+So with over 50M rows the frame is now made in the background, one at a time for each collection and coordinator. Smaller snapshots still wait, as the frame would be a large part of their first job. That bound was not tuned.
+
+With the bound lowered, on 10.4M x 64 and four nodes, three snapshots took 0.20, 0.26 and 0.18 s, against 1.69, 1.63 and 2.31. With a job right after each that does read the frame, both together took 4.7, 4.8 and 5.5 s, against 4.7, 4.4 and 5.3.
+So the wait has only moved, for whoever starts such a job at once. It was not timed at 2B rows.

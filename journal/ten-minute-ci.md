@@ -3,7 +3,7 @@
 `.ci/run` took 26 minutes on 32 cores, with 8 workers that were dealt whole files, and two tests had failed it by chance.
 The aim is 10 minutes with no assertion, limit or workload weakened.
 
-**It now takes 11.0 minutes** from a fresh clone on a quiet 32-core Xeon, with 24 workers (2e892b8: 5,198 passed). Set-up is half a minute of that, and the cores are 88 to 100% busy
+**The changes below brought it to 11.0 minutes** (it has since grown, as the last sections say) from a fresh clone on a quiet 32-core Xeon, with 24 workers (2e892b8: 5,198 passed). Set-up is half a minute of that, and the cores are 88 to 100% busy
 for the rest. So more workers cannot gain the last minute, and only less work can. Beside about 9 busy cores it took 12.4 minutes.
 
 Every other figure here is from a machine that other work kept between a third and two thirds busy, so the CPU seconds are upper bounds.
@@ -86,6 +86,28 @@ That is what `test_rebalancing.py` is for, so a review sent it back to the live 
 - **Clusters on tmpfs.** One idle cluster took 5.7 CPU s in 8 s, against 5.4 on disk. It was not tried with many, where the disk may be the limit.
 - **`GOGC=800` for etcd.** An idle cluster's members took 0.33 of a core against 0.34, with three times the memory. The cost is in each request, about 4 ms, and not in the collector.
 - **`GOMAXPROCS` for etcd.** 1 saved 18% of etcd's idle CPU and 2 saved nothing. One thread would change what the fault tests try.
+
+## At the release: 14.5 minutes
+
+With 5,789 tests the run took 14.5 minutes, or about 450 core-minutes. Ten would take nearly a third less work, and we found no safe way to that. These shares are estimates, from one run's logs and from profiles on shared cores.
+
+| Work | Core-minutes | What we found |
+|---|---|---|
+| Idle clusters | 130 or more | Still 0.55 to 0.7 of a core each. etcd has 0.35, the steward's coordinator 0.07 to 0.09, and each other one 0.03 |
+| Eleven fault runs | 60 to 110 | Their users take what CPU they get. Their checkers are only 5 of it |
+| Starting clusters: 400, and nearly 200 more foundings | 50 to 60 | 6.5 CPU s each, of which 3 are the imports of three parents |
+| The planted families | 15 to 20 | 30 to 110 CPU s each, over half of the dearest in small steps for each pair of a leaf and a merger. One thread in place of two saves 7% |
+| The checker's own tests | under 9 | Three quarters is jobs in process. A cache of replays could save about 3 |
+
+etcd's own profile is flat: a fifth is its gateway's JSON, a tenth system calls, a tenth Go's scheduler and a twentieth its collector. So only fewer calls help. An idle cluster made 130 a second:
+about 45 for the steward's chains of reads, 27 for the keepers, 11 for the look for transfers, and 8 for leases.
+
+| Option | Verdict |
+|---|---|
+| Look for transfers on the common beat, and read the ledger's small tables together | Done. Transactions a second fell from 123, 119 and 122 to 108, 104 and 103. By the trace, about 11 of that is the first. The cluster's cores went from 0.67, 0.72 and 0.63 to 0.70, 0.55 and 0.56 |
+| One trip for each of the steward's chains | Their order is what makes it safe to delete a file, and a large table takes several pages |
+| No second member for a read that repeats its last answer | A damaged member that lacks a write repeats its answer too |
+| Fork the three parents from one that the tests keep warm | Restarted processes would share a seed for `hash`, so the tests of one subset across restarts would try less |
 
 ## Next
 
