@@ -14,7 +14,7 @@ from medoid.catalog.jobs import JOBS, job_blob
 from medoid.catalog.transfers import DRIVERS, RUNNING, TRANSFERS, Transfer
 from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.transfers.run import Run
-from medoid.errors import NotFound
+from medoid.errors import BadRequest, NotFound
 from medoid.rows.annotating import is_among
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.times import times_in_text
@@ -158,6 +158,14 @@ def test_dropped_collections_are_purged_alone_beside_a_namesake_with_other_ids(c
     steward.until()
     assert sorted(entries(cluster, labels.name)) == crowd.names[1:]
     assert [list(entries(cluster, name)) for name in (crowd.name, marks)] == [[7], [7]]
+
+
+def test_a_refusal_that_quotes_a_row_is_not_recorded_in_etcd(cluster):
+    crowd, born = Crowd(cluster), "31/01/1984 Jane Doe"
+    crowd.points.insert(["jane"], [[1] * 16], born=[born])
+    with pytest.raises(BadRequest, match=born):
+        crowd.points.submit(2, given_where="born >= '1985-01-01'")
+    assert not holders(cluster, [born.encode()], "data/etcd-*/")
 
 
 def running(cluster, collection, **facts):

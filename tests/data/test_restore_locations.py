@@ -227,3 +227,16 @@ def test_what_a_restore_wrote_before_its_catalog_was_lost_too_is_erased(
     steward.until("waiting")
     assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())
     back_up(cluster, file)  # which is refused beside another catalog's rows
+
+
+def test_the_location_names_a_restore_that_was_cut_short_if_no_node_does(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    crowd.purge(crowd.names[:1])
+    back_up(cluster, file)
+    lose_catalog_without(cluster)
+    earlier = copies(cluster, "roll")
+    cut_short(cluster, file)
+    stop_without(cluster, lambda path: "-roll-" in path.name and path not in earlier)
+    crowd.restore(file)
+    steward.until()
+    assert not crowd.left_of(crowd.names[:1])

@@ -245,6 +245,23 @@ def test_a_backup_of_release_4_needs_every_machine_and_a_missed_roll_is_seen_lat
     assert "an earlier restore missed a roll" in refusal(cluster, later)
 
 
+def test_a_late_disk_that_knows_of_a_purge_has_its_collection_named(cluster, steward, tmp_path):
+    crowd, other, file = Crowd(cluster), Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    earlier = copies(cluster)
+    cluster.run("catalog", "release")
+    crowd.purge(crowd.names[:1])
+    bring_back = stop_without(cluster, lambda path: path not in earlier)
+    crowd.restore(file, "--skip-lost", away=["node-0"])
+    bring_back()
+    come_back(cluster)
+    steward.do("mend")
+    assert f"purged rows back into {crowd.name}:" in (said := problems(cluster)) and other.name not in said
+    crowd.purge(crowd.names[:1])
+    steward.do("mend")
+    assert "purged rows back" not in problems(cluster)
+
+
 def test_files_on_machines_that_are_only_late_outlive_a_restore_without_them(cluster, steward, tmp_path):
     crowd, older, newer = Crowd(cluster), tmp_path / "older.json", tmp_path / "newer.json"
     back_up(cluster, older)

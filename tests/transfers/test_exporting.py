@@ -1,17 +1,25 @@
 """Exports of some rows and columns, and exports that the nodes write."""
 
 import asyncio
+import contextlib
 import io
 import os
 
+import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+from fsspec.implementations.local import LocalFileSystem
+from msgspec.structs import replace
 
 import medoid
+from medoid.api.export import Contents, stamp_in
 from medoid.api.headers import SKIP
-from medoid.catalog.transfers import DRIVERS
+from medoid.catalog.transfers import DRIVERS, transfer_blob
+from medoid.coordinator.transfers.exporting import ExportRequest
 from medoid.coordinator.transfers.service import Transfers
+from medoid.exporting.bucket import Bucket
+from medoid.exporting.folder import Folder
 from medoid.rows.schema import to_matrix
 from medoid.rows.selection import Selection
 from tests.client.helpers import cli, cli_json, refusal
@@ -194,6 +202,44 @@ def test_a_purge_or_a_revocation_stops_it(client, name, points, shared, go_on, c
         eventually(lambda: not points.snapshots())
     go_on()
     with pytest.raises(medoid.BadRequest, match=cause):
+        client.transfer(name).wait()
+    assert not os.listdir(shared)
+
+
+@pytest.mark.parametrize("kind", ["folder", "bucket"])
+def test_a_discarded_export_leaves_no_rows_and_spares_any_other(client, name, points, shared, tmp_path, kind):
+    client.export(name, shared)
+    first = min(shared.iterdir())
+    own = Contents(name, points.schema, stamp_in(pq.read_schema(first)), len(os.listdir(shared)), 0, True)
+    other = replace(own, stamp=replace(own.stamp, digest="another"))
+
+    def place(contents):
+        path = str(tmp_path / "half")
+        return Folder(path, contents) if kind == "folder" else Bucket(path, contents, LocalFileSystem(), path)
+
+    place(own).begin()
+    place(own).add(0, lambda file: file.write(first.read_bytes()))
+    with contextlib.suppress(medoid.Conflict):
+        place(other).discard()
+    assert len(list((tmp_path / "half").rglob("part-*"))) == 1
+    place(own).discard()
+    assert not list((tmp_path / "half").rglob("part-*"))
+
+
+def test_a_purge_has_the_nodes_delete_the_files_so_far(cluster, client, name, points, shared, go_on):
+    async def request():
+        async with coordinator(cluster) as data:
+            return msgspec.json.decode(
+                await data.blobs.read(transfer_blob(name, "request")), type=ExportRequest
+            )
+
+    begun = Folder(str(shared), asyncio.run(request()).contents)
+    begun.begin()
+    begun.add(0, lambda file: file.write(b"the purged row"))
+    client._transport.call("POST", f"/v1/collections/{name}/deletes", message={"ids": [1], "purge": True})
+    eventually(lambda: not points.snapshots())
+    go_on()
+    with pytest.raises(medoid.NotFound, match="purged rows"):
         client.transfer(name).wait()
     assert not os.listdir(shared)
 

@@ -31,6 +31,8 @@ from medoid.rows.schema import HASH, ID
 from medoid.storage.container import Damaged
 from medoid.storage.location import Location
 
+STAND_INS = "stand-ins"
+"""A folder of the recovery location, with an empty file for each catalog into which a restore was begun."""
 _READ_AT_ONCE = 8
 _OR_SKIP = "or restore with --skip-lost and then ask again for every purge since the backup"
 
@@ -61,6 +63,7 @@ class LastRoll:
         rolls = [records.decode(content, Roll) for content in await self.read_all(ROLL_KIND)]
         seen = sorted((each for each in rolls if each.catalog == catalog), key=lambda each: each.at)
         folder, kept = await folder_of(self._data.context, catalog), None
+        self.stand_ins.update(await folder.files.names(STAND_INS) if folder else ())
         try:
             kept = await latest_roll(folder.files) if folder else None
         except Damaged as error:

@@ -34,7 +34,7 @@ from medoid.coordinator.data.generations import CONFIRMED_FOR, confirm, take_ove
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list
 from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, whereabouts
-from medoid.coordinator.last_roll import LastRoll
+from medoid.coordinator.last_roll import STAND_INS, LastRoll
 from medoid.coordinator.leftovers import Leftovers
 from medoid.coordinator.steward.reach import Look
 from medoid.errors import Conflict, Unavailable
@@ -191,6 +191,8 @@ class _Restore:
     async def _announce(self) -> None:
         """Its files bear the empty catalog's name. If that is lost too, the next restore must adopt them."""
         data = self._data
+        if self._last.location:
+            await self._last.location.write(f"{STAND_INS}/{data.clock.time.catalog}", b"")
         roll = Roll(catalog=self._backup.time.catalog, at=(0, 0), stand_ins=[data.clock.time.catalog])
         async with data.clock.stamp() as stamp:
             await data.replicas.write(ROLL_KIND, records.encode(roll), stamp)

@@ -1,6 +1,6 @@
 """An export to a URL. Stores cannot rename, so files get their names at once, beside a marker.
 
-A late delete could not be fenced. So nothing but the marker is ever deleted, and nothing is overwritten.
+A late delete could not be fenced. So nothing is overwritten, and a discarded export keeps its marker.
 """
 
 import errno
@@ -56,6 +56,13 @@ class Bucket(Destination):
                 raise self._lost()
             if self._is_marked():
                 self._unmark()
+
+    def discard(self) -> None:
+        with store_errors(self.shown):
+            for number in map(self._number, self._names() if self._is_marked() else ()):
+                if number is not None and self._is_ours(number):
+                    with suppress(FileNotFoundError):
+                        self._store.rm_file(f"{self._root}/{self.name(number)}")
 
     def _create(self, name: str, write: Callable[[BinaryIO], object], is_wanted: Callable[[], bool]) -> bool:
         with plain_errors(self._spool, _OF_THE_SPOOL), tempfile.TemporaryFile(dir=self._spool) as file:

@@ -42,6 +42,10 @@ class Destination(ABC):
     def publish(self) -> None:
         """Only from then on can the place be read as a table."""
 
+    @abstractmethod
+    def discard(self) -> None:
+        """Deletes the files of an export that can never be finished."""
+
     def name(self, partition: int) -> str:
         return f"part-{partition:05}-of-{self.contents.partitions:05}.parquet"
 

@@ -104,6 +104,10 @@ class Folder(Destination):
                 os.unlink(MARKER, dir_fd=folder)
             os.fsync(folder)
 
+    def discard(self) -> None:
+        with self._opened() as folder:
+            self._remove_drafts(folder)
+
     def _take(self, folder: int) -> list[str]:
         """Claims the subfolder, and lists it. The drafts of a stopped export of other rows are deleted."""
         with suppress(FileNotFoundError), _descriptor(DRAFTS, _FOLDER, folder) as drafts:

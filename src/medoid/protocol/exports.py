@@ -36,6 +36,7 @@ SELECTED = Rpc("export.selected", Selected, type(None))
 BEGIN = Rpc("export.begin", Target, set[int])
 WRITE_PARTS = Rpc("export.write", WriteParts, Count)
 PUBLISH = Rpc("export.publish", Target, type(None))
+DISCARD = Rpc("export.discard", Target, type(None))
 
 
 def table_bytes(partitions: PartitionRef) -> int:

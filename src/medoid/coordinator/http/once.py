@@ -23,6 +23,10 @@ _STALE = (
     "what this request means has changed since it was sent, so it was not carried out: "
     f"if it is still wanted, send it with a new {headers.REQUEST}"
 )
+_MALFORMED = Answer(
+    BadRequest.status, f"an earlier copy of this request was refused: send it with a new {headers.REQUEST}"
+)
+"""On record in place of a reason that may quote a row, since no purge reaches etcd's log."""
 
 Handle = Callable[[str, Fence], Awaitable[web.StreamResponse]]
 """It is first given a name that all copies of the request share."""
@@ -61,14 +65,16 @@ class Once:
             return await self._unless_refused(arrive(marks=False), team, name, handle)
         standing = None
         while standing is None:
-            copy, reply = arrive(), None
+            copy, reply, refused = arrive(), None, None
             try:
                 with copy.fence:
                     reply = await handle(name, copy.fence)
                 answer = await _success(reply)
             except (Fenced, BadRequest) as error:
-                answer = _refusal(error)
+                answer, refused = _refusal(error), error
             standing = await self._settle(copy, team, answer)
+        if refused and standing == answer == _MALFORMED:
+            raise refused
         if standing.status != 200:
             raise from_status(standing.status, standing.text or "")
         if standing is answer and reply is not None:
@@ -103,7 +109,9 @@ class Once:
 def _refusal(error: Error) -> Answer:
     if isinstance(error, Fenced):
         return Answer(Stale.status, _STALE)
-    return Answer(error.status, str(error)[:LONGEST_TEXT])
+    return (
+        _MALFORMED if error.status == _MALFORMED.status else Answer(error.status, str(error)[:LONGEST_TEXT])
+    )
 
 
 async def _success(reply: web.StreamResponse) -> Answer:

@@ -26,6 +26,7 @@ from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.losses.accepting import Acceptor
 from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.migration import migrate
+from medoid.coordinator.steward.missed_purges import MissedPurges
 from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.repair import Repair
 from medoid.coordinator.steward.report import Reporter, basis_of
@@ -59,6 +60,7 @@ class Steward:
         self._first_survey = Lingering[Health](0)
         self._health_lock = Turns()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
+        self._missed = MissedPurges(data, self._survey)
         self._garbage = Garbage(context, clock, held, self._survey)
         self._compaction = Compaction(context, clock, replicas, layouts, snapshots)
         self._expiry = Expiry(context, clock)
@@ -176,7 +178,7 @@ class Steward:
             await self._losses.tend(listing)
             busy = await self._repair.run(listing)
             unseen = await keep_unseen(self._data, self._held, self._survey, listing)
-            await self._garbage.collect(listing, spared_nodes=unseen)
+            await self._garbage.collect(listing, spared_nodes={*unseen, *await self._missed.look()})
             await publish_blob_count(store, self._survey, listing, await self._clock.now())
         except Unavailable:
             await asyncio.sleep(1)

@@ -12,10 +12,10 @@ from medoid.api.locations import origin_of
 from medoid.coordinator.data.export import runs, selected
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.transfers.run import Run
-from medoid.errors import Error, Unavailable
+from medoid.errors import BadRequest, Error, NotFound, Unavailable
 from medoid.net.loops import all_of, first_of
 from medoid.net.wire import Rpc
-from medoid.protocol.exports import BEGIN, PUBLISH, WRITE_PARTS, Target, WriteParts, table_bytes
+from medoid.protocol.exports import BEGIN, DISCARD, PUBLISH, WRITE_PARTS, Target, WriteParts, table_bytes
 from medoid.protocol.fetching import deadline
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.transfers import Reach
@@ -40,21 +40,48 @@ class ExportRequest(msgspec.Struct, frozen=True, tag=True):
 
 
 async def run_export(run: Run, request: ExportRequest, reach: Reach) -> None:
-    own = await run.data.snapshots.cited(run.info.collection, request.uid, run.info.snapshot)
-    await _Export(run, request, reach, await run.data.snapshots.with_cited(own, request.annotations)).run()
+    snapshots, target = (
+        run.data.snapshots,
+        Target(reach.at([origin_of(request.folder)]), request.folder, request.contents),
+    )
+
+    async def read() -> Snapshot:
+        own = await snapshots.cited(run.info.collection, request.uid, run.info.snapshot)
+        return await snapshots.with_cited(own, request.annotations)
+
+    try:
+        await _Export(run, request, target, await read()).run()
+    except BadRequest:
+        try:
+            await read()
+        except NotFound as retired:  # so the files may hold purged rows, and no rerun can finish them
+            try:
+                await _on_any_node(run, DISCARD, target)
+            except BadRequest as error:
+                retired.add_note(f"delete any files that it has left: {error}")
+            raise retired from None
+        raise
+
+
+async def _on_any_node(run: Run, step: Rpc[Target, T], target: Target) -> T:
+    async def take_on(url: str) -> T:
+        await run.check_running()
+        return await run.data.context.peers.call(url, step, target, timeout=_LONGEST_WAIT)
+
+    return await run.dealer.run(take_on, target.folder)
 
 
 class _Export:
-    def __init__(self, run: Run, request: ExportRequest, reach: Reach, snapshot: Snapshot) -> None:
+    def __init__(self, run: Run, request: ExportRequest, target: Target, snapshot: Snapshot) -> None:
         self._run, self._info, self._context = run, run.info, run.data.context
         self._request, self._snapshot = request, snapshot
-        self._target = Target(reach.at([origin_of(request.folder)]), request.folder, request.contents)
+        self._target = target
         self._located: list[PartitionRef] = []
         self._count, self._rows_read = Count(), 0
 
     async def run(self) -> None:
         await self._locate()
-        found = await self._on_any_node(BEGIN)
+        found = await _on_any_node(self._run, BEGIN, self._target)
 
         async def found_first() -> set[int]:
             return found
@@ -69,7 +96,7 @@ class _Export:
             error.add_note(UNFINISHED)
             raise
         self._request.contents.check(self._count, self._request.folder)
-        await self._on_any_node(PUBLISH)
+        await _on_any_node(self._run, PUBLISH, self._target)
 
     async def _locate(self) -> None:
         """It fails once a purge has retired a snapshot."""
@@ -80,13 +107,6 @@ class _Export:
             await asyncio.sleep(_LOOK_EVERY)
             with contextlib.suppress(Unavailable):
                 await self._locate()
-
-    async def _on_any_node(self, step: Rpc[Target, T]) -> T:
-        async def take_on(url: str) -> T:
-            await self._run.check_running()
-            return await self._context.peers.call(url, step, self._target, timeout=_LONGEST_WAIT)
-
-        return await self._run.dealer.run(take_on, self._request.folder)
 
     async def _write(self, some: slice, found: set[int], trusted: set[int]) -> None:
         own, nodes = frozenset(range(some.start, some.stop)), self._context.members.nodes

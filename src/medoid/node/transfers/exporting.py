@@ -45,6 +45,9 @@ class Exporter:
     async def publish(self, target: Target, _: memoryview) -> None:
         await in_background(lambda: self._destination(target).publish())
 
+    async def discard(self, target: Target, _: memoryview) -> None:
+        await in_background(lambda: self._destination(target).discard())
+
     async def write(self, order: WriteParts, _: memoryview) -> Count:
         target, first, size = (
             order.target,
