@@ -29,15 +29,16 @@ The machines that vouch and those that a restore tells must overlap.
 | A majority | half are down | half. The test of a restore with three of five away would need `--skip-lost` |
 | Over two thirds, or all but one (chosen) | a third are down, or two of up to six | a third, and two at least |
 
-A machine whose ports refuse connections counts as stopped, since that is all an operator could check before `--skip-lost`.
-
 With no location a restore at first told all but one, and half were asked, to cover most uses of `--skip-lost` too. Neither works among 800. Two are always down. And while there are changes,
 each coordinator called all 800 every second, and cancelled the slower half, which closed their connections.
 
-Now a restore does without a sixteenth, and one machine more must vouch: 51 of 800, of 76 that are asked. Up to 16 machines it is still half. The price is that `--skip-lost` is covered less in a large cluster.
+Next a restore did without a sixteenth, and one machine more had to vouch: 51 of 800, of 76 that are asked. Up to 16 machines it is still half. The price is that `--skip-lost` is covered less in a large cluster.
 
 The machines that are away must not hide a purge either. Trusting those that the roll knew to be dead is unsound, since they may have come back, taken the next roll, and died again.
 So each roll is copied to one machine more than may be away before it is committed, and garbage collection leaves those copies alone. That costs 51 copies for each change of membership while a backup is kept.
+
+That was half undone. A sixteenth still vouches, but a restore with no location [needs every machine](bugs/restore-trusts-old-witnesses.md) or `--skip-lost`.
+And both sides now count [the machines of the last roll](bugs/quorums-counted-other-machines.md).
 
 The word is checked when the reply is ready. For a write the question is sent as it arrives, and again once the word is 1 s old, so it runs beside the write. An idle cluster asks no more than before.
 
@@ -84,7 +85,7 @@ The repair for a catalog that 0.3.0 restored after 0.4.0 had restored it is gone
 
 ## Limits
 
-- After `--skip-lost` or `abandon`, or if it is started again on over two thirds of its machines, a lost catalog that cannot reach the location, and keeps enough untold machines to vouch for it, goes on until it meets two that know. To it, that looks just like an outage.
+- After `--skip-lost` or `abandon`, a lost catalog that cannot reach the location, and keeps enough untold machines to vouch for it, goes on until it meets two that know. To it, that looks just like an outage.
 - A lost catalog's coordinator of 0.4.0 or earlier does not look at the location.
 - fsspec has an atomic exclusive create for S3 and GCS, and ours for a folder is a hard link. Elsewhere, as over SFTP, it is a check and then a write. Two restores can then both get past it, and the nodes serve the higher token.
 

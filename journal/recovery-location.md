@@ -26,7 +26,7 @@ Four orders make it hold:
 - **Write, then check the generation; take the generation, then read again.** Either the restore sees a purge that the lost catalog took, or that purge is not acknowledged.
 - **No garbage is collected while a mend is unpublished.** The restore takes exactly the roll's mend, so what that needs must stay. Taking the nodes' highest mend instead would mix two histories after a restore.
 
-A copy of the location from before a purge has the same mark and a sound roll. It shows only if it is older than the backup, or a node has a later mend, and both are checked.
+A copy of the location from before a purge has the same mark and a sound roll. It shows if it is older than the backup, or a node has a later mend or [a later roll](bugs/restore-trusts-old-witnesses.md).
 
 A restore now also searches the backup for each unfinished purge, and leaves out the snapshots and kept results that have its rows before it writes anything.
 Before, they were served until the steward's first round.
@@ -47,10 +47,7 @@ What went is all that tried to make that roll certain: holding new nodes back un
 **Here the design does not reach, and cannot.** Take three machines, a backup, a release and a purge. Put two disks back to images from just after the backup, and let the third be late.
 That is, bit for bit, a cluster that never purged and has one dead machine. Either both restores are refused or neither is.
 
-| Backup | With no roll in a location, a restore does without |
-|---|---|
-| by 0.4.0 or earlier, which purged beside kept backups | no machine. 0.4.0 allowed one, and repaired the damage when it joined |
-| by 0.5.0 with no location | one machine, and says that it may miss a purge. That takes a backup that its operator has released, and old images too |
+At first neither was, and the restore said that it might miss a purge. Now [both are](bugs/restore-trusts-old-witnesses.md), unless the operator gives `--skip-lost`.
 
 ## What was deleted
 

@@ -145,6 +145,15 @@ def test_a_first_purge_that_names_no_row_is_no_repeat(collection, lines):
     assert collection.snapshot().rows == 30
 
 
+def test_a_later_purge_that_names_no_row_passes_only_as_a_repeat(collection):
+    command = "delete", collection.name, "--purge", "--ids"
+    collection.delete(IDS[:5], purge=True)
+    for _ in range(2):
+        assert "names no row" in refusal(*command, save("wrong.txt", [IDS[5] + "x"]))
+    assert "names no row" in refusal(*command, save("grown.txt", [*IDS[:5], IDS[5] + "x"]))
+    assert not collection.delete(save("again.txt", IDS[4::-1]), purge=True, dry_run=True).never_purged
+
+
 def test_several_lists_go_to_a_coordinator_that_cannot_tell_them_apart(collection, monkeypatch, caplog):
     def call(method, path, reply=None, message=None, send=collection._transport.call, **options):
         if getattr(message, "list_sizes", None):

@@ -17,6 +17,7 @@ from aiohttp.test_utils import make_mocked_request
 
 from medoid.catalog.clock import Time
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.rolls import ELECTORATE, Electorate
 from medoid.coordinator.backups import Backups
 from medoid.coordinator.data import generations
 from medoid.coordinator.data.generations import confirm, names_lost, take_over
@@ -147,19 +148,42 @@ async def test_a_catalog_that_runs_through_its_restore_acknowledges_nothing_afte
 
 
 @pytest.mark.parametrize("machines, most_away", [(3, 1), (4, 2), (5, 3), (800, 533)])
-async def test_a_restore_leaves_too_few_machines_untold_to_vouch_for_the_lost_catalog(machines, most_away):
+def test_a_restore_leaves_too_few_machines_untold_to_vouch_for_the_lost_catalog(machines, most_away):
     nodes = [
         NodeInfo(name=f"n{at}", machine=f"m{at}", box="", cores=1, url=f"n{at}", algorithm=5)
         for at in range(machines)
     ]
-    data = Mock()
-    data.context.peers.has_left = AsyncMock(return_value=False)
-    last = LastRoll(data, Mock(nodes=nodes, stand_ins=[]), Mock(answered=nodes[-1:]))
+    places = Mock(answered=(told := nodes[-1:]))
+    last = LastRoll(Mock(), Mock(nodes=nodes, stand_ins=[]), places)
     last.location = "there"
-    assert not await last.may_run_on([*nodes[:most_away], nodes[-1]])  # the last is back, with an empty disk
-    assert await last.may_run_on(nodes[: most_away + 1])
-    data.context.peers.has_left.return_value = True
-    assert not await last.may_run_on(nodes)
+    assert not last.may_run_on([*nodes[:most_away], nodes[-1]], told)  # the last is back, with an empty disk
+    assert last.may_run_on(nodes[: most_away + 1], told)
+    places.answered = nodes  # some go silent once they have shown their files
+    assert not last.may_run_on([], nodes[most_away:])
+    assert last.may_run_on([], nodes[most_away + 1 :])
+
+
+@pytest.mark.parametrize(
+    "named, wiped, had_location, said",
+    [
+        ([0, 1, 2, 3], [], False, "served"),
+        ([0, 1, 2], [], False, "in doubt"),
+        ([0, 1, 2, 3], [3], False, "in doubt"),
+        ([0, 1, 2, 3], [], True, "in doubt"),
+    ],
+)
+async def test_machines_vouch_as_a_restore_would_count_them(cluster, name, named, wiped, had_location, said):
+    """By the last roll: not those that have joined or been emptied since, nor fewer with no --recovery."""
+    async with reaching(cluster, [2, 3], recovery=None) as lost:
+        members, store = list(lost.context.members.nodes.values()), lost.context.etcd
+        then = [
+            msgspec.structs.replace(members[at], disk="old") if at in wiped else members[at] for at in named
+        ]
+        await store.txn((), [ELECTORATE.put("", Electorate.of(then, had_location))])
+        try:
+            assert await answers(lost, name, CHANGES[0], *WRITES) == [said] * 3
+        finally:
+            await store.txn((), [ELECTORATE.delete("")])
 
 
 @pytest.mark.parametrize("answering, most_asked, word", [(800, 100, True), (51, 800, True), (50, 800, None)])
@@ -176,6 +200,7 @@ async def test_of_many_machines_few_are_asked_to_vouch_unless_those_fail(answeri
 
     context = Mock(members=Mock(nodes={node.name: node for node in nodes}), config=Mock(recovery=None))
     context.peers.call = AsyncMock(side_effect=call)
+    context.etcd.txn = AsyncMock(return_value=Mock(reads=[[]]))
     assert await generations.is_current_on_nodes(context, generations.Held("", {}), "a", vouch=True) is word
     assert context.peers.call.call_count <= most_asked
 
@@ -210,7 +235,7 @@ async def test_of_restores_at_once_only_one_gets_the_generation(cluster, name, m
         monkeypatch.setattr(Location, "create", create_together)
         restores = (acting(each, take_over(data.context, [name])) for each in "abc")
         outcomes = await asyncio.gather(*restores, return_exceptions=True)
-    assert sorted(type(each).__name__ for each in outcomes) == ["Conflict", "Conflict", "NoneType"]
+    assert sorted(type(each).__name__ for each in outcomes) == ["Conflict", "Conflict", "set"]
 
 
 @pytest.mark.parametrize("has_location", [True, False])

@@ -7,11 +7,11 @@ from unittest.mock import patch
 import pytest
 
 from medoid.catalog.segment_names import OLD_SEGMENTS
-from medoid.cli.launcher.planning import Wishes, plan
 from medoid.coordinator.data import builds
 from medoid.coordinator.steward.migration import MIGRATED
 from tests.data.helpers import coordinator, copies
 from tests.support.backups import back_up
+from tests.support.leases import lease_held
 from tests.support.purging import (
     Crowd,
     await_copies,
@@ -33,8 +33,7 @@ class Stalled(AssertionError):
 
 def seal_as_release_3_did(cluster, name):
     async def seal():
-        async with coordinator(cluster) as data:
-            await data.context.lease.renew()
+        async with coordinator(cluster) as data, lease_held(data):
             await data.sealer.seal(collection := (await data.collections.get(name)).record)
             await data.context.etcd.txn((), [OLD_SEGMENTS.delete(collection.uid), MIGRATED.delete("")])
 
@@ -76,11 +75,17 @@ def test_a_restore_without_the_listed_holders_is_readable_from_other_copies(clus
     crowd, file = Crowd(cluster), tmp_path / "backup.json"
     back_up(cluster, file)
     await_copies(cluster, steward)
+    cluster.up(nodes=6)
+
+    async def publish():  # a restore must be able to tell some of the lost catalog's machines
+        async with coordinator(cluster) as data:
+            await data.rolls.publish()
+
+    asyncio.run(publish())
     cluster.down()
-    plan(cluster.home, Wishes(nodes=6))
     for number in range(3):  # as repair moves them after a backup
         folders = (cluster.data_dir(f"node-{each}") / "files" for each in (number, number + 3))
-        shutil.copytree(*folders)
+        shutil.copytree(*folders, dirs_exist_ok=True)
     lose_catalog_without(cluster, "node-0", "node-1", "node-2")
     restore(cluster, crowd, file)
     steward.do("mend", "mend")

@@ -36,6 +36,8 @@ def test_a_later_purge_goes_on_while_an_annotation_is_out_of_reach(cluster, stew
     (labels := annotated(cluster, crowd, "label")).snapshot()
     bring_back = stop_without(cluster, lambda path: "-segment-" in path.name and path.name not in before)
     cluster.up()
+    (tried,) = crowd.points.delete([first], purge=True, dry_run=True).purges
+    assert (tried.matched, tried.waits_for_annotations) == (1, [labels.name])
     state = crowd.purge([first])
     steward.do("purge", "purge")
     assert state()["waits_for_annotations"] == [labels.name]

@@ -12,7 +12,7 @@ from medoid.catalog.purges import PURGES
 from medoid.coordinator import restoring as restores
 from medoid.errors import Unavailable
 from medoid.storage.location import Location
-from tests.data.helpers import coordinator
+from tests.data.helpers import coordinator, copies
 from tests.support.backups import back_up
 from tests.support.purging import (
     Crowd,
@@ -23,6 +23,7 @@ from tests.support.purging import (
     refusal,
     restore,
     scan,
+    stop_without,
 )
 
 
@@ -133,6 +134,27 @@ def test_a_restore_is_refused_if_a_node_has_a_later_mend_than_the_location(clust
     assert crowd.ids() == set(crowd.names[1:])
 
 
+@pytest.mark.parametrize("is_released", [False, True])
+def test_an_old_copy_of_the_location_shows_though_no_backup_was_mended(
+    cluster, steward, tmp_path, is_released
+):
+    cluster.up(nodes=5)
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    shutil.copytree(cluster.home.recovery, copy := tmp_path / "copy")
+    if is_released:
+        cluster.run("catalog", "release")
+    crowd.purge(crowd.names[:1])
+    if is_released:
+        steward.until("collecting")
+    (roll,) = scan(cluster, BLOBS, "roll/")
+    cluster.kill("coordinator")
+    shutil.rmtree(cluster.home.recovery)
+    copy.rename(cluster.home.recovery)
+    lose_catalog_without(cluster, *(() if is_released else roll.record.holders))
+    assert "is an old copy" in refusal(cluster, file)
+
+
 def test_a_restore_without_the_location_applies_the_mends_and_is_not_forgotten(cluster, steward, tmp_path):
     crowd, older, newer = Crowd(cluster), tmp_path / "older.json", tmp_path / "newer.json"
     back_up(cluster, older)
@@ -152,8 +174,9 @@ def test_a_purge_that_the_lost_catalog_takes_during_a_restore_is_not_missed(clus
     crowd, file, location = Crowd(cluster), tmp_path / "backup.json", cluster.home.recovery
     back_up(cluster, file)
     shutil.copytree(location, before := tmp_path / "before")
+    earlier = copies(cluster, "roll")
     crowd.purge(crowd.names[:1])
-    cluster.kill("coordinator")
+    stop_without(cluster, lambda path: "-roll-" in path.name and path not in earlier)
     location.rename(after := tmp_path / "after")
     before.rename(location)
     lose_catalog_without(cluster)
@@ -161,7 +184,7 @@ def test_a_purge_that_the_lost_catalog_takes_during_a_restore_is_not_missed(clus
 
     async def be_overtaken_and_take_over(*arguments):
         shutil.copytree(after, location, dirs_exist_ok=True)
-        await take_over(*arguments)
+        return await take_over(*arguments)
 
     async def run():
         async with coordinator(cluster) as data:

@@ -2,17 +2,20 @@
 
 import asyncio
 import shutil
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
+from medoid.api.operations import RestoreOptions
 from medoid.catalog import backups, etcd, records
 from medoid.catalog.data import BLOBS
 from medoid.catalog.rolls import Roll
 from medoid.cli.launcher.planning import Wishes, plan
-from medoid.coordinator.data.whereabouts import Whereabouts
+from medoid.coordinator import restoring as restores
+from medoid.coordinator.data.whereabouts import Whereabouts, whereabouts
 from medoid.coordinator.members import CHANGED, NODES
-from medoid.errors import Conflict
+from medoid.errors import Conflict, Unavailable
 from medoid.protocol.nodes import NodeInfo
 from medoid.storage.container import pack
 from tests.data.helpers import coordinator, copies, flip
@@ -31,7 +34,6 @@ from tests.support.purging import (
     refusal,
     restore,
     restoring,
-    scan,
     stop_without,
 )
 from tests.support.relocatable import Relocatable
@@ -41,10 +43,6 @@ from tests.support.relocatable import Relocatable
 def cluster(tmp_path_factory):
     with Relocatable(tmp_path_factory.mktemp("cluster")) as cluster:
         yield cluster.begin()
-
-
-def as_release_4_wrote_it(file):
-    file.write_bytes(backups.encode(replace(backups.decode(file.read_bytes()), recovery=None)))
 
 
 def test_a_purge_is_refused_beside_a_kept_backup_until_there_is_a_location(cluster, steward, tmp_path):
@@ -70,14 +68,19 @@ def test_a_purge_is_refused_beside_a_kept_backup_until_there_is_a_location(clust
     assert (crowd.ids(), crowd.left_of(crowd.names[:2])) == (set(crowd.names[2:]), set())
 
 
-def test_a_restore_does_without_one_machine_and_keeps_the_other_backups(cluster, steward, tmp_path):
+def test_a_restore_does_without_a_machine_only_if_told_to_and_keeps_the_other_backups(
+    cluster, steward, tmp_path
+):
     crowd, older, newer = Crowd(cluster), tmp_path / "older.json", tmp_path / "newer.json"
     back_up(cluster, older)
     crowd.write(["later"])
     back_up(cluster, newer)
     held = backups_held(cluster)
     await_copies(cluster, steward)
-    assert "Not back yet: node-0" in crowd.restore(older, away=["node-0"])
+    lose_catalog_without(cluster, "node-0")
+    assert "the disks of node-0 are out of reach" in refusal(cluster, older)
+    said = restore(cluster, crowd, older, "--skip-lost")
+    assert "Not back yet: node-0" in said and "Stop the lost catalog" not in said
     assert (crowd.ids(), backups_held(cluster)) == (set(crowd.names), held)
     come_back(cluster)
     collect_garbage(steward)
@@ -112,30 +115,26 @@ def test_a_restore_does_not_follow_a_roll_that_may_not_be_the_last(cluster, stew
         assert f"Ask again for any of: {crowd.name}" in restore(cluster, crowd, file, "--skip-lost")
 
 
-def test_of_many_machines_several_may_be_away_and_a_purge_is_still_known(cluster, steward, tmp_path):
-    """Of 48, three may be. They are those that the catalog lists as the roll's holders."""
-    cluster.up(nodes=48)
-    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+def test_a_purge_waits_for_a_disk_that_the_last_roll_names(cluster, steward, tmp_path):
+    """Or a restore on just those disks would find that roll, with none of its nodes missing."""
+    crowd, file, new = Crowd(cluster), tmp_path / "backup.json", ("node-3", "node-4", "node-5")
     back_up(cluster, file)
+    await_copies(cluster, steward)
     cluster.run("catalog", "release")
-    earlier = {path: path.read_bytes() for path in copies(cluster)}
-    crowd.purge(crowd.names[:1])
-    steward.until()
-    steward.do("purge")
-    collect_garbage(steward)
-    (roll,) = scan(cluster, BLOBS, "roll/")
-    away = set(roll.record.holders)
-    other = min(nodes(cluster).keys() - away)
-    cluster.kill("coordinator", "node")
-    for path, content in earlier.items():
-        path.write_bytes(content)
+    cluster.up(nodes=6)
+    cluster.kill("node-0", "node-1", "node-2")
 
-    lose_catalog_without(cluster, *away, other)
-    assert "a purge cannot be ruled out" in refusal(cluster, file)
-    cluster.start(other)
-    eventually(lambda: nodes(cluster).get(other), what="the late node")
-    said = refusal(cluster, file)
-    assert "that have been purged since" in said and "cannot be ruled out" not in said
+    async def publish():
+        async with coordinator(cluster) as data:
+            await data.rolls.publish()
+
+    with pytest.raises(Unavailable, match="only on node-0, node-1"):
+        asyncio.run(publish())
+    come_back(cluster)
+    crowd.purge(crowd.names[:1])
+    lose_catalog_without(cluster, *new)
+    assert "node-3, node-4" in refusal(cluster, file)
+    assert "Stop the lost catalog" in restore(cluster, crowd, file, "--skip-lost")
 
 
 def test_a_restore_is_refused_while_only_silent_new_machines_know_of_a_purge(cluster, steward, tmp_path):
@@ -157,6 +156,35 @@ def test_a_restore_is_refused_while_only_silent_new_machines_know_of_a_purge(clu
     lose_catalog_without(cluster, *new)
     assert "node-3, node-4" in refusal(cluster, file)
     come_back(cluster)
+    restore(cluster, crowd, file)
+    assert crowd.ids() == set(crowd.names[1:])
+
+
+def test_a_purge_that_the_lost_catalog_takes_during_a_restore_is_seen_on_the_nodes(
+    cluster, steward, tmp_path
+):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file)
+    earlier = {path.name for path in copies(cluster)}
+    cluster.run("catalog", "release")
+    crowd.purge(crowd.names[:1])
+    lose_catalog_without(cluster)
+
+    async def before_the_purge(context):
+        places = await whereabouts(context)
+        for name in [name for name in places if not any(each.startswith(name) for each in earlier)]:
+            del places[name]
+        return places
+
+    async def run():
+        async with coordinator(cluster) as data:
+            await restores.restore(data, file.read_bytes(), RestoreOptions())
+
+    with (
+        patch.object(restores, "whereabouts", before_the_purge),
+        pytest.raises(Unavailable, match="still running"),
+    ):
+        asyncio.run(run())
     restore(cluster, crowd, file)
     assert crowd.ids() == set(crowd.names[1:])
 
@@ -225,12 +253,9 @@ def test_a_roll_from_before_the_backup_does_not_purge_rows_that_were_written_aga
     assert crowd.ids() == set(crowd.names)
 
 
-def test_a_backup_of_release_4_needs_every_machine_and_a_missed_roll_is_seen_later(
-    cluster, steward, tmp_path
-):
+def test_a_restore_needs_every_machine_and_a_missed_roll_is_seen_later(cluster, steward, tmp_path):
     crowd, file, image = Crowd(cluster), tmp_path / "backup.json", tmp_path / "image"
     back_up(cluster, file)
-    as_release_4_wrote_it(file)
     await_copies(cluster, steward)
     cluster.kill("node-2")
     shutil.copytree(cluster.data_dir("node-0"), image)
@@ -257,6 +282,7 @@ def test_a_late_disk_that_knows_of_a_purge_has_its_collection_named(cluster, ste
     come_back(cluster)
     steward.do("mend")
     assert f"purged rows back into {crowd.name}:" in (said := problems(cluster)) and other.name not in said
+    cluster.run("catalog", "release")
     crowd.purge(crowd.names[:1])
     steward.do("mend")
     assert "purged rows back" not in problems(cluster)

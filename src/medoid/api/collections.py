@@ -69,6 +69,13 @@ class CreateCollection(
     request_id: RequestId | None = None
 
 
+class Link(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    to: Name
+    """The collection whose IDs are in the column `nearest`. It may have been dropped."""
+    uid: str | None = None
+    """By default, the last one that had the name."""
+
+
 class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     uid: str
@@ -152,7 +159,7 @@ class Deleted(Written, frozen=True, kw_only=True):
     purges: list[PurgeInfo] = []
     """One for each request that asked for a purge."""
     never_purged: bool = False
-    """After a dry run: the collection has had no purge, so one that matches nothing is no repeat."""
+    """No earlier purge is known to have had just these IDs, so if none matches, that is a miss."""
 
 
 class CreateSnapshot(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -19,6 +19,8 @@ MARKER = "UNFINISHED-EXPORT.parquet"
 UNFINISHED = "the export is unfinished: run it again to complete it"
 
 _KEY = b"medoid.export"
+SOURCE_KEY = b"medoid.export.source"
+"""COLLECTION@SNAPSHOT, so that a match against the file knows whose IDs it gives."""
 _ATTRIBUTES = b"medoid.export.attributes"
 
 Kinds = dict[str, tuple[AttributeType, Origin | None]]
@@ -153,7 +155,9 @@ class ExportWriter:
     If it `narrows`, float32 columns are float32 again, so filters read them alike wherever the file goes.
     """
 
-    def __init__(self, sink: Any, schema: Schema, stamp: Stamp, narrows: bool = False) -> None:
+    def __init__(
+        self, sink: Any, schema: Schema, stamp: Stamp, narrows: bool = False, source: str = ""
+    ) -> None:
         import pyarrow.parquet as pq  # slow to import
 
         self._names = {ID: stamp.id_column} | ({VECTOR: stamp.vector_column} if schema.dim else {})
@@ -164,7 +168,7 @@ class ExportWriter:
         empty = self._narrowed(empty)
         kinds = {name: (kind, origins.get(name)) for name, kind in sorted(schema.attributes.items())}
         self._columns = labelled(empty, origins).schema.with_metadata(
-            {_KEY: msgspec.json.encode(stamp), _ATTRIBUTES: msgspec.json.encode(kinds)}
+            {_KEY: msgspec.json.encode(stamp), _ATTRIBUTES: msgspec.json.encode(kinds), SOURCE_KEY: source}
         )
         scalars = [stamp.id_column, *schema.attributes]
         self._writer = pq.ParquetWriter(

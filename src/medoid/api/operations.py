@@ -198,7 +198,7 @@ class Restored(msgspec.Struct, kw_only=True):
     """Any purge of these collections that was unfinished has ended, and may have left rows."""
     absent_nodes: list[str] = []
     """They have not joined. Purges wait for them until they do, or are removed."""
-    may_miss_purges: bool = False
-    """No recovery location was consulted, so one of those may have the only word of a purge."""
+    fenced: bool = True
+    """If false, `skip_lost` left so many machines untold that the lost catalog could acknowledge writes."""
     earlier: bool = False
     """An earlier request had finished it, and no row has been written since. This one changed nothing."""

@@ -61,6 +61,8 @@ class SubmitMatch(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fiel
     """COLLECTION or COLLECTION@SNAPSHOT."""
     against_pieces: Annotated[int, msgspec.Meta(ge=1, le=MAX_PIECES)] | None = None
     """In its place: the job waits for so many requests with rows."""
+    exported_from: Name | msgspec.UnsetType = msgspec.UNSET
+    """The collection that those rows are from. Its purges then reach the answer."""
     above: float | None = None
     """Only the rows with this cosine or more."""
     below: float | None = None
@@ -80,6 +82,8 @@ class Verdicts(msgspec.Struct, kw_only=True, omit_defaults=True):
     reads: list[Cited] = []
     against_digest: str | None = None
     """Of the rows that were sent to be matched against."""
+    exported_from: str | None = None
+    """The collection that they were from, if the job was told."""
     algorithm: int
     partitions: int
     request: dict[str, Any]

@@ -132,8 +132,7 @@ class Done(msgspec.Struct, frozen=True):
     lost: list[int]
     purge_again: list[int]
     with_tokens: bool
-    is_sure: bool = True
-    """The roll that it followed was the last."""
+    is_fenced: bool = True
 
 
 class Progress(msgspec.Struct, frozen=True):

@@ -43,7 +43,7 @@ class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
     owner: str
     column: str
     through: str
-    """The uid of what the job read them from: that collection, or an annotation."""
+    """The uid of what the job read them from: that collection, or an annotation. Empty for a file."""
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -75,6 +75,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """A release that cannot keep jobs would let a kept one expire."""
         info = self.info
         return 5 if self.sources or info.options or info.reads or info.save_as else 2 if info.kept else 1
+
+    @property
+    def exported_from(self) -> Source | None:
+        return next((each for each in self.sources or () if not each.through), None)
 
     @property
     def uids(self) -> list[str]:

@@ -91,6 +91,8 @@ FINISHED_PURGES = Table("finished-purges/", Purge, InBackup.DROPPED)
 UNHELD = Table("unheld/", bool, InBackup.DROPPED)
 # uid: the clock by which its purges without a list had erased
 ERASED_BY = Table("erased-by/", int, InBackup.REBUILT)
+# owner/digest: a team's latest lists, by which a repeat is told from a list that misses
+PURGED_LISTS = Table("purged-lists/", bool, InBackup.REBUILT)
 
 
 def mark_of(uid: str) -> str:

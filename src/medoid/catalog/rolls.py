@@ -4,6 +4,7 @@ It names the kept backups' holds and mends, the unfinished purges and the nodes.
 location. A cluster with none keeps it on the nodes, as releases 0.3.0 and 0.4.0 did.
 """
 
+from collections.abc import Sequence
 from typing import ClassVar
 
 import msgspec
@@ -48,8 +49,10 @@ class Roll(msgspec.Struct, frozen=True, kw_only=True):
     """The catalogs that this one has abandoned. Their files are its own, and some may be in use."""
     gaps: list[Gap] = []
     ask_again: list[str] = []
+    purged_lists: list[str] = []
+    """The keys of `PURGED_LISTS`, oldest first."""
     moved_to: str = ""
-    """In the last roll on the nodes, the recovery location that has the later ones."""
+    """In a roll on the nodes, the recovery location that has it and the later ones."""
 
     def under(self, prefix: str) -> dict[str, File]:
         return {key.removeprefix(prefix): file for key, file in self.blobs.items() if key.startswith(prefix)}
@@ -66,16 +69,33 @@ class Published(msgspec.Struct, frozen=True):
     revision: int
 
 
+class Electorate(msgspec.Struct, frozen=True):
+    """Those that the last roll names. A restore knows of no others, so no others can outvote it."""
+
+    least_format: ClassVar[int] = 6
+
+    machines: frozenset[str]
+    disks: frozenset[str]
+    has_location: bool
+
+    @classmethod
+    def of(cls, nodes: Sequence[NodeInfo], has_location: bool) -> "Electorate":
+        return cls(frozenset(node.machine for node in nodes), frozenset(map(_disk, nodes)), has_location)
+
+    def __contains__(self, node: NodeInfo) -> bool:
+        return _disk(node) in self.disks
+
+
+def _disk(node: NodeInfo) -> str:
+    return node.disk[:12] or node.name  # thousands must fit one record
+
+
+ELECTORATE = Table("electorate", Electorate, InBackup.REBUILT)
 PUBLISHED = Table("published-roll", Published, InBackup.REBUILT)
 GAPS = Table("restore-gaps", list[Gap], InBackup.REBUILT)
 # By uid: it may have rows that were purged, until its next purge. Only release 0.4.0 wrote the second.
 ASK_AGAIN = Table("purge-again/", bool, InBackup.REBUILT)
 MISSED = Table("missed-purges/", bool, InBackup.DROPPED)
-
-
-def may_be_away(machines: int) -> int:
-    """How many of a lost catalog's machines a restore with no recovery location can do without."""
-    return max(1, machines // 16)
 
 
 def is_roll(name: str) -> bool:

@@ -18,6 +18,10 @@ from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
 from medoid.storage.private import locked, write_private
 
 _BACKUPS = "/v1/catalog/backups"
+_UNFENCED = (
+    "Stop the lost catalog's etcd members and coordinators for good. On machines that are out of reach, they "
+    "could acknowledge writes that this catalog never sees"
+)
 
 
 @click.group()
@@ -84,7 +88,12 @@ def list_backups(as_json: bool) -> None:
 @click.option("--latest", is_flag=True, help="In place of FILE, the lost catalog's last automatic backup.")
 @click.option("--id", "backup_id", metavar="BACKUP", help="Or another, as `medoid catalog list` shows it.")
 @click.option("--with-tokens", is_flag=True, help="Restore the tokens too, even those revoked since.")
-@click.option("--skip-lost", is_flag=True, help="Go on without what has lost files, instead of refusing.")
+@click.option(
+    "--skip-lost",
+    is_flag=True,
+    help="Go on without lost files and absent machines. Purged rows may then be back, and the lost catalog "
+    "may take writes until you stop it.",
+)
 def restore(
     file: Path | None, latest: bool, backup_id: str | None, with_tokens: bool, skip_lost: bool
 ) -> None:
@@ -109,11 +118,8 @@ def restore(
             f"Not back yet: {some_of(done.absent_nodes)}. Purges wait until they are, or until "
             "`medoid nodes remove NAME`"
         )
-    if done.may_miss_purges:
-        click.echo(
-            "With no recovery location, only those nodes may know of a purge: ask again for any that was "
-            "made after this backup"
-        )
+    if not done.fenced:
+        click.echo(_UNFENCED)
     if not with_tokens:
         click.echo("Teams need new tokens: medoid token create")
 
@@ -138,6 +144,7 @@ def abandon(name: str) -> None:
     """Delete the files of a lost catalog, which `status` names. Its backups become useless."""
     connect().call("POST", "/v1/catalog/abandon", message={"catalog": name})
     click.echo(f"The nodes will delete the files of catalog {name}")
+    click.echo(_UNFENCED)
 
 
 def _automatic_backup(backup_id: str | None) -> bytes:

@@ -59,6 +59,15 @@ def drop(name: str) -> None:
     click.echo(f"dropped {name}")
 
 
+@collection.command()
+@click.argument("annotation")
+@_COLLECTION
+def link(annotation: str, name: str) -> None:
+    """Say that an annotation's column `nearest` holds a collection's IDs, so that its purges reach them."""
+    Client().collection(annotation).link(name)
+    click.echo(f"purges of {name} now reach `nearest` in {annotation}")
+
+
 @collection.command("accept-loss")
 @_COLLECTION
 @options.as_json

@@ -1,18 +1,22 @@
 """Importing files into an annotation."""
 
+import contextlib
+import logging
 from collections.abc import Mapping
 from functools import partial
 from typing import Any, cast
 
-from medoid.api.collections import BeginImport, CollectionInfo
+from medoid.api.collections import BeginImport, CollectionInfo, Link
 from medoid.client.collection import Collection
 from medoid.client.importer import Import, Imported, Progress
+from medoid.client.nearest import links_of
 from medoid.client.options import FileOptions, open_files
 from medoid.client.transport import Transport
-from medoid.errors import BadRequest
+from medoid.errors import BadRequest, NotFound
 from medoid.readers.files import reading, shown
 from medoid.readers.id_files import refuse_rivals
 from medoid.readers.source import Source
+from medoid.rows.annotating import NEAREST
 from medoid.rows.schema import Schema
 
 _OPTIONS = ("id_column", "attributes", "on_bad_row", "as_given", "expected_rows")
@@ -43,12 +47,25 @@ def import_entries(
     first = source.files[0].vectors.file
     described = f"{len(source.files):,} files of entries from {shown(first.path)}"
     annotation = annotation or parent.annotate(name, source.schema.attributes)
+    if NEAREST in source.schema.attributes:
+        _link(annotation, links_of(transport, source, parent.name))
     begin = BeginImport(fingerprint=source.fingerprint, source=described)
     running = Import(transport, annotation, begin, source.id_columns, first)
     feeds = [partial(source.batches, index) for index in range(len(source.files))]
     done = running.run(feeds, source.expected_rows, progress)
     done.ignored_columns = source.ignored_columns
     return done
+
+
+def _link(annotation: Collection, links: set[Link]) -> None:
+    for each in links:
+        with contextlib.suppress(NotFound):  # the files are from another cluster
+            annotation.link(each.to, uid=each.uid)
+    if not links:
+        logging.getLogger(__name__).warning(
+            f"if `{NEAREST}` holds IDs of a collection, its purges reach them only after "
+            f"`medoid collection link {annotation.name} COLLECTION`"
+        )
 
 
 def _refuse_other_ids(source: Source, parent: CollectionInfo) -> None:

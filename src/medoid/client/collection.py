@@ -27,6 +27,7 @@ from medoid.api.collections import (
     Deleted,
     Export,
     ImportInfo,
+    Link,
     SnapshotInfo,
     Written,
 )
@@ -36,8 +37,9 @@ from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
 from medoid.api.transfers import KnownFiles
 from medoid.api.verdicts import SubmitDedup, SubmitDownsample, SubmitMatch, SubmitVerdicts
-from medoid.client.against import rows_to_match
+from medoid.client.against import open_against, rows_to_match
 from medoid.client.job import Job
+from medoid.client.nearest import exported_from
 from medoid.client.options import (
     IdList,
     JobOptions,
@@ -55,7 +57,7 @@ from medoid.client.transport import Transport, path_of
 from medoid.client.verdicts import Verdicts
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, Unavailable
 from medoid.pool import Pool
-from medoid.readers import read_ids
+from medoid.readers import Source, read_ids
 from medoid.readers.files import shown
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.batches import entries_from_arrays, from_arrays, from_table
@@ -70,6 +72,7 @@ _log = logging.getLogger(__name__)
 
 _USUAL_SECONDS = 2.0  # a small request that takes longer is also sent to another coordinator
 _INTERRUPTED_SECONDS = 10.0  # for which Ctrl-C waits to cancel a job that is being submitted
+_IF_MEANT = "If that is meant, add --allow-unmatched"
 _PURGE_POLL = 1.0  # seconds
 _SLOWEST_UPLOAD = 2e6  # bytes a second
 _CLUSTER_OPTIONS = ("snapshot", "partial", "recompute", "timeout")
@@ -90,6 +93,11 @@ def checked_name(name: str) -> str:
 
 class _Once(dict[str, Any]):
     """The query of a write whose ID this client has made, and so no other call has sent."""
+
+
+def _count_matches(deleted: Deleted) -> int:
+    """At least one, if an annotation or a result names any."""
+    return sum(each.matched or bool(each.annotations or each.results) for each in deleted.purges)
 
 
 class Collection:
@@ -203,22 +211,34 @@ class Collection:
         With `purge`, erase them from every snapshot, result and file, and wait for the nodes that answer.
         With `dry_run` too, change nothing: the reply's `purges` say what would be touched.
         Unless `allow_unmatched` is true, a file is refused if it holds no ID, as a failed command leaves it,
-        or if it names no row to purge while the collection has had no purge that this could repeat.
+        or if it names no row to purge, and does not repeat the IDs of an earlier purge.
         """
-        if isinstance(ids, str | os.PathLike):
-            lists = self._read_ids(os.fspath(ids))
-            self._refuse_stray_spaces(shown(ids), distinct := lists.unique())
-            if not allow_unmatched:
-                self._refuse_miss(shown(ids), lists, purge and not dry_run)
-        else:
-            distinct = as_ids(ids, self.schema, self._read_ids).unique()
+        asked = Delete([], find_snapshots, purge, dry_run)
+        if not isinstance(ids, str | os.PathLike):
+            return self._delete(as_ids(ids, self.schema, self._read_ids).unique(), asked, progress)
+        lists = self._read_ids(os.fspath(ids))
+        self._refuse_stray_spaces(shown(ids), distinct := lists.unique())
+        if lists.num_chunks and not (len(lists) or allow_unmatched):
+            raise BadRequest(f"{shown(ids)} holds no ID to delete. {_IF_MEANT}")
+        if must_match := purge and not (dry_run or allow_unmatched):
+            with contextlib.suppress(Unavailable):  # a purge is accepted, and waits, where a dry run cannot
+                self._refuse_misses(shown(ids), lists.chunks)
+                must_match = False  # another purge may yet take the rows first
+        done = self._delete(distinct, asked, progress)
+        if must_match and done.never_purged and not _count_matches(done):
+            raise self._miss(shown(ids), distinct)
+        return done
+
+    def _delete(
+        self, distinct: pa.Array, asked: Delete, progress: Callable[[PurgeInfo], None] | None
+    ) -> Deleted:
         total = Deleted(rows=0, ticket=self._ticket[0])
         for start in range(0, len(distinct), MAX_DELETE):
-            message = Delete(distinct.slice(start, MAX_DELETE).to_pylist(), find_snapshots, purge, dry_run)
+            message = msgspec.structs.replace(asked, ids=distinct.slice(start, MAX_DELETE).to_pylist())
             try:
                 part = self._call("POST", "deletes", reply=Deleted, message=message, query=self._once())
             except Conflict as error:
-                if not (start and purge) or dry_run:
+                if not (start and asked.purge) or asked.dry_run:
                     raise
                 raise Conflict(f"{error}. The first {start:,} IDs are being purged already") from None
             held = {name: total.snapshots.get(name, 0) + count for name, count in part.snapshots.items()}
@@ -229,29 +249,35 @@ class Collection:
                 more_automatic=max(total.more_automatic, part.more_automatic),
                 unchecked=list(dict.fromkeys(total.unchecked + part.unchecked)),
                 purges=total.purges + part.purges,
+                never_purged=total.never_purged or part.never_purged,
             )
         return msgspec.structs.replace(
             total, purges=[self._await_purge(each, progress) for each in total.purges]
         )
 
     def _matched(self, ids: pa.Array) -> int:
-        """At least one, if an annotation or a result names any."""
-        purges = self.delete(ids, purge=True, dry_run=True).purges
-        return sum(each.matched or bool(each.annotations or each.results) for each in purges)
+        tried = self.delete(ids, purge=True, dry_run=True)
+        count = _count_matches(tried)
+        if not count and any(each.waits_for_annotations or each.waits_for_jobs for each in tried.purges):
+            raise Unavailable("what may hold these IDs cannot be searched just now")
+        return count
 
-    def _refuse_miss(self, file: str, lists: pa.ChunkedArray, is_purge: bool) -> None:
-        go_on = "If that is meant, add --allow-unmatched"
-        if lists.num_chunks and not len(lists):
-            raise BadRequest(f"{file} holds no ID to delete. {go_on}")
-        # A purge keeps no trace of its IDs, so after the first any list may be a repeat.
-        ask = Delete([], purge=True, dry_run=True)
-        if is_purge and self._call("POST", "deletes", reply=Deleted, message=ask).never_purged:
-            with contextlib.suppress(Unavailable):  # a purge is accepted, and waits, where a dry run cannot
-                for ids in (ids for ids in lists.chunks if len(ids) and not self._matched(ids)):
-                    raise BadRequest(
-                        f"{file}: the list that begins with {show_id(ids[0].as_py())} names no row of "
-                        f"{self.name!r}, so nothing was purged. Check how the IDs are spelled. {go_on}"
-                    )
+    def _refuse_misses(self, file: str, lists: list[pa.Array]) -> None:
+        """Lists that name no row must have been purged: with the others, before those came, or one by one."""
+
+        def are_new(some: list[pa.Array]) -> bool:
+            return self.delete(pa.concat_arrays(some), purge=True, dry_run=True).never_purged
+
+        missed = [each for each in lists if len(each) and not self._matched(each)]
+        if missed and are_new(lists) and are_new(missed):
+            for each in (each for each in missed if are_new([each])):
+                raise self._miss(file, each)
+
+    def _miss(self, file: str, ids: pa.Array) -> BadRequest:
+        return BadRequest(
+            f"{file}: the list that begins with {show_id(ids[0].as_py())} names no row of {self.name!r} and "
+            f"repeats no purge on record, so nothing was purged. Check how the IDs are spelled. {_IF_MEANT}"
+        )
 
     def _refuse_stray_spaces(self, file: str, ids: pa.Array) -> None:
         padded = ids.filter(are_padded(ids))
@@ -292,6 +318,10 @@ class Collection:
         return Collection(
             self._transport, self._transport.call("POST", "/v1/collections", CollectionInfo, message)
         )
+
+    def link(self, name: str, *, uid: str | None = None) -> None:
+        """Say that this annotation's `nearest` holds that collection's IDs, so that its purges reach them."""
+        self._call("POST", "link", message=Link(to=checked_name(name), uid=uid))
 
     def snapshot(self, name: str | None = None, *, partial: bool = False) -> SnapshotInfo:
         """Name the rows as they are now. A snapshot without a name is automatic, and expires."""
@@ -432,6 +462,10 @@ class Collection:
         against = against.name if isinstance(against, Collection) else against
         if isinstance(against, str) and self.names_collection(against):
             return self._submit_verdicts(SubmitMatch, against=against, **options)
+        if isinstance(against, str | os.PathLike):
+            against = open_against(against, {})
+        if isinstance(against, Source) and (name := exported_from(against)):
+            options.setdefault("exported_from", name)
         pieces = list(in_even_pieces([rows_to_match(against, self.schema)]))
         job = self._submit_verdicts(SubmitMatch, against_pieces=len(pieces), **options)
 

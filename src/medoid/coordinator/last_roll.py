@@ -1,14 +1,15 @@
 """Which roll a restore follows, and why that may not be the last one.
 
-One in the recovery location is the last. One on the nodes never proves that: a later one may lie on a disk
-that is away, and an old image of a disk looks like the disk.
+One in the recovery location is the last, unless a node shows a later one. One on the nodes is the last only
+if every disk that it names is there, since the next went to one of those.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Container, Iterator
+from collections.abc import Collection, Container, Iterator
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.api.operations import some_of
 from medoid.catalog import records
@@ -16,12 +17,12 @@ from medoid.catalog.backups import Backup
 from medoid.catalog.foreign import writer
 from medoid.catalog.holds import latest
 from medoid.catalog.purges import RECORD_KEY, ids_name
-from medoid.catalog.rolls import ROLL_KIND, Roll, may_be_away
+from medoid.catalog.rolls import ROLL_KIND, Roll
 from medoid.coordinator.data.generations import vouching
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recovery import folder_of
 from medoid.coordinator.data.roll import latest_roll
-from medoid.coordinator.data.whereabouts import Whereabouts, read_named
+from medoid.coordinator.data.whereabouts import Whereabouts, read_named, whereabouts
 from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import all_of
@@ -73,7 +74,7 @@ class LastRoll:
             (self._name, self.roll), self.location = kept, folder.files
             self.is_found = True
         elif seen and seen[-1].at >= backup.begun:
-            self.roll, self.is_found = seen[-1], True
+            self.roll, self.is_found = replace(seen[-1], nodes=seen[-1].nodes or backup.nodes), True
         else:
             self.roll.erased_by.update(latest(*(each.erased_by for each in seen)))
             self._has_stray_list = not backup.nodes and await self._has_list_of_release_2()
@@ -86,7 +87,12 @@ class LastRoll:
 
     async def check_unchanged(self) -> None:
         """Call it once the lost catalog has been fenced. Until then it may have taken a purge."""
-        if self.location and (await latest_roll(self.location) or ("",))[0] != self._name:
+        if self.location:
+            has_changed = (await latest_roll(self.location) or ("",))[0] != self._name
+        else:
+            await (now := LastRoll(self._data, self._backup, await whereabouts(self._data.context))).find()
+            has_changed = now.roll.at > self.roll.at
+        if has_changed:
             raise Unavailable("the lost catalog was still running during this restore: run the restore again")
 
     def missing(self, holders: set[str], writers: Container[str]) -> list[NodeInfo]:
@@ -102,20 +108,16 @@ class LastRoll:
         doubts = (*self._of_history(), *(() if self.location else self._of_nodes(missing)))
         return [f"a purge cannot be ruled out, since {doubt}, {_OR_SKIP}" for doubt in doubts[:1]]
 
-    async def may_run_on(self, missing: list[NodeInfo]) -> list[str]:
-        """Why the lost catalog could go on acknowledging writes, if it is cut off and not dead."""
-        told = {node.url for node in self._places.answered}
-        needed = vouching(len({node.machine for node in self.roll.nodes}), True)
-        untold = [node for node in missing if node.url not in told]
-        if not self.location or len({node.machine for node in untold}) < needed:
-            return []
-        stopped = await all_of(self._data.context.peers.has_left(node.url) for node in untold)
-        away = {node.machine for node, has_stopped in zip(untold, stopped, strict=True) if not has_stopped}
-        if len(away) < needed:
+    def may_run_on(self, missing: list[NodeInfo], told: Collection[NodeInfo]) -> list[str]:
+        """Why the lost catalog could go on acknowledging writes, if it is cut off or is started again."""
+        urls, machines = {node.url for node in told}, {node.machine for node in self.roll.nodes}
+        silent = [node for node in self._places.answered if node.machine in machines]
+        away = {node.machine for node in (*missing, *silent) if node.url not in urls}
+        if len(away) < vouching(len(machines), bool(self.location) and not any(self._of_history())):
             return []
         return [
-            f"the lost catalog may still be taking writes on the machines {some_of(sorted(away))}: start "
-            "their nodes and try again, or make sure that it has stopped and restore with --skip-lost"
+            f"the lost catalog could acknowledge writes on the machines {some_of(sorted(away))}: start "
+            "their nodes and try again, or stop its processes for good and restore with --skip-lost"
         ]
 
     def _of_history(self) -> Iterator[str]:
@@ -129,14 +131,13 @@ class LastRoll:
                 f"the lost catalog kept its record of them in the recovery location {url}, and {found}: "
                 "start the coordinators with --recovery and that location, as it was"
             )
-        if self.is_outdated:
+        later = [each for each in self._seen if each.at > roll.at]
+        if self.is_outdated or any(each.moved_to and each.gaps == roll.gaps for each in later):
             yield (
                 f"the recovery location {self.location} is an old copy, without one that the nodes show: "
                 "start the coordinators with the latest"
             )
-        if any(each.at > roll.at for each in self._seen) or (
-            backup.recovery and any(backup.time.now < gap.before for gap in roll.gaps)
-        ):
+        if later or (backup.recovery and any(backup.time.now < gap.before for gap in roll.gaps)):
             yield "the lost catalog has been restored without its recovery location: restore a later backup"
         if any(gap.after < each.at < (gap.before, 0) for gap in roll.gaps for each in self._with_news()):
             yield "an earlier restore missed a roll that tells of one: restore a later backup"
@@ -148,12 +149,8 @@ class LastRoll:
                 yield each
 
     def _of_nodes(self, missing: list[NodeInfo]) -> Iterator[str]:
-        # Since release 0.5.0 no purge begins beside a kept backup unless there is a recovery location.
-        # Each roll is then on more machines than are spared here.
-        machines = len({node.machine for node in self.roll.nodes})
-        spared = 0 if self._backup.recovery is None else may_be_away(machines)
         start = "start every node and try again"
-        if len({node.machine for node in missing}) > spared:
+        if missing:
             names = some_of([node.name for node in missing])
             yield f"there was no recovery location, and the disks of {names} are out of reach: {start}"
         if self.unread:

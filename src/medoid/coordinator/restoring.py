@@ -24,7 +24,7 @@ from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, lates
 from medoid.catalog.jobs import job_blob, snapshot_keys
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.mends import Mend, mend_kind, mend_name
-from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGES, Moment, Purge, Scope, ids_name
+from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGED_LISTS, PURGES, Moment, Purge, Scope, ids_name
 from medoid.catalog.rolls import ASK_AGAIN, GAPS, ROLL_KIND, Gap, Roll
 from medoid.catalog.tokens import Tokens
 from medoid.catalog.used_names import add_marks
@@ -94,7 +94,7 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
         lost=lost,
         purge_again=again,
         absent_nodes=absent,
-        may_miss_purges=not done.is_sure and bool(absent),
+        fenced=done.is_fenced,
         earlier=is_earlier,
     )
 
@@ -135,11 +135,10 @@ class _Restore:
             self._writers.update(map(foreign.writer, hold.needed))
         missing = last.missing(self._holders, self._writers)
         doubts = last.doubts(missing)
-        causes = [*doubts, *self._obstacles(lost, again), *await last.may_run_on(missing)]
+        causes = [*doubts, *self._obstacles(lost, again), *last.may_run_on(missing, self._places.answered)]
         if causes and not options.skip_lost:
             raise Conflict("; ".join(causes))
-        is_trusted = last.is_found and not doubts
-        is_last = is_trusted and bool(last.location or not missing)
+        is_last = last.is_found and not doubts
         await clock.refresh()
         progress = await backups.begin_restore(self._etcd, backup, clock.time.catalog, self._plan(whole))
         if progress.record.finished_by is not None:
@@ -162,6 +161,7 @@ class _Restore:
         await self._hold(whole, guard, is_last and not left.lost_holds, now)
         await self._resume_purges(whole, guard, now)
         await self._etcd.in_batches(starmap(ERASED_BY.put, roll.erased_by.items()), [guard])
+        await self._etcd.in_batches((PURGED_LISTS.put(key, True) for key in roll.purged_lists), [guard])
         await self._etcd.in_batches((ASK_AGAIN.put(uid, True) for uid in left.lost_purges), [guard])
         for hashed, info in backup.tokens.items() if options.with_tokens else ():
             await Tokens(self._etcd).add(hashed, info, guard)
@@ -169,15 +169,17 @@ class _Restore:
         # What this restore and earlier ones wrote is named after an empty catalog. Those files stay
         # while they are listed, and the floor keeps more from being listed.
         stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
-        await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)])
+        told = await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)])
+        if (unfenced := last.may_run_on(missing, told)) and not options.skip_lost:
+            raise Unavailable(*unfenced)
         await last.check_unchanged()
         await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
-        asked = set(again) if is_trusted else found.keys() - lost
+        asked = set(again) if is_last else found.keys() - lost
         done = Done(
             lost=[at for at, name in enumerate(found) if not found[name]],
             purge_again=[at for at, name in enumerate(found) if name in asked],
             with_tokens=options.with_tokens,
-            is_sure=is_last,
+            is_fenced=not unfenced,
         )
         finish = [
             *setting(Time(backup.time.catalog, now, now, now)),

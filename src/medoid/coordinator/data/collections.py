@@ -5,6 +5,7 @@ import time
 from collections.abc import Sequence
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from medoid.api.collections import CreateCollection
 from medoid.catalog.backups import RESTORE, no_restore, none_unfinished
@@ -26,6 +27,7 @@ from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import TABLES, Stored
 from medoid.catalog.used_names import joined
+from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.rows.attributes import merge_attributes
@@ -164,6 +166,22 @@ class Collections:
         if (known.record.request_id, known.record.owner) != (new.request_id, owner):
             raise Conflict(f"collection {new.name!r} exists already")
         return known.record
+
+    async def link(self, stored: Stored[Collection], name: str, uid: str | None) -> None:
+        """Have an annotation's `nearest` count as that collection's IDs."""
+        if not stored.record.annotates:
+            raise BadRequest(f"{stored.key!r} is no annotation")
+        if not (other := (await Lineage.read(self._etcd)).relative(name, uid)):
+            raise NotFound(f"there is no collection {name!r}")
+        while not (linked := stored.record.matched_against):
+            new = replace(stored.record, matched_against=other)
+            await self._etcd.txn([COLLECTIONS.unchanged(stored)], [COLLECTIONS.put(stored.key, new)])
+            stored = await self.get(stored.key, new.uid)
+        if (linked.name, linked.owner) != (other.name, other.owner):
+            raise Conflict(
+                f"`nearest` in {stored.key!r} holds IDs of team {linked.owner!r}'s {linked.name!r}. "
+                f"For purges to find them, those of {name!r} need an annotation of their own"
+            )
 
     async def drop(self, collection: Collection) -> None:
         """Forget the collection. Its files are then garbage."""

@@ -17,7 +17,7 @@ from medoid.api.operations import some_of
 from medoid.catalog import records
 from medoid.catalog.clock import TIME
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.rolls import may_be_away
+from medoid.catalog.rolls import ELECTORATE, Electorate
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data import recovery
@@ -88,10 +88,11 @@ async def read_held(context: Context) -> Held:
     )
 
 
-async def take_over(context: Context, names: Sequence[str], *, in_location: bool = True) -> None:
+async def take_over(context: Context, names: Sequence[str], *, in_location: bool = True) -> set[NodeInfo]:
     """Afterwards no other catalog is served under these names. The first is the lost catalog's own.
 
     It may be called again. Raises Conflict if another restore has got there first, or has come since.
+    Returns the nodes that have been told.
     """
     await require_finished(context, "giving up a lost catalog", to=5)
     await context.members.refresh()
@@ -112,6 +113,7 @@ async def take_over(context: Context, names: Sequence[str], *, in_location: bool
     if (silent := heard.keys() - told) and len(untold) >= vouching(len({n.machine for n in nodes}), False):
         which = some_of(sorted(node.name for node in silent))
         raise Unavailable(f"{which} stopped answering: start every node and try again")
+    return set(told)
 
 
 def _after(known: Iterable[Generation]) -> int:
@@ -172,18 +174,26 @@ def vouching(machines: int, has_location: bool) -> int:
 
     With a location they only stand in for it, so more can be asked of them, and less of a restore.
     With none they are asked every second while there are changes, so of many machines a few must do.
+    A restore then tells them all, and any beyond two are slack for `--skip-lost`.
     """
     if has_location:
         return max(QUORUM, machines - max(1, (machines - 1) // 3))
-    return max(QUORUM, min(-(-machines // 2), _FEW_VOUCH), may_be_away(machines) + 1)
+    return max(QUORUM, min(-(-machines // 2), _FEW_VOUCH), machines // 16 + 1)
 
 
 async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch: bool = False) -> bool | None:
     """By the word of two machines, or of enough to `vouch` for it. None if too few agree."""
-    members = context.members.nodes.values()
-    everyone = len({node.machine for node in members})
-    needed = vouching(everyone, bool(context.config.recovery)) if vouch else QUORUM
-    agreeing, refusing, enough = list[str](), list[str](), asyncio.Event()
+    members, has_location = context.members.nodes.values(), bool(context.config.recovery)
+    machines = {node.machine for node in members}
+    needed = vouching(len(machines), has_location) if vouch else QUORUM
+    stored = await ELECTORATE.get(context.etcd, "") if vouch else None
+    electorate = stored.record if stored else Electorate.of([], has_location)
+    seats = len(electorate.machines & machines)  # `nodes remove` takes a seat away
+    votes = min(seats, vouching(seats, has_location or electorate.has_location))
+    agreeing, refusing, enough = list[NodeInfo](), list[NodeInfo](), asyncio.Event()
+
+    def have_agreed(count: int) -> bool:
+        return len(agreeing) >= count and sum(node in electorate for node in agreeing) >= votes
 
     async def ask(node: NodeInfo) -> None:
         known = (await tell(context, held.generations, [node])).get(node)
@@ -195,8 +205,8 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch:
                     await context.peers.call(node.url, SUCCESSIONS, [], timeout=PATIENCE)
                 )
         if known is not None:
-            (refusing if held.is_outdated(catalog, known) else agreeing).append(node.name)
-            if len(agreeing) == needed or len(refusing) == QUORUM:
+            (refusing if held.is_outdated(catalog, known) else agreeing).append(node)
+            if have_agreed(needed) or len(refusing) == QUORUM:
                 enough.set()
 
     def start(nodes: Iterable[NodeInfo]) -> list[asyncio.Task[None]]:
@@ -215,9 +225,9 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch:
     if len(refusing) >= QUORUM:
         return False
     if refusing:  # one disk must not stop the cluster: it may be from a restore of copies of the disks
-        log.warning("%s alone takes this catalog for replaced, and refuses its calls", *refusing)
+        log.warning("%s alone takes this catalog for replaced, and refuses its calls", refusing[0].name)
     witnesses = {node.machine for node in members if node.release >= KNOWS_GENERATIONS}
-    return len(agreeing) >= min(needed, len(witnesses)) or None
+    return have_agreed(min(needed, len(witnesses))) or None
 
 
 def _one_of_each_machine(context: Context) -> Iterator[NodeInfo]:

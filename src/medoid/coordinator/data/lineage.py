@@ -51,6 +51,11 @@ class Lineage:
                 lives.append(Life(name, "", None, {}, 0, drop.created))
         return cls(lives)
 
+    def relative(self, name: str, uid: str | None = None) -> Relative | None:
+        """The last collection with that name, and that uid if one is given."""
+        lives = (each for each in reversed(self._by_name.get(name, ())) if not uid or each.uid in (uid, ""))
+        return next((Relative(name, uid or each.uid, each.owner) for each in lives if each.owner), None)
+
     def at(self, name: str, revision: int) -> Life | None:
         """The collection that had the name then."""
         life = next((each for each in self._by_name.get(name, ()) if revision < each.dropped), None)

@@ -21,6 +21,7 @@ from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import (
     ERASED_BY,
     FINISHED_PURGES,
+    PURGED_LISTS,
     PURGES,
     RECORD_KEY,
     Purge,
@@ -52,6 +53,7 @@ _CLAIMED_FOR, _RENEW_EVERY = 20, 2.0  # seconds
 _PARTS_WAIT = 10.0  # seconds for purges that came after the part, or they could starve it
 _MOST_CHECKS = 20
 _MOST_FORMERS = 30  # that fit one transaction. The purge waits for the backups of any others
+_REMEMBERED, _FORGOTTEN_AT_ONCE = 4096, 4  # lists of a team
 _STATES = "erasing", "collecting", "waiting", "done"
 _WAITS = "waits_for_nodes", "waits_for_backups", "waits_for_collections"
 
@@ -95,6 +97,12 @@ def ids_for(ids: pa.Array | pa.ChunkedArray, other: Identity) -> pa.Table:
 
 def encode_list(purge: Purge, ids: pa.Table) -> pa.Buffer:
     return encode_table(ids.replace_schema_metadata({RECORD_KEY: records.encode(purge)}))
+
+
+async def _list_key(collection: Collection, ids: pa.Array) -> str:
+    """The same for the same IDs in any order. Its 32 bits tell nothing to one who cannot guess them all."""
+    digest = await asyncio.to_thread(lambda: digest_of(collection.uid, ids.unique().sort().to_pylist()))
+    return f"{collection.owner}/{digest[:8]}"
 
 
 async def let_purges_start(store: Etcd, uid: str) -> None:
@@ -158,6 +166,7 @@ class Purges:
             for each, its_ids in (record, wanted), *await former_purges(record, wanted, formers):
                 files[ids_name(each.key)] = encode_list(each, its_ids)
                 ops += [PURGES.put(each.key, each), ASK_AGAIN.delete(each.uid)]
+            ops += await self._remembering(collection, ids)
             await self._quota.reserve(collection.owner, catalog=RECORD_BYTES * len(files))
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
@@ -226,12 +235,33 @@ class Purges:
             with contextlib.suppress(Unavailable):
                 await self._etcd.call("lease/revoke", {"ID": str(lease)}, patience=0)
 
-    async def has_had_any(self, uid: str) -> bool:
-        """Also if a restore cannot tell. A purge leaves its mark before its record goes, hence the order."""
-        if await PURGES.scan(self._etcd, uid + "/") or await ASK_AGAIN.get(self._etcd, uid):
+    async def is_repeat(self, collection: Collection, ids: pa.Array) -> bool:
+        """Also if a restore cannot tell. With no IDs, whether the collection has had any purge."""
+        if await ASK_AGAIN.get(self._etcd, uid := collection.uid):
             return True
-        marks = {each.key: each.record for each in await ERASED_BY.scan(self._etcd, mark_of(uid))}
-        return erased_by(marks, uid) >= 0
+        if not len(ids):  # a purge leaves its mark before its record goes, hence the order
+            unfinished = await PURGES.scan(self._etcd, uid + "/")
+            marks = {each.key: each.record for each in await ERASED_BY.scan(self._etcd, mark_of(uid))}
+            return bool(unfinished) or erased_by(marks, uid) >= 0
+        return await PURGED_LISTS.get(self._etcd, await _list_key(collection, ids)) is not None
+
+    async def _remembering(self, collection: Collection, ids: pa.Array) -> list[Op]:
+        key, known = (
+            await _list_key(collection, ids),
+            await PURGED_LISTS.scan(self._etcd, collection.owner + "/"),
+        )
+        others = sorted((each for each in known if each.key != key), key=lambda each: -each.revision)
+        oldest = others[_REMEMBERED - 1 :][-_FORGOTTEN_AT_ONCE:]
+        return [PURGED_LISTS.put(key, True), *(PURGED_LISTS.delete(each.key) for each in oldest)]
+
+    async def find(self, name: str, purge: str) -> PurgeInfo:
+        """Of whichever collection had that name, since it may have been dropped or replaced by now."""
+        for table in PURGES, FINISHED_PURGES:  # a record goes from the first to the second
+            for stored in await table.scan(self._etcd):
+                info = stored.record.info
+                if (info.collection, info.purge) == (name, purge) and not stored.record.part_of:
+                    return await self.get(stored.record.uid, purge)
+        raise _unknown(purge)
 
     async def get(self, uid: str, purge: str) -> PurgeInfo:
         key = f"{uid}/{purge}"
@@ -242,7 +272,11 @@ class Purges:
             if stored.record.info.annotations:
                 parts = [each for each in await PURGES.scan(self._etcd) if each.record.part_of == key]
             return _joined([each.record.info for each in (stored, *parts)])
-        raise NotFound(f"there is no purge {purge[:64]!r}: unless it was seen to be done, ask for it again")
+        raise _unknown(purge)
+
+
+def _unknown(purge: str) -> NotFound:
+    return NotFound(f"there is no purge {purge[:64]!r}: unless it was seen to be done, ask for it again")
 
 
 def _joined(parts: list[PurgeInfo]) -> PurgeInfo:

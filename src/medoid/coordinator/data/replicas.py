@@ -98,12 +98,17 @@ class Replicas(Chooser):
         return replace(file, holders=file.holders + await self._copier.add(send, file.size, others))
 
     async def scatter(self, file: File, stamp: int, machines: int) -> None:
-        """Have a new file on at least so many machines. The copies beyond its holders are not listed."""
+        """Have a new file on so many machines, or on all that take it. These copies are not listed."""
         if machines > len(file.holders):
             targets = list(self._walk(random.getrandbits(32), random.getrandbits(32)))
             send = partial(self._copy_to, Copy(self.ref(file), stamp))
-            if len(await self._copier.write(send, file.size, targets, machines)) < machines:
-                raise Unavailable(f"cannot write to {machines} machines")
+            await self._copier.write(send, file.size, targets, machines)
+
+    async def copy_to_any(self, file: File, stamp: int, targets: Sequence[Target]) -> bool:
+        """Whether one of them has a new file afterwards. That copy is not listed either."""
+        send = partial(self._copy_to, Copy(self.ref(file), stamp))
+        has_it = any(target.name in file.holders for target in targets)
+        return has_it or bool(await self._copier.add(send, file.size, targets))
 
     async def _copy_to(self, order: Copy, target: Target) -> None:
         await self._peers.call(target.url, COPY, order, (), 2 * deadline(order.file.size))

@@ -7,6 +7,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from medoid.api.operations import some_of
 from medoid.catalog import etcd, records
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import TIME, Clock, floor_allows
@@ -15,16 +16,27 @@ from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, LEDGER
 from medoid.catalog.layout import digest_of
 from medoid.catalog.mends import MENDS
-from medoid.catalog.purges import ERASED_BY, PURGES, ids_name
-from medoid.catalog.rolls import ASK_AGAIN, GAPS, MISSED, PUBLISHED, ROLL_KIND, Published, Roll, may_be_away
+from medoid.catalog.purges import ERASED_BY, PURGED_LISTS, PURGES, ids_name
+from medoid.catalog.rolls import (
+    ASK_AGAIN,
+    ELECTORATE,
+    GAPS,
+    MISSED,
+    PUBLISHED,
+    ROLL_KIND,
+    Electorate,
+    Published,
+    Roll,
+)
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.generations import confirm
+from medoid.coordinator.data.generations import confirm, vouching
 from medoid.coordinator.data.recovery import own_folder
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.errors import Unavailable
+from medoid.protocol.files import Target
 from medoid.storage.container import Container, Damaged, pack
 from medoid.storage.location import Location
 
@@ -36,11 +48,12 @@ COPIES = "files"
 """Another, with a copy of each hold, mend and list of IDs that the latest roll names."""
 _ROLL_NAME = re.compile(r"\d{16}-\d{16}")
 _ON_NODES = "roll/"  # one blob, followed by the roll's digest
+_MOVED = _ON_NODES + "moved/{:016}"  # or by the revision of one in the location, which sorts after any digest
 
 
 class _Draft(NamedTuple):
     roll: Roll
-    """As yet without its nodes, which are many."""
+    """As yet without its nodes and its purged lists, which are many."""
     digest: str
     files: dict[str, File]
     """By the blob's name, all that it names."""
@@ -48,6 +61,10 @@ class _Draft(NamedTuple):
     on_nodes: Stored[File] | None
     is_lost: bool
     """No node has shown that file, so the roll is published anew."""
+    last_purge: int
+    """The revision at which the latest unfinished one began."""
+    is_seated: bool
+    """It is committed with its electorate. Release 0.5.0 would not keep that up to date."""
 
 
 async def latest_roll(location: Location) -> tuple[str, Roll] | None:
@@ -118,8 +135,9 @@ class Rolls:
     async def _to_nodes(self) -> bool:
         if (draft := await self._draft()) is None or (draft.on_nodes and _is_on(draft, draft.on_nodes)):
             return True
+        roll = await self._completed(draft.roll)
         # If the location has been chosen meanwhile, this roll must not follow the one that says so.
-        return await self._put_on_nodes(draft, await self._with_nodes(draft.roll), [PUBLISHED.absent("")], [])
+        return await self._put_on_nodes(draft, roll, [PUBLISHED.absent("")], _seating(draft, roll, False))
 
     async def _to_location(self, location: Location, purge: str) -> bool:
         # Listed before the catalog is read: whatever is there and is not on the roll is then out of date.
@@ -134,17 +152,24 @@ class Rolls:
         name = published.record.name if published and is_out else _name_of(roll)
         if not is_out:
             await confirm(self._context, roll.catalog)
-            roll = await self._with_nodes(roll)
+            roll = await self._completed(roll)
             await _write_checked(location, f"{ROLLS}/{name}", records.encode(roll))
         # A restore takes its generation and then reads. So it sees this roll, or this call sees the restore.
         await confirm(self._context, roll.catalog)
         if not is_out:
             same = PUBLISHED.unchanged(published) if published else PUBLISHED.absent("")
-            note = PUBLISHED.put("", Published(name, draft.digest, roll.at[1]))
-            if published and not draft.is_lost:
-                await self._etcd.txn([same], [note])
-            elif not await self._put_on_nodes(draft, replace(roll, moved_to=str(location)), [same], [note]):
-                return False
+            notes = [
+                PUBLISHED.put("", Published(name, draft.digest, roll.at[1])),
+                *_seating(draft, roll, True),
+            ]
+            # The nodes hear of each purge too, so that an old copy of the location cannot pass for it.
+            have_heard = draft.on_nodes and draft.on_nodes.key >= _MOVED.format(draft.last_purge)
+            if published and have_heard and not draft.is_lost:
+                await self._etcd.txn([same], notes)
+            else:
+                short = replace(roll, moved_to=str(location), nodes=[], purged_lists=[])
+                if not await self._put_on_nodes(draft, short, [same], notes):
+                    return False
         for unneeded in copies - {file.name for file in draft.files.values()}:
             await location.delete(f"{COPIES}/{unneeded}")
         # A restore that went without the location may have set the clock behind the rolls there.
@@ -163,15 +188,29 @@ class Rolls:
     async def _put_on_nodes(
         self, draft: _Draft, roll: Roll, when: list[etcd.Compare], ops: list[etcd.Op]
     ) -> bool:
-        old, key = draft.on_nodes, _ON_NODES + ("moved" if roll.moved_to else draft.digest)
+        machines = len({node.machine for node in self._context.members.nodes.values()})
+        old, key = draft.on_nodes, _MOVED.format(roll.at[1]) if roll.moved_to else _ON_NODES + draft.digest
         await self._clock.refresh()
         async with self._clock.stamp() as stamp:
             file = await self._replicas.write(ROLL_KIND, records.encode(roll), stamp)
-            # A restore that does without some machines must still find it, or it could miss a purge.
-            await self._replicas.scatter(file, stamp, may_be_away(len({n.machine for n in roll.nodes})) + 1)
+            if not draft.published:
+                await self._hand_down(file, stamp)
+            await self._replicas.scatter(
+                file, stamp, machines if roll.moved_to else vouching(machines, False)
+            )
             same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ON_NODES)
             named = [BLOBS.put(key, file), *([BLOBS.delete(old.key)] if old and old.key != key else [])]
             return (await self._etcd.txn([same, *when, floor_allows(stamp)], [*ops, *named])).succeeded
+
+    async def _hand_down(self, file: File, stamp: int) -> None:
+        """A restore that finds the roll before this one looks only at the disks which that names."""
+        await self._context.members.refresh()
+        before, members = await ELECTORATE.get(self._etcd, ""), self._context.members
+        named = [node for node in members.nodes.values() if before and node in before.record]
+        targets = [Target(node.name, node.machine, node.url) for node in named if members.is_up(node.name)]
+        if named and not await self._replicas.copy_to_any(file, stamp, targets):
+            which = some_of([node.name for node in named])
+            raise Unavailable(f"a restore would look for purges only on {which}: start one, or remove them")
 
     async def _draft(self) -> _Draft | None:
         """None while there is nothing to tell, or the catalog is half restored."""
@@ -189,27 +228,36 @@ class Rolls:
         blobs, mends = await scan(BLOBS, HOLDS) | await scan(BLOBS, ids_name("")), await scan(BLOBS, MENDS)
         if not (blobs or on_nodes):
             return None
+        purges = await PURGES.scan(self._etcd, revision=found.revision)
         roll = Roll(
             catalog=now.record.catalog,
             at=(now.record.now, found.revision),
             blobs={key: replace(file, holders=()) for key, file in blobs.items()},
             mends={key: file.name for key, file in mends.items()},
             ledger=[each for entry in ledger for each in LEDGER.decode(entry).record],
-            watching=[each for each in (await scan(PURGES)).values() if each.ids_file],
+            watching=[each.record for each in purges if each.record.ids_file],
             erased_by=await scan(ERASED_BY),
             stand_ins=list(await scan(ABANDONED)),
             gaps=[each for entry in gaps for each in GAPS.decode(entry).record],
             ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
         )
-        digest = digest_of(replace(roll, at=(0, 0)), [entry.revision for entry in changed])
+        is_seated = await upgrade.is_finished(self._context)
+        digest = digest_of(replace(roll, at=(0, 0)), [entry.revision for entry in changed], is_seated)
+        last_purge = max((each.created for each in purges), default=0)
         last = BLOBS.one(on_nodes)
         is_lost = bool(last and last.record.name == self._lost)
-        return _Draft(roll, digest, blobs | mends, PUBLISHED.one(published), last, is_lost)
-
-    async def _with_nodes(self, roll: Roll) -> Roll:
-        return replace(
-            roll, nodes=[each.record for each in await NODES.scan(self._etcd, revision=roll.at[1])]
+        return _Draft(
+            roll, digest, blobs | mends, PUBLISHED.one(published), last, is_lost, last_purge, is_seated
         )
+
+    async def _completed(self, roll: Roll) -> Roll:
+        nodes = await NODES.scan(self._etcd, revision=roll.at[1])
+        lists = sorted(await PURGED_LISTS.scan(self._etcd, revision=roll.at[1]), key=lambda it: it.revision)
+        return replace(roll, nodes=[each.record for each in nodes], purged_lists=[each.key for each in lists])
+
+
+def _seating(draft: _Draft, roll: Roll, has_location: bool) -> list[etcd.Op]:
+    return [ELECTORATE.put("", Electorate.of(roll.nodes, has_location))] if draft.is_seated else []
 
 
 def _name_of(roll: Roll) -> str:

@@ -66,6 +66,7 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Acc
         Route("GET", every, on.list_collections, "read", reply=list[api.CollectionInfo]),
         Route("GET", one, on.get_collection, "read", query=api.Find, reply=api.CollectionInfo),
         Route("DELETE", one, on.drop_collection, "write", query=api.Drop),
+        Route("POST", one + "/link", on.link_nearest, "write", body=api.Link),
         Route("POST", one + "/accept-loss", on.accept_loss, "admin", reply=AcceptedLoss),
         Route(
             "POST",
@@ -142,6 +143,10 @@ class _Handlers:
             return
         await self._data.collections.drop(owned(stored, call).record)
 
+    async def link_nearest(self, call: Call) -> None:
+        """Say whose IDs an annotation's column `nearest` holds, so that their purges reach its entries."""
+        await self._data.collections.link(await self._find_own(call), call.body.to, call.body.uid)
+
     async def accept_loss(self, call: Call) -> AcceptedLoss:
         """Give up the collection's files with no copy on any node that is not removed, and say what went."""
         call.means(members.RECORDS)  # so that a late copy does not accept a later loss
@@ -206,11 +211,11 @@ class _Handlers:
             asked = found, call.query, IdsToDelete(ids), len(body), digest, not call.uid
             return await self._data.intake.write(*asked, along or ([], []), during=call.body.during)
 
+        never = call.body.purge and not await purges.is_repeat(collection, ids)
         if call.body.dry_run:
             if not call.body.purge:
                 raise BadRequest("only a purge has a dry run")
             told = [await self._dry_run(collection, ids)] if len(ids) else []
-            never = not await purges.has_had_any(collection.uid)
             return api.Deleted(rows=0, ticket=await self._data.clock.now(), purges=told, never_purged=never)
         if call.body.purge and len(ids):
             purge = purge_id(call.query, digest)
@@ -220,7 +225,8 @@ class _Handlers:
                 await purges.start(collection, purge, ids, partial(write, digest + "-purge"))
                 info = await purges.get(collection.uid, purge)
             await self._data.rolls.publish(purge)
-            return api.Deleted(rows=len(ids), ticket=await self._data.clock.now(), purges=[info])
+            now = await self._data.clock.now()
+            return api.Deleted(rows=len(ids), ticket=now, purges=[info], never_purged=never)
         deleted = api.Deleted(rows=await write(digest), ticket=await self._data.clock.now())
         if not (call.body.find_snapshots and deleted.rows):
             return deleted
@@ -228,10 +234,13 @@ class _Handlers:
 
     async def get_purge(self, call: Call) -> PurgeInfo:
         """Show how far a purge is. A finished one is known for the request window."""
-        if not (uid := call.uid):
-            found = await self._or_dropped(call, self._stored)
-            uid = (found if isinstance(found, Collection) else found.record).uid
-        return await self._data.purges.get(uid, call.path["purge"])
+        purges, purge = self._data.purges, call.path["purge"]
+        if call.uid:
+            return await purges.get(call.uid, purge)
+        try:
+            return await purges.get((await self._find(call)).uid, purge)
+        except NotFound:
+            return await purges.find(call.path["collection"], purge)
 
     async def create_snapshot(self, call: Call) -> api.SnapshotInfo:
         """Name the collection as it is now, with every write that has been acknowledged."""

@@ -59,7 +59,7 @@ class DownloadRoutes:
     async def export_snapshot(self, call: Call) -> web.StreamResponse:
         """A snapshot's rows, or some of them, as a Parquet file. All of them import to the same digest."""
         async with self._exporting(call) as (contents, tables, check, _):
-            return await stream_parquet(call.request, tables, contents.schema, contents.stamp, check)
+            return await stream_parquet(call.request, tables, contents, check)
 
     @contextlib.asynccontextmanager
     async def _exporting(

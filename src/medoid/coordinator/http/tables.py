@@ -12,13 +12,12 @@ import pyarrow as pa
 from aiohttp import HttpVersion11, web
 
 from medoid.api import headers
-from medoid.api.export import PARQUET, ExportWriter, Stamp
+from medoid.api.export import PARQUET, Contents, ExportWriter
 from medoid.api.jobs import ARROW
 from medoid.api.results import json_lines, json_pieces, slices
 from medoid.errors import BadRequest
 from medoid.net.wire import SLICE
 from medoid.rows.ipc import decode_table
-from medoid.rows.schema import Schema
 
 _ROWS_AT_ONCE = 8_192
 _END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"  # optional in Arrow, but 0.4.0's readers want it
@@ -97,14 +96,14 @@ async def _send_json(
 
 
 async def stream_parquet(
-    request: web.Request, tables: AsyncIterator[pa.Table], schema: Schema, stamp: Stamp, check: Guard
+    request: web.Request, tables: AsyncIterator[pa.Table], contents: Contents, check: Guard
 ) -> web.StreamResponse:
     """Send a snapshot's rows as one file of an export. Errors go as in `stream_tables`."""
     table = await _first(request, tables)
     response = web.StreamResponse(headers={"Content-Type": PARQUET})
     await response.prepare(request)
     unsent = io.BytesIO()
-    writer = ExportWriter(unsent, schema, stamp)
+    writer = ExportWriter(unsent, contents.schema, contents.stamp, source=contents.source)
 
     async def send_after(step: Callable[[], None]) -> None:
         await asyncio.to_thread(step)

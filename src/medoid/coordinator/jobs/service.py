@@ -42,7 +42,7 @@ from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests, set_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.jobs.saving import left_over
-from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, take_against
+from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, sent_source, take_against
 from medoid.coordinator.jobs.verdict_run import VerdictRun
 from medoid.coordinator.upgrade import is_known_finished, require_finished
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable, from_status
@@ -344,6 +344,7 @@ class Jobs:
         rows, picking = (snapshot.uid, snapshot.epoch, snapshot.digest), replace(request, columns=())
         contents |= {each.uid: digest_of(each.epoch, each.digest) for each in annotations}
         sources = *snapshot.sources(ID), *(one for each in against for one in each.sources(NEAREST))
+        sources += (*await sent_source(self._context.etcd, own),)
         record = JobRecord(
             sources=sources if info.reads or is_known_finished(self._context, to=5) else msgspec.UNSET,
             info=info,

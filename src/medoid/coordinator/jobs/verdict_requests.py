@@ -7,12 +7,16 @@ from msgspec.structs import asdict
 
 from medoid.api.jobs import Submit
 from medoid.api.verdicts import SubmitMatch, SubmitVerdicts
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.jobs import Source
+from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.snapshots import Snapshot, Snapshots
 from medoid.errors import BadRequest
 from medoid.jobs.kinds import accept_options
 from medoid.jobs.match import against
+from medoid.rows.annotating import NEAREST
 
-_NO_OPTIONS = (*SubmitVerdicts.__struct_fields__, "against", "against_pieces")
+_NO_OPTIONS = (*SubmitVerdicts.__struct_fields__, "against", "against_pieces", "exported_from")
 
 
 def common_part(asked: SubmitVerdicts) -> Submit:
@@ -27,6 +31,13 @@ def own_fields(asked: SubmitVerdicts, snapshot: Snapshot) -> dict[str, Any]:
         "options": accept_options(options, asked.kind, snapshot.schema),
         "against_pieces": getattr(asked, "against_pieces", None) or UNSET,
     }
+
+
+async def sent_source(store: Etcd, asked: SubmitVerdicts | None) -> list[Source]:
+    """That of the rows which are sent to a match, if this cluster knows it. No snapshot stands for them."""
+    name = getattr(asked, "exported_from", None)
+    found = name and (await Lineage.read(store)).relative(name)
+    return [Source(found.name, found.owner, NEAREST, "")] if found else []
 
 
 async def take_against(

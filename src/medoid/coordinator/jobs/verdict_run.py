@@ -61,6 +61,7 @@ class VerdictRun(Run):
             snapshot=snapshot.name,
             snapshot_digest=snapshot.digest,
             reads=info.reads or [],
+            exported_from=record.exported_from.name if record.exported_from else None,
             algorithm=record.algorithm,
             partitions=len(job.rows),
             request={"where": job.request.where, **job.options},

@@ -60,9 +60,15 @@ class Entries:
         self._wanted = wanted
         self._holds = holds
 
-    async def names(self, purge: Purge) -> list[str]:
-        """For a dry run: the annotations that would lose entries."""
-        return [each.identity.name for each in await self._concerned(purge) if await self._find(each)]
+    async def told(self, purge: Purge) -> PurgeInfo:
+        """For a dry run: with the annotations that would lose entries, and those that cannot be searched."""
+        losing, stuck = [], []
+        for each in sorted(await self._concerned(purge), key=lambda each: each.identity.name):
+            try:
+                losing += [each.identity.name] * bool(await self._find(each))
+            except Unavailable:
+                stuck.append(each.identity.name)
+        return replace(purge.info, annotations=losing[:MOST_NAMED], waits_for_annotations=stuck[:MOST_NAMED])
 
     async def step(self, stored: Stored[Purge]) -> tuple[Stored[Purge], bool]:
         """The purge's record as it is afterwards, and whether any annotation may still have such entries.
@@ -198,7 +204,7 @@ class Entries:
 
 def _columns_reached(annotation: Identity, purge: Purge) -> list[str]:
     naming = annotation.columns_naming(purge.info.collection, purge.owner)
-    return [name for name in naming if annotation.relatives[name].uid != purge.successor]
+    return [name for name in naming if annotation.relatives[name].uid != (purge.successor or None)]
 
 
 def _others(naming: list[pa.Table], doomed: pa.Array) -> pa.Table:

@@ -52,8 +52,9 @@ class Garbage:
         abandoned = tuple({f"{catalog}-" for catalog in listing.abandoned} - {ours})
         before, self._unlisted_since, due = self._unlisted_since, {}, {}
         # A silent disk may have an earlier roll. With the later ones gone from the nodes that it names, a
-        # restore would take it for the last, and not know that newer nodes are missing.
-        keeps_rolls = not all(held.answers for held in survey.holdings.values())
+        # restore with no location would take it for the last, and not know that newer nodes are missing.
+        is_silent = not all(held.answers for held in survey.holdings.values())
+        keeps_rolls = is_silent and not await PUBLISHED.get(self._context.etcd, "")
         async for node, held in breathing(survey.holdings.items(), lambda each: len(each[1].names)):
             stray = (held.names - expected[node] - weak).union(set(held.damaged) - expected[node] - weak)
             if keeps_rolls:

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from medoid.api.operations import some_of
-from medoid.api.purges import MOST_NAMED, PurgeInfo
+from medoid.api.purges import PurgeInfo
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
@@ -28,7 +28,7 @@ from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
-from medoid.errors import Error, NotFound, Unavailable
+from medoid.errors import Error, NotFound
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
 
@@ -97,14 +97,9 @@ class Purger:
         reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, holds)
         await self._count_formers(reach, purge, wanted, holds)
         await add_orphans(reach, self._data, await self._stocktaker.take(), purge, wanted[ID], set())
-        if reach.unsearched_jobs:
-            raise Unavailable(
-                f"the files of the jobs {some_of(sorted(reach.unsearched_jobs))} are out of reach"
-            )
         live = {stored.record.uid for stored in await COLLECTIONS.scan(self._etcd)}
         reach.unsearched += strangers(purge, math.inf, holds, live).difference(reach.unsearched)
-        annotations = sorted(await Entries(self._data, wanted, holds).names(purge))[:MOST_NAMED]
-        return reach.told(replace(purge.info, state="dry-run", annotations=annotations))
+        return reach.told(replace(await Entries(self._data, wanted, holds).told(purge), state="dry-run"))
 
     async def _count_formers(self, reach: Reach, purge: Purge, wanted: pa.Table, holds: list[Held]) -> None:
         """Add what the backups have of earlier collections of its name."""

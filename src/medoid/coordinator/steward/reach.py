@@ -113,6 +113,7 @@ class Reach:
             "kept_unrepeatable": self.kept.keys() - erased,
             "backups": {each.held.backup for each in self.backups if not each.is_clear} | self.formers_in,
             "waits_for_backups": set(self.unsearched),
+            "waits_for_jobs": self.unsearched_jobs,
         }
         return replace(
             info,

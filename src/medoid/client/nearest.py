@@ -1,0 +1,76 @@
+"""Whose IDs a column `nearest` holds. Unless the cluster is told, that collection's purges miss them."""
+
+from collections.abc import Iterable, Iterator
+
+import msgspec
+import pyarrow as pa
+
+from medoid.api.collections import Link
+from medoid.api.export import SOURCE_KEY
+from medoid.api.jobs import JobInfo
+from medoid.api.verdicts import VERDICTS_KEY, Verdicts
+from medoid.client.job import Job
+from medoid.client.transport import Transport
+from medoid.errors import BadRequest, NotFound
+from medoid.readers.files import reading
+from medoid.readers.formats import format_of
+from medoid.readers.source import Source
+from medoid.rows.annotating import NEAREST
+from medoid.rows.schema import ID
+
+
+def exported_from(source: Source) -> str | None:
+    """The one collection of which there is an export among the files."""
+    names = {each[SOURCE_KEY].partition(b"@")[0] for each in _metadata(source) if SOURCE_KEY in each}
+    return names.pop().decode(errors="replace") or None if len(names) == 1 else None
+
+
+def links_of(transport: Transport, source: Source, parent: str) -> set[Link]:
+    """By the files' own word, or else by the recent match that they agree with."""
+    try:
+        noted = [
+            msgspec.json.decode(each[VERDICTS_KEY], type=Verdicts)
+            for each in _metadata(source)
+            if VERDICTS_KEY in each
+        ]
+    except msgspec.DecodeError as error:
+        raise BadRequest(f"a file's record of its job is damaged: {error}") from None
+    return {link for figures in noted or _agreeing(transport, source, parent) for link in _links(figures)}
+
+
+def _links(figures: Verdicts) -> Iterator[Link]:
+    yield from (Link(to=each.collection, uid=each.uid) for each in figures.reads if each.role == "against")
+    if figures.exported_from:
+        yield Link(to=figures.exported_from)
+
+
+def _agreeing(transport: Transport, source: Source, parent: str) -> list[Verdicts]:
+    """The latest match whose first rows have the same nearest ones as the files' first."""
+    batches = (rows for index in range(len(source.files)) for rows, _ in source.batches(index))
+    own = _pairs((rows for rows in batches if NEAREST in rows.column_names), ID)
+    for info in transport.call("GET", "/v1/jobs", list[JobInfo], query={"limit": 1_000}):
+        if (info.kind, info.collection, info.state) == ("match", parent, "done"):
+            try:
+                answer = Job(transport, info).wait()
+                its = _pairs(answer.tables(), "id")
+            except NotFound:
+                continue
+            if (both := own.keys() & its.keys()) and all(own[one] == its[one] for one in both):
+                return [answer]
+    return []
+
+
+def _pairs(tables: Iterable[pa.Table], ids: str) -> dict[str, str]:
+    for table in filter(len, tables):
+        return dict(zip(*(table[name].cast(pa.string()).to_pylist() for name in (ids, NEAREST)), strict=True))
+    return {}
+
+
+def _metadata(source: Source) -> Iterator[dict[bytes, bytes]]:
+    import pyarrow.parquet as pq  # slow to import
+
+    files = (shard.vectors.file for shard in source.files)
+    for file in (each for each in files if format_of(each) == "Parquet"):
+        with reading(file.name), file.open() as opened:
+            metadata = pq.read_schema(opened).metadata
+        yield metadata or {}

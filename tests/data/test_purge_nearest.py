@@ -1,0 +1,61 @@
+"""A purge reaches `nearest` however a match's answer became an annotation, and only if it holds those IDs."""
+
+import numpy as np
+import pytest
+
+from medoid.errors import Conflict, Forbidden
+from tests.data.test_purge_annotations import entries
+from tests.data.test_purge_lineage import begin_purge
+from tests.support.cluster import team_client
+from tests.support.purging import Crowd
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=3, coordinators=1)
+
+
+def nearest_in(cluster, name):
+    return [row["nearest"] for row in entries(cluster, name).values()]
+
+
+def test_a_purge_reaches_answers_that_were_imported_or_matched_against_an_export(cluster, steward, tmp_path):
+    people, images, client = Crowd(cluster), Crowd(cluster), cluster.client()
+    client.export(people.name, export := tmp_path / "export")
+    names = [f"{images.name}-saved"]
+    answers = (
+        images.points.match(people.name, above=0),
+        images.points.match(export, above=0, save_as=names[0]),
+    )
+    images.points.match(images.name, above=0)  # the latest, but no file agrees with it
+    for number, answer in enumerate(answers):
+        for ending in "parquet", "csv":
+            answer.write(file := tmp_path / f"{number}.{ending}")
+            names.append(f"{images.name}-{number}-{ending}")
+            client.import_files(names[-1], file, annotates=images.name)
+    before = nearest_in(cluster, names[0])
+    people.purge(before[:1])
+    steward.until()
+    assert [nearest_in(cluster, name) for name in names] == [
+        [each for each in before if each != before[0]]
+    ] * 5
+    assert not people.left_of(before[:1])
+
+
+def test_other_numbers_in_nearest_are_spared_until_its_owner_links_them(cluster, steward, tmp_path, caplog):
+    client, vectors = cluster.client(), np.eye(3, dtype=np.float32)
+    (points := client.create_collection("numbered", 3)).insert([0, 1, 2], vectors)
+    points.match(vectors, above=0.5).write(file := tmp_path / "leaks.csv")
+    client.import_files("leaks", file, annotates="numbered")
+    assert "medoid collection link leaks" in caplog.text
+    (other := client.create_collection("other", 3)).insert([0, 1, 2], vectors)
+    begin_purge(other, [0])
+    steward.until()
+    with pytest.raises(Forbidden):
+        team_client(cluster).collection("leaks").link("other")
+    cluster.run("collection", "link", "leaks", "other")
+    with pytest.raises(Conflict, match="an annotation of their own"):
+        client.collection("leaks").link("numbered")
+    begin_purge(other, [1])
+    steward.until()
+    assert sorted(nearest_in(cluster, "leaks")) == [0, 2]

@@ -1,0 +1,92 @@
+"""What is known of a purge afterwards: its state, and that its list has been purged."""
+
+import asyncio
+
+import pyarrow as pa
+import pytest
+
+from medoid.catalog.data import COLLECTIONS
+from medoid.catalog.purges import PURGED_LISTS
+from medoid.coordinator.data import purges
+from medoid.errors import BadRequest, Unavailable
+from tests.data.helpers import coordinator
+from tests.support.backups import back_up
+from tests.support.purging import Crowd, scan
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=3, coordinators=1)
+
+
+def test_a_purge_is_found_by_its_collections_name_after_a_drop(cluster, steward):
+    crowd = Crowd(cluster)
+    state = crowd.purge(crowd.names[:1])
+    crowd.points.drop()
+    assert state()["state"] == "erasing"
+    cluster.client().create_collection(crowd.name, 2)
+    steward.until()
+    assert state()["state"] == "done"
+
+
+def test_a_list_that_misses_fails_afterwards_if_it_could_not_be_tried(
+    cluster, steward, tmp_path, monkeypatch
+):
+    points = Crowd(cluster).points
+    (file := tmp_path / "ids.txt").write_text("nobody\n")
+
+    def matched(_):
+        raise Unavailable
+
+    def finish(*arguments, wait=points._await_purge):
+        steward.until()
+        return wait(*arguments)
+
+    monkeypatch.setattr(points, "_matched", matched)
+    monkeypatch.setattr(points, "_await_purge", finish)
+    with pytest.raises(BadRequest, match="names no row"):
+        points.delete(file, purge=True)
+
+
+@pytest.mark.parametrize("were_together", [True, False])
+def test_a_folder_of_purged_lists_may_gain_one_that_names_a_row(
+    cluster, steward, tmp_path, monkeypatch, were_together
+):
+    crowd = Crowd(cluster)
+    for file, name in zip(("march", "april", "may"), [*crowd.names[:2], "nobody"], strict=True):
+        (tmp_path / f"{file}.txt").write_text(name + "\n")
+    for names in [crowd.names[:2]] if were_together else [crowd.names[:1], crowd.names[1:2]]:
+        crowd.purge(names)
+    steward.until()
+    with pytest.raises(BadRequest, match="names no row"):
+        crowd.points.delete(tmp_path, purge=True)
+    (tmp_path / "may.txt").write_text(crowd.names[2] + "\n")
+    monkeypatch.setattr(crowd.points, "_await_purge", lambda info, _: info)
+    crowd.points.delete(tmp_path, purge=True)
+    steward.until()
+    assert crowd.ids() == set(crowd.names[3:])
+
+
+def test_only_a_teams_latest_lists_are_remembered(cluster, monkeypatch):
+    (stored,) = scan(cluster, COLLECTIONS, Crowd(cluster).name)
+    monkeypatch.setattr(purges, "_REMEMBERED", 2)
+
+    async def remembered():
+        async with coordinator(cluster) as data:
+            for name in "abac":
+                await data.context.etcd.txn(
+                    (), await data.purges._remembering(stored.record, pa.array([name]))
+                )
+            return [name for name in "abc" if await data.purges.is_repeat(stored.record, pa.array([name]))]
+
+    assert (asyncio.run(remembered()), len(scan(cluster, PURGED_LISTS))) == (["a", "c"], 2)
+
+
+def test_a_repeat_is_known_after_a_restore(cluster, steward, tmp_path):
+    crowd = Crowd(cluster)
+    back_up(cluster, file := tmp_path / "backup.json")
+    crowd.purge(crowd.names[:2])
+    crowd.restore(file)
+    lists = crowd.names[1::-1], crowd.names[2:4]
+    assert [crowd.points.delete(ids, purge=True, dry_run=True).never_purged for ids in lists] == [False, True]
+    steward.until()
