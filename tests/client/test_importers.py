@@ -92,14 +92,14 @@ def test_a_part_that_another_importer_has_just_written_is_not_taken_for_ones_own
         client.import_files(name, share(FIRST))
 
 
-def test_a_second_run_that_cuts_other_parts_does_not_resume(client, name, monkeypatch):
+def test_a_second_run_cuts_the_parts_as_the_first_did(client, name, monkeypatch):
     """Another importer made a float32 collection just after this one had found none."""
     half = FIRST.astype("f2")
     client.create_collection(name, 16)
     with monkeypatch.context() as patch:
         patch.setattr(medoid.Client, "_find", lambda *_: None)
         all_but_finish(client, name, share(half))
-    assert client.import_files(name, share(half)).resumed == 0
+    assert client.import_files(name, share(half)).resumed == len(half)
     assert holds(client, name, half.astype("f4"))
 
 

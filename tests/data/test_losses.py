@@ -298,9 +298,13 @@ def test_an_import_that_has_lost_rows_ends_only_when_it_has_been_run_again(clust
         points.snapshot(partial=True)
     lose(tracked, tracked.layout().tablets[0].segments[0].file if sealed else waiting(tracked)[1])
     assert accept(tracked).imports == [first]
-    with pytest.raises(Conflict, match="run the import again"):
+    with pytest.raises(Conflict, match="cannot be resumed" if sealed else "run the import again"):
         points.finish_import(first)
-    if not sealed:  # nor while a second importer has yet to send the part
+    if sealed:
+        with pytest.raises(Conflict, match=r"cannot be resumed.*deleted or purged since"):
+            points.begin_import(begin)
+        points.abandon_import(first)
+    else:  # nor while a second importer has yet to send the part
         points.begin_import(begin)
         with pytest.raises(Conflict, match="run the import again"):
             points.finish_import(first)

@@ -31,7 +31,7 @@ class Loader(Tenant):
             way = rng.choice(["attended", "detached", "resumed"])
             new = self._draw_files(rng, files, may_overlap=way != "resumed")
             files |= new
-            self._import(rng, way, new, len(files))
+            self._import(rng, way, new, files)
             for _ in range(2):
                 self._workload.write(rng, user)
             name = self._snapshot()
@@ -49,8 +49,8 @@ class Loader(Tenant):
         new = {name: shared + list(itertools.islice(unused, rng.choice(_SIZES))) for name in names}
         return new if files else new | {names[0]: list(range(PERMANENT)) + new[names[0]]}
 
-    def _import(self, rng, way, new, all_files):
-        user, fields = self._user, {"way": way, "new_files": len(new), "all_files": all_files}
+    def _import(self, rng, way, new, files):
+        user, fields = self._user, {"way": way, "new_files": len(new), "all_files": len(files)}
         fields["new_rows"], attempts = sum(map(len, new.values())), itertools.count()
 
         options = {"skip_known": True, "as_given": way != "resumed"}
@@ -86,8 +86,9 @@ class Loader(Tenant):
 
         with contextlib.ExitStack() as writes:
             versions = []
-            for place, (name, numbers) in enumerate(new.items()):
-                later = set(itertools.chain(*list(new.values())[place + 1 :]))  # which must win
+            for name, numbers in new.items():
+                # These must win, whether their files are new or known.
+                later = {number for other in files if other > name for number in files[other]}
                 winning = [number for number in numbers if number not in later]
                 version = writes.enter_context(user._operation("insert", numbers=winning, loading=True))["op"]
                 pq.write_table(user.table(user.shape.make(numbers, version)), self._folder / name)

@@ -99,6 +99,7 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     annotates: str | None = None
     """For an annotation, its parent."""
     annotates_uid: str | None = None
+    imports_begun: int = 0
 
 
 class Find(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -146,7 +147,8 @@ class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     dry_run: bool = False
     """With `purge`: change nothing, and say what would be touched."""
     during: RequestId | None = None
-    """An import's ID. The delete is made only while that import may write."""
+    """An import's ID. The delete is made only while that import may write. With a request ID and no
+    ticket, it takes effect once for as long as the import lasts."""
 
 
 class Deleted(Written, frozen=True, kw_only=True):
@@ -217,6 +219,34 @@ class Original(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     snapshot: Name
 
 
+class ImportPlan(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What was decided from the state of the collection when an import began. Every later run follows it."""
+
+    input: RequestId
+    """A digest of the files and options alone."""
+    schema: Schema
+    passed: Annotated[bytes, msgspec.Meta(max_length=1 << 17)] = b""
+    """A bit for each file, which is set if it is known and so passed over."""
+
+
+class ImportsSeen(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A collection's imports when a command was started."""
+
+    begun: int = 0
+    unfinished: list[str] = []
+
+    def had_ended(self, import_id: str) -> bool:
+        return int(import_id.rpartition("-")[2]) <= self.begun and import_id not in self.unfinished
+
+
+class Sent(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What an import must have in order to be finished."""
+
+    rows: int
+    deleting_since: int | None = None
+    """The ticket from before its first delete. Any restore since may have undone some."""
+
+
 class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     fingerprint: Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
     """Identifies the input. An unfinished import with the same fingerprint is resumed."""
@@ -225,6 +255,10 @@ class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     made_ids: MadeIds | None = None
     copy_of: Original | None = None
     """The collection then knows, as its original does, from which files its IDs were made."""
+    plan: ImportPlan | None = None
+    """An unfinished import with the same plan is resumed too."""
+    seen: ImportsSeen | None = None
+    """If an import with that plan has been finished since, it is the answer, and none is begun."""
 
     def __post_init__(self) -> None:
         hide_credentials(self)
@@ -248,6 +282,9 @@ class ImportInfo(msgspec.Struct, frozen=True, kw_only=True):
     outdated: dict[str, int | None] = {}
     """In the reply to a beginning: the files that replace others, each with the most rows that those had, if
     that is known. Before it finishes, the importer deletes those of their IDs that it has not written."""
+    plan: ImportPlan | None = None
+    in_place_of: str | None = None
+    """In the reply to a beginning: an import of the same files that had lost its IDs to others."""
 
     def __post_init__(self) -> None:
         hide_credentials(self)

@@ -19,5 +19,8 @@ It is no field of the message, which release 0.3.0 would refuse."""
 MAX_ID_COLUMNS = 1024
 """Bytes of JSON, past which the columns count as unknown."""
 
+SENT = "Medoid-Sent"
+"""With the end of an import: `Sent`, as JSON. The import stays unfinished if the cluster lacks any of it."""
+
 SKIP = "Medoid-Skip"
 """How many of a stream's first rows to leave out. A reply that has done so repeats it."""

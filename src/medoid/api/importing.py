@@ -12,8 +12,32 @@ from medoid.rows.placement import SPLIT_AT, default_partitions
 PARTS_A_FEED = 1 << 20
 """Parts are numbered within each file, or run of files, since its count is not known before it is read."""
 NOTHING_WRITTEN = "nothing was written"
+NOT_WHOLE = "run the import again to complete it"
+"""Ends the refusal to finish an import that lacks some of what was sent."""
+_IN_PARTS = " in parts of "
 
 Options = Mapping[str, Any]
+
+
+def in_parts(fingerprint: str, part_bytes: int) -> str:
+    """The fingerprint of an import whose parts have that size. Whoever resumes it must cut them so."""
+    return f"{fingerprint}{_IN_PARTS}{part_bytes}"
+
+
+def files_in(fingerprint: str) -> str:
+    return fingerprint.partition(_IN_PARTS)[0]
+
+
+def part_bytes_in(fingerprint: str) -> int:
+    size = fingerprint.partition(_IN_PARTS)[2]
+    return int(size) if size.isdecimal() else 0
+
+
+def lacks_rows(counted: int, sent: int) -> Conflict:
+    return Conflict(
+        f"the cluster counts only {counted:,} of the {sent:,} rows that were sent, as after a restore of its "
+        f"catalog: {NOT_WHOLE}"
+    )
 
 
 def new_placing(options: Options, rows: int, stamp: Stamp | None = None) -> dict[str, int]:
@@ -76,6 +100,10 @@ def closed_note(other: ImportInfo) -> str:
         f"import {other.import_id}, an earlier run on these paths, is closed. Any of its "
         f"{other.rows:,} rows that are no longer in the files stay in the collection"
     )
+
+
+def started_over_note(import_id: str) -> str:
+    return f"other files hold IDs of the unfinished import {import_id}, so all its rows are written anew"
 
 
 def unfinished_note(import_id: str) -> str:

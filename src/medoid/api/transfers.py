@@ -13,6 +13,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from medoid.api.collections import ImportsSeen
 from medoid.api.export import Selecting
 from medoid.api.jobs import Failure
 from medoid.errors import BadRequest, Conflict
@@ -116,6 +117,8 @@ def folder_taken(by: TransferInfo) -> Conflict:
     return Conflict(f"another export is writing to {by.folder}; let transfer {by.transfer} end, or cancel it")
 
 
-class KnownFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class KnownFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     marks: dict[_Mark, _Mark]
     """For a digest of each file's place, one of its version."""
+    seen: ImportsSeen | None = None
+    """Refuse the import if another has brought any of these files since, and it has written nothing."""

@@ -6,7 +6,7 @@ would be wrong later: leases, other jobs, and writes that are not sealed.
 
 import asyncio
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -149,7 +149,11 @@ RUN_AGAIN = "If it was cut short, run `medoid catalog restore FILE` again."
 
 
 def encode(backup: Backup) -> bytes:
-    parts = (part for saved in backup.collections for part in (saved.head, *saved.snapshots.values()))
+    parts: Iterable[Any] = (
+        part
+        for saved in backup.collections
+        for part in (saved.head, *saved.snapshots.values(), *saved.imports.values())
+    )
     latest = max((part.least_format for part in parts), default=1)
     # An earlier release would pass over these, and over the purges in a recovery location.
     has_annotations = any(saved.collection.annotates for saved in backup.collections)

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 from xxhash import xxh3_64_hexdigest
 
+from medoid.api.collections import ImportPlan
 from medoid.catalog.etcd import Op
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.errors import Conflict
@@ -201,13 +202,14 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     overtaken: bool = False
     """Another import has taken some of its IDs, so it may write no more."""
     lost_rows: bool = False
-    """Sealed rows are lost, and may be its own, so it must start over."""
+    """Sealed rows are lost, and may be its own, so it cannot be resumed."""
     lost_parts: tuple[int, ...] = ()
     """Unsealed parts that were lost. It is not finished until they have been sent again."""
+    plan: ImportPlan | UnsetType = UNSET
 
     @property
     def least_format(self) -> int:
-        return 5 if self.lost_rows or self.lost_parts else 1
+        return 6 if self.plan else 5 if self.lost_rows or self.lost_parts else 1
 
 
 class _FileOfFormat3(File, frozen=True):
@@ -247,9 +249,11 @@ PINS = Table("pins/", str, InBackup.REBUILT)  # uid/snapshot/job while it runs, 
 LAST_JOBS = Table("last-jobs/", str, InBackup.DROPPED, by_uid=True)
 IMPORTS = Table("imports/", Import, InBackup.SAVED, by_uid=True, field="imports")  # uid/import
 PARTS = Table("parts/", Receipt, InBackup.SAVED, by_uid=True, field="parts")  # uid/import/part
+# uid/import/request; the deletes that an unfinished import has made
+IMPORT_DELETES = Table("import-deletes/", Receipt, InBackup.SAVED, by_uid=True)
 # uid/import; leased for the request window
 FINISHED_IMPORTS = Table("finished-imports/", Import, InBackup.DROPPED, by_uid=True)
-# uid/; the last to end, whose revision stops a late "begin"
+# uid/; the last to end, whose revision stops a late "begin". uid/digest has the last of some files.
 IMPORT_ENDS = Table("import-ends/", str, InBackup.DROPPED, by_uid=True)
 # uid/prefix/import number; the content and rows of each file that IDs were made from. Prefixes and names are
 # digests. uid/import/prefix has the files that an unfinished import writes again, under earlier claims.

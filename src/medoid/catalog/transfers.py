@@ -26,6 +26,12 @@ class Marks(msgspec.Struct, frozen=True):
     """For each file, 8 bytes that stand for its place and 8 for its version."""
 
 
+class Abandoned(Marks, frozen=True):
+    """Release 0.5.0 would take the marks beside it for those of a finished import."""
+
+    least_format: ClassVar[int] = 6
+
+
 class Exporting(msgspec.Struct, frozen=True):
     """What a running export holds."""
 
@@ -46,7 +52,8 @@ RUNNING = Table("running-transfers/", str, InBackup.DROPPED)
 HUSHED = Table("hushed-transfers/", bool, InBackup.DROPPED)
 DRIVERS = Table("transfer-drivers/", str, InBackup.DROPPED)  # transfer; leased to a coordinator
 EXPORTING = Table("exporting/", Exporting, InBackup.DROPPED)  # digest of the folder's URL
-# uid/import/number. They count once that import has ended, and go if it is abandoned.
+# uid/import/number. They count once that import is finished. In place of the number, an empty one may say:
+ABANDONED, RUN_AFTER = "abandoned", "run-after-"
 KNOWN_FILES = Table("known-files/", Marks, InBackup.SAVED, by_uid=True)
 
 

@@ -25,7 +25,7 @@ def loss_lines(went: AcceptedLoss) -> Iterator[str]:
         yield f"retired {counted(went.automatic_snapshots, 'automatic snapshot')} that lacked rows"
     lists = {
         "retired these snapshots, which lacked rows": went.snapshots,
-        "run these imports again to finish them": went.imports,
+        "run these imports again, to finish them or to learn why they cannot be": went.imports,
         "these jobs lost their results, or cannot be repeated": went.jobs,
         "these purges have ended unfinished, so ask for them again": went.purges,
     }

@@ -3,17 +3,17 @@
 import contextlib
 import logging
 from collections.abc import Mapping
-from functools import partial
 from typing import Any, cast
 
-from medoid.api.collections import BeginImport, CollectionInfo, Link
+from medoid.api.collections import CollectionInfo, Link
 from medoid.client.collection import Collection
-from medoid.client.importer import Import, Imported, Progress
+from medoid.client.file_import import FileImport
+from medoid.client.importer import Imported, Progress
 from medoid.client.nearest import links_of
-from medoid.client.options import FileOptions, open_files
+from medoid.client.options import FileOptions, file_options
 from medoid.client.transport import Transport
 from medoid.errors import BadRequest, NotFound
-from medoid.readers.files import reading, shown
+from medoid.readers.files import reading
 from medoid.readers.id_files import refuse_rivals
 from medoid.readers.source import Source
 from medoid.rows.annotating import NEAREST
@@ -41,20 +41,16 @@ def import_entries(
         raise BadRequest(f"--{option.replace('_', '-')} does not apply to an annotation")
     given = cast(FileOptions, {option: options.get(option) for option in _OPTIONS})
     into = annotation.schema if annotation else Schema(dim=0, id_type=parent.schema.id_type)
-    source = open_files(paths, given, into)
-    if given["id_column"] is None:
-        _refuse_other_ids(source, parent.info)
-    first = source.files[0].vectors.file
-    described = f"{len(source.files):,} files of entries from {shown(first.path)}"
-    annotation = annotation or parent.annotate(name, source.schema.attributes)
-    if NEAREST in source.schema.attributes:
-        _link(annotation, links_of(transport, source, parent.name))
-    begin = BeginImport(fingerprint=source.fingerprint, source=described)
-    running = Import(transport, annotation, begin, source.id_columns, first)
-    feeds = [partial(source.batches, index) for index in range(len(source.files))]
-    done = running.run(feeds, source.expected_rows, progress)
-    done.ignored_columns = source.ignored_columns
-    return done
+
+    def target(source: Source) -> Collection:
+        if given["id_column"] is None:
+            _refuse_other_ids(source, parent.info)
+        found = annotation or parent.annotate(name, source.schema.attributes)
+        if NEAREST in source.schema.attributes:
+            _link(found, links_of(transport, source, parent.name))
+        return found
+
+    return FileImport(transport, name, annotation).run(paths, file_options(given), into, target, progress)
 
 
 def _link(annotation: Collection, links: set[Link]) -> None:

@@ -1,7 +1,6 @@
 """The client of a cluster."""
 
 import logging
-import os
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
@@ -9,7 +8,7 @@ from typing import Any, Literal, Self, Unpack
 
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection, Original
 from medoid.api.export import Stamp
-from medoid.api.importing import NOTHING_WRITTEN, check_placing, describe_input, new_placing
+from medoid.api.importing import NOTHING_WRITTEN, check_placing, new_placing
 from medoid.api.jobs import JobInfo
 from medoid.api.locations import Allow, LocationInfo, Revoke, folder_url, is_inside
 from medoid.api.operations import Status, some_of
@@ -19,6 +18,7 @@ from medoid.client.annotating import import_entries
 from medoid.client.collection import Collection, checked_name, new_id
 from medoid.client.discovery import connect
 from medoid.client.exporter import Exported, ExportOptions, export, export_request
+from medoid.client.file_import import FileImport
 from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, file_options, path_list, plain
@@ -28,7 +28,7 @@ from medoid.client.transfer import Transfer, for_nodes
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from medoid.readers.files import PathLike, shown
-from medoid.readers.source import AllKnown, open_source, read_options
+from medoid.readers.source import Source, read_options
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 
@@ -171,8 +171,8 @@ class Client:
             return import_entries(
                 self._transport, name, collection, self.collection(parent), paths, given, progress
             )
-        reading = read_options(given := file_options(options))
-        if self._is_for_nodes([*paths, *given.get("metadata", ())], read_by):
+        read_options(given := file_options(options))  # which refuses options that clash
+        if self._is_for_nodes(places := [*paths, *given.get("metadata", ())], read_by):
             transfer = None
             try:
                 transfer = self.submit_import(name, paths, replace=replace, skip_known=skip_known, **options)
@@ -182,26 +182,17 @@ class Client:
                 done.others_unfinished = [each.import_id for each in self.collection(name).imports()]
                 return done
             except Forbidden as refusal:
-                if read_by or (transfer and transfer.info.import_id and NOTHING_WRITTEN not in str(refusal)):
+                has_written = transfer and transfer.info.import_id and NOTHING_WRITTEN not in str(refusal)
+                if read_by or (has_written and not self._is_for_nodes(places, None)):  # revoked, to stop it
                     raise
                 _log.warning(f"this client reads the files itself: {str(refusal).splitlines()[0]}")
-        known = collection.known_files() if collection and skip_known else {}
-        try:
-            source = open_source(paths, reading, collection.schema if collection else None, known)
-        except AllKnown as every:
-            return Imported(name, 0, known_files=every.files)
-        collection = self._target(name, collection, source.schema, given, source.expected_rows, source.stamp)
-        described = describe_input(
-            [shown(path) if "://" in path else os.path.abspath(path) for path in paths], given
-        )
-        begin = BeginImport(
-            fingerprint=source.fingerprint, source=described, made_ids=source.made_ids(replace)
-        )
-        feeds = [partial(source.batches, index) for index in range(len(source.files))]
-        running = Import(self._transport, collection, begin, source.id_columns, source.files[0].vectors.file)
-        done = running.run(feeds, source.expected_rows, progress, source)
-        done.ignored_columns, done.known_files = source.ignored_columns, source.known_files
-        return done
+                collection = collection or self._find(name)
+
+        def target(source: Source) -> Collection:
+            return self._target(name, collection, source.schema, given, source.expected_rows, source.stamp)
+
+        files = FileImport(self._transport, name, collection, replace, skip_known)
+        return files.run(paths, given, collection.schema if collection else None, target, progress)
 
     def submit_import(
         self,

@@ -27,11 +27,13 @@ from medoid.api.collections import (
     Deleted,
     Export,
     ImportInfo,
+    ImportsSeen,
     Link,
+    Sent,
     SnapshotInfo,
     Written,
 )
-from medoid.api.headers import COLLECTION, ID_COLUMNS, MAX_ID_COLUMNS
+from medoid.api.headers import COLLECTION, ID_COLUMNS, MAX_ID_COLUMNS, SENT
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
@@ -380,22 +382,29 @@ class Collection:
         """For `send_rows` in parts. Most callers want `Client.import_files`."""
         columns = json.dumps(id_columns)
         headers = {ID_COLUMNS: columns} if len(columns) <= MAX_ID_COLUMNS else {}
-        return self._call("POST", "imports", reply=ImportInfo, message=begin, headers=headers)
+        try:
+            return self._call("POST", "imports", reply=ImportInfo, message=begin, headers=headers)
+        except BadRequest as refusal:
+            if "unknown field `plan`" not in str(refusal):  # as a coordinator of release 0.5.0 says
+                raise
+        return self.begin_import(msgspec.structs.replace(begin, plan=None, seen=None), id_columns)
 
-    def delete_during(self, import_id: str, ids: list[int | str], patience: float) -> None:
+    def delete_during(self, import_id: str, request_id: str, ids: list[int | str], patience: float) -> None:
         """One delete, which is refused once that import has ended or another has taken its IDs."""
         message = Delete(ids, find_snapshots=False, during=import_id)
-        self._call("POST", "deletes", reply=Deleted, message=message, query=self._once(), patience=patience)
+        query = {"request_id": request_id}
+        self._call("POST", "deletes", reply=Deleted, message=message, query=query, patience=patience)
 
     def known_files(self) -> dict[str, str]:
         """The marks of the files that finished imports have brought."""
         return self._call("GET", "known-files", reply=KnownFiles).marks
 
-    def note_files(self, import_id: str, marks: dict[str, str]) -> None:
-        self._call("POST", "imports", import_id, "files", message=KnownFiles(marks))
+    def note_files(self, import_id: str, marks: dict[str, str], seen: ImportsSeen | None = None) -> None:
+        self._call("POST", "imports", import_id, "files", message=KnownFiles(marks, seen))
 
-    def finish_import(self, import_id: str) -> ImportInfo:
-        return self._call("POST", "imports", import_id, "finish", reply=ImportInfo)
+    def finish_import(self, import_id: str, sent: Sent | None = None) -> ImportInfo:
+        headers = {SENT: msgspec.json.encode(sent).decode()} if sent else {}
+        return self._call("POST", "imports", import_id, "finish", reply=ImportInfo, headers=headers)
 
     def abandon_import(self, import_id: str) -> None:
         """Let snapshots be taken again. The rows that the import wrote stay."""

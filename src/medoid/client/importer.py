@@ -13,7 +13,6 @@ import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from itertools import chain, islice
 from pathlib import Path
 from typing import Self
 
@@ -21,20 +20,24 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
-from medoid.api.collections import BeginImport
+from medoid.api.collections import BeginImport, ImportInfo, ImportsSeen, Sent
 from medoid.api.importing import (
+    NOT_WHOLE,
     NOTHING_WRITTEN,
     PARTS_A_FEED,
     closed_note,
+    lacks_rows,
     other_files,
+    part_bytes_in,
+    started_over_note,
     supersedes,
     unfinished_note,
 )
-from medoid.api.transfers import MAX_FILES, TransferInfo
+from medoid.api.transfers import TransferInfo
 from medoid.client.collection import Collection
 from medoid.client.transport import Transport
 from medoid.client.window import Window
-from medoid.errors import BadRequest, Error, NotFound, Unavailable
+from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
 from medoid.pool import Pool
 from medoid.readers.files import File
 from medoid.readers.outdated import Outdated
@@ -45,7 +48,7 @@ from medoid.rows.schema import ID
 
 Part = tuple[pa.Table, Sequence[BadRow]]
 Feed = Callable[[], Iterable[Part]]
-"""One file's checked rows and skipped rows, cut the same way every time."""
+"""Some files' checked rows and skipped rows, cut the same way every time."""
 
 _log = logging.getLogger(__name__)
 
@@ -53,8 +56,6 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _READERS = 6
 _IN_FLIGHT = 4  # the most parts for each coordinator
 _MOST_IN_FLIGHT = 48
-_DELETED_AT_ONCE = 2_000  # so that a request stays small even if the IDs are long
-_LEAP = 10**7  # seconds by which only a restore puts the cluster's clock forward
 PATIENCE_FACTOR = 10  # an import outlasts much more push-back than a call that someone waits for
 
 
@@ -110,8 +111,20 @@ class Import:
         self._lock = threading.Lock()
         self._failures: list[BaseException] = []
         self._wrote = bool(self._landed)
-        self._is_finished = False
+        self._is_finished = self._info.replaced is not None
         self._deleting_since: int | None = None
+        self.part_bytes = part_bytes_in(self._info.fingerprint)
+        """0, unless the nodes have begun it."""
+        if self._info.in_place_of:
+            _log.warning(started_over_note(self._info.in_place_of))
+
+    def note_files(self, marks: dict[str, str], seen: ImportsSeen | None) -> None:
+        """Before it is run."""
+        try:
+            with suppress(NotFound):  # it has ended, or the cluster runs an earlier release
+                self._collection.note_files(self._info.import_id, marks, seen if self._info.plan else None)
+        except (Error, KeyboardInterrupt) as error:
+            raise self._explained(error) from None
 
     def run(
         self,
@@ -123,24 +136,14 @@ class Import:
         """`source` is where the feeds are from, if that is files."""
         self._state = Imported(self._collection.name, expected_rows)
         self._progress = progress or (lambda state: None)
-        marks = source.marks if source and len(source.files) <= MAX_FILES else {}
         self._send_all(feeds)
         if not self._failures and (read := self._state.rows + len(self._state.skipped)) != expected_rows:
             self._failures.append(Error(f"only {read:,} of the {expected_rows:,} rows were read"))
         if source and self._info.outdated and not self._failures:
-            self._delete(self._outdated_ids(source))
-        if marks and not self._failures:
-            with suppress(NotFound):  # it has ended, or the cluster runs an earlier release
-                self._collection.note_files(self._info.import_id, marks)
+            self._delete_outdated(source)
         if self._failures:
             raise self._explained(self._failures[0])
-        done = self._collection.finish_import(self._info.import_id)
-        if done.rows < self._state.rows:
-            raise Unavailable(
-                f"the cluster counts only {done.rows:,} of the {self._state.rows:,} rows that were sent, as "
-                "after a restore of its catalog: run the import again"
-            )
-        self._check_deletes_stand()
+        done = self._finish()
         self._state.replaced = done.replaced or 0
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
         for other in self._collection.imports():
@@ -152,17 +155,15 @@ class Import:
                 self._state.others_unfinished.append(other.import_id)
         return self._state
 
-    def _outdated_ids(self, source: Source) -> Iterator[pa.Array]:
-        outdated = Outdated(
-            source.options.id_from_path or "", source.stems, self._info.outdated, _log.warning
-        )
-        yield from outdated.counted(self._state.skipped)
-        if outdated.needs_search:
-            snapshot = self._collection.snapshot(partial=True)
-            for partition in range(snapshot.partitions):
-                tables = self._collection.read_rows(snapshot.name, partition)
-                yield from [outdated.among(table[ID]) for table in tables]
-            outdated.end_search()
+    def _finish(self) -> ImportInfo:
+        sent = Sent(self._state.rows, self._deleting_since)
+        try:
+            done = self._collection.finish_import(self._info.import_id, sent)
+            if done.rows < sent.rows:  # another importer has finished it
+                raise lacks_rows(done.rows, sent.rows)
+        except Conflict as refusal:
+            raise Unavailable(refusal) if NOT_WHOLE in str(refusal) else refusal from None
+        return done
 
     @contextmanager
     def _unless_finished(self) -> Iterator[None]:
@@ -175,26 +176,24 @@ class Import:
             self._collection.finish_import(self._info.import_id)  # which refuses, if it was abandoned
             self._is_finished = True
 
-    def _delete(self, outdated: Iterable[pa.Array]) -> None:
-        ids, self._wrote = chain.from_iterable(each.to_pylist() for each in outdated), True
+    def _delete_outdated(self, source: Source) -> None:
+        collection, import_id, self._wrote = self._collection, self._info.import_id, True
+        outdated = Outdated(
+            source.options.id_from_path or "", source.stems, self._info.outdated, _log.warning
+        )
         patience = self._transport.patience * PATIENCE_FACTOR
         try:
-            self._deleting_since = self._collection.refresh().ticket
+            self._deleting_since = collection.refresh().ticket
+            if outdated.needs_search:
+                snapshot = collection.snapshot(partial=True)
+                for partition in range(snapshot.partitions):
+                    for table in collection.read_rows(snapshot.name, partition):
+                        outdated.search(table[ID])
             with self._unless_finished():
-                while some := list(islice(ids, _DELETED_AT_ONCE)):
-                    self._collection.delete_during(self._info.import_id, some, patience)
-            self._check_deletes_stand()
+                for name, ids in outdated.deletes(import_id, self._state.skipped):
+                    collection.delete_during(import_id, name, ids.to_pylist(), patience)
         except (Error, KeyboardInterrupt) as error:
             self._failures.append(error)
-
-    def _check_deletes_stand(self) -> None:
-        """Unlike parts, they are not counted, so any restore since the first may have undone some."""
-        since = self._deleting_since
-        if since is not None and self._collection.refresh().ticket - since > _LEAP:
-            raise Unavailable(
-                "the catalog was restored meanwhile, so rows of the replaced files may be back: run the "
-                "import again with --replace"
-            )
 
     def _send_all(self, feeds: Sequence[Feed]) -> None:
         readers, senders = Pool(_READERS), Pool(self._senders)

@@ -70,6 +70,10 @@ class Transfer:
     def _explain(self, failure: BaseException) -> None:
         if self.info.state == "running":
             failure.add_note(f"the nodes may still be at it: see `medoid transfers wait {self.id}`")
+        elif self.info.state == "done":
+            failure.add_note(f"the {self.info.kind} was already complete")
+        elif self.info.state == "cancelled" and self.info.kind == "import" and not self.info.import_id:
+            failure.add_note("this run had not begun to write")
         elif self.info.state == "cancelled":
             failure.add_note(f"the {self.info.kind} is unfinished: run it again to complete it")
 

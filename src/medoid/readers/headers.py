@@ -11,7 +11,7 @@ from medoid.api.export import Kinds, Stamp
 from medoid.readers.files import File, reading
 from medoid.readers.formats import Open, open_reader
 from medoid.readers.reader import Columns, Reader
-from medoid.readers.shard import Shard
+from medoid.readers.shard import LeftOut, Shard
 from medoid.rows.schema import AttributeType, Origin, VectorType
 
 FilesystemAt = Callable[[str], Any]
@@ -92,12 +92,12 @@ class ReaderHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
 class ShardHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
     vectors: ReaderHeader
     metadata: ReaderHeader | None
+    left_out: LeftOut | None = None
 
     @classmethod
     def of(cls, shard: Shard) -> Self:
-        return cls(
-            ReaderHeader.of(shard.vectors), ReaderHeader.of(shard.metadata) if shard.metadata else None
-        )
+        metadata = ReaderHeader.of(shard.metadata) if shard.metadata else None
+        return cls(ReaderHeader.of(shard.vectors), metadata, shard.left_out)
 
     @property
     def files(self) -> list[FileHeader]:
@@ -107,8 +107,14 @@ class ShardHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
     def rows(self) -> int:
         return self.vectors.facts.rows
 
+    @property
+    def rows_kept(self) -> int:
+        return self.rows - (self.left_out.count if self.left_out else 0)
+
     def on(self, at: FilesystemAt) -> Shard:
-        return Shard(self.vectors.on(at), self.metadata.on(at) if self.metadata else None)
+        shard = Shard(self.vectors.on(at), self.metadata.on(at) if self.metadata else None)
+        shard.left_out = self.left_out
+        return shard
 
 
 Header = FileHeader | ReaderHeader | ShardHeader

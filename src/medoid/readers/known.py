@@ -12,11 +12,11 @@ if TYPE_CHECKING:
     from medoid.readers.source import ReadOptions
 
 Known = Mapping[str, str]
-"""For the digest of each file's place, that of its version and of how it was read."""
+"""For the digest of each file's place, and of the IDs that its name makes, that of its version."""
 
 
-def mark_of(files: Sequence[File], options: "ReadOptions") -> tuple[str, str]:
-    """The entry of a file of vectors, which is followed by any file of its metadata."""
+def marks_of(files: Sequence[File], options: "ReadOptions") -> dict[str, str]:
+    """The entries of a file of vectors, which is followed by any file of its metadata."""
     first = files[0]  # whose path may not say in which archive it is
     place = name_of(first.filesystem, first.resolved), first.name.partition("::")[2]
     # Loading machines may keep different shares under one path, and a URL may hide what tells files apart.
@@ -24,12 +24,23 @@ def mark_of(files: Sequence[File], options: "ReadOptions") -> tuple[str, str]:
     versions = [(file.size, file.tag or file.changed) for file in files], starts
     kept = None if options.attributes is None else sorted(options.attributes)
     how = options.id_column, options.vector_column, options.id_from_path, kept
-    return digest(place), digest([versions, how])
+    keys: list[object] = [place]
+    if options.id_from_path is not None:  # a file of that name in another place may take its IDs
+        keys.append([options.id_from_path, first.stem])
+    return dict.fromkeys(map(digest, keys), digest([versions, how]))
 
 
-def is_known(files: Sequence[File], options: "ReadOptions", known: Known) -> bool:
-    place, version = mark_of(files, options)
-    return known.get(place) == version and all(file.has_version for file in files)
+def version_known(files: Sequence[File], marks: Known, known: Known) -> tuple[str, str | None]:
+    """A file's version, and the one of which the collection has the rows, if that can be told."""
+    (place, own), *others = marks.items()
+    had = known.get(place)
+    is_sure = all(known.get(key, had) == had for key, _ in others) and all(each.has_version for each in files)
+    return own, had if is_sure else None
+
+
+def half_written(version: str) -> str:
+    """Stands for a version that was imported, and that an import then began to write again and left."""
+    return digest(["half written", version])
 
 
 def digest(facts: object) -> str:

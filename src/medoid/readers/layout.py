@@ -7,7 +7,6 @@ from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Executor
 from functools import partial
-from itertools import compress
 from typing import TYPE_CHECKING, Any
 
 from medoid.api.export import MARKER, UNFINISHED
@@ -27,7 +26,6 @@ from medoid.readers.files import (
 )
 from medoid.readers.formats import FORMATS, Open, format_of
 from medoid.readers.json_rows import is_json
-from medoid.readers.known import Known, is_known
 from medoid.readers.reader import Reader
 from medoid.readers.shard import Shard
 from medoid.readers.table_logs import refuse_logged_table
@@ -53,7 +51,6 @@ class Layout:
         metadata: Paths,
         options: "ReadOptions",
         pool: Executor,
-        known: Known,
         confinement: UrlToFs | None,
         has_vectors: bool = True,
     ) -> None:
@@ -77,17 +74,13 @@ class Layout:
         tables = [file for each in given for file in _metadata_in(each)]
         files = _without([file for each in found for file in each.files], tables)
         readable = [file for file in files if file in self._by_name or folders.has_format(file)]
-        passed = (
-            self._known_tables(readable, partial(is_known, options=options, known=known)) if known else []
-        )
-        files, readable = _without(files, passed), _without(readable, passed)
         self._opened = dict(zip(readable, pool.map(self._attempt, readable), strict=True))
         holders = self._holders() if has_vectors else self._entry_tables(options.id_column)
         readers = self._one_set([each for each in holders if each.is_array] or holders)
         taken = [each.file for each in readers]
         if readers and readers[0].is_array and not tables:
             tables = self._tables_for(readers, holders, files) or _siblings(taken)
-        used = {*taken, *tables, *passed} if taken else set()
+        used = {*taken, *tables} if taken else set()
         for each in found:
             if used.isdisjoint(each.files) and (each.is_folder or not taken):
                 raise self._why_not(each.files, f"{each.name} {_NO_FILE}")
@@ -105,20 +98,9 @@ class Layout:
         if not options.is_share and not (len(taken) == 1 and taken[0] in self._one_by_one):
             folders.refuse_missing_shards(list({*taken} & {*doubted}), _GO_ON)
         refuse_cut_streams([] if options.as_given else readers, _GO_ON)
-        self.notes += filter(None, [folders.shortfall(folders.with_counted_folders(taken + passed))])
+        self.notes += filter(None, [folders.shortfall(folders.with_counted_folders(taken))])
         hidden = [name for each in found + given for name in each.hidden]
         self._leave_out(_without(files, taken + paired), readers, hidden)
-        if known:
-            are_known = list(pool.map(lambda shard: is_known(shard.files, options, known), self.shards))
-            self.shards = [shard for shard, is_so in zip(self.shards, are_known, strict=True) if not is_so]
-        self.known_files = len(passed) + len(taken) - len(self.shards)
-
-    def _known_tables(self, files: list[File], is_known: Callable[[list[File]], bool]) -> list[File]:
-        """Those that need not even be opened. Each path's largest is, to tell rows from other files by."""
-        tables = [[file] for file in files if format_of(file) != "arrays"]
-        known = {file for (file,) in compress(tables, self._pool.map(is_known, tables))}
-        by_path = filter(None, ([file for file in own if file in known] for own in self.paths))
-        return list(known - {max(own, key=lambda file: file.size) for own in by_path})
 
     def _as_metadata(self, files: list[File]) -> list[Reader | BadRequest]:
         new = [file for file in files if file not in self._tables]

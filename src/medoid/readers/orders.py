@@ -2,7 +2,7 @@
 
 import msgspec
 
-from medoid.api.collections import MadeIds
+from medoid.api.collections import ImportPlan, MadeIds
 from medoid.api.export import Stamp
 from medoid.api.transfers import SkippedRow
 from medoid.net.wire import Rpc
@@ -10,8 +10,10 @@ from medoid.protocol.files import Taken
 from medoid.protocol.transfers import BatchOrder, Reach
 from medoid.readers.folders import FirstRows, Points
 from medoid.readers.formats import Open
+from medoid.readers.guessed_types import Check, LooksNarrower
 from medoid.readers.headers import Header, ShardHeader
 from medoid.readers.outdated import Stems
+from medoid.readers.overlaps import Hashes, Keys
 from medoid.readers.recipe import Recipe
 from medoid.readers.repeats import Sample
 from medoid.readers.source import Content, ReadOptions
@@ -29,6 +31,10 @@ class Examine(msgspec.Struct, frozen=True, kw_only=True):
     replace: bool
     helpers: dict[str, int]
     """The URLs of the nodes that open the files for it, each with the calls that it takes at once."""
+    skip_known: bool = False
+    plans: list[ImportPlan] = []
+    is_upgraded: bool = False
+    """No process of release 0.5.0 runs, which lacks the `LaterQuestion`s and leaves no rows out."""
 
 
 class Input(msgspec.Struct, frozen=True, kw_only=True):
@@ -42,6 +48,7 @@ class Input(msgspec.Struct, frozen=True, kw_only=True):
     marks: dict[str, str]
     ignored_columns: list[str]
     notes: list[str]
+    plan: ImportPlan | None = None
 
 
 class Examined(msgspec.Struct, frozen=True):
@@ -49,9 +56,12 @@ class Examined(msgspec.Struct, frozen=True):
     new: Input | None = None
 
 
+LaterQuestion = Hashes | Keys | LooksNarrower | Check
+
+
 class Ask(msgspec.Struct, frozen=True):
     reach: Reach
-    question: Open | FirstRows | Points | Sample | Content
+    question: Open | FirstRows | Points | Sample | Content | LaterQuestion
     subjects: list[Header]
 
 

@@ -60,6 +60,8 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
         if self.id_column is not None:
             columns[self.id_column] = "string"
 
+        left_out = shard.left_out.mask(shard.rows) if shard.left_out else None
+
         def check(start: int, piece: pa.Table) -> Batch:
             batch = self._check(shard, first_row, start, piece)
             if doubt and self.schema.dim and not start:
@@ -67,7 +69,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
                     bare_rows = None if columns else self.rows
                     for text in doubts(to_matrix(batch.rows[VECTOR]), bare_rows, self.names_vectors):
                         doubt(f"{shard.name}: {text}")
-            return batch
+            return batch if left_out is None else _without(batch, start, left_out[start : start + len(piece)])
 
         start = 0
         for table in shard.tables(columns, self.batch_bytes // (self.vector_bytes + 64), self.id_column):
@@ -77,12 +79,14 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
 
     def ids_of(self, shard: Shard) -> Iterator[pa.Table]:
         """Those that are sound, read without the vectors."""
+        return (table.drop_null() for table in self.every_id_of(shard))
+
+    def every_id_of(self, shard: Shard) -> Iterator[pa.Table]:
+        """With a null for each that is not sound."""
         reader = shard.columns[name := self.id_column or ID]
         with reading(reader.file.name):
             for table in reader.tables({name: "string"}, 1 << 18, alone=True):
-                yield pa.table(
-                    {ID: usable_ids(shard.vectors.as_ids(table[name]), self.schema.id_type).drop_null()}
-                )
+                yield pa.table({ID: usable_ids(shard.vectors.as_ids(table[name]), self.schema.id_type)})
 
     def _check(self, shard: Shard, first_row: int, start: int, table: pa.Table) -> Batch:
         faults = table[FAULT] if FAULT in table.column_names else pa.nulls(table.num_rows)
@@ -112,6 +116,12 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
         else:
             yield from self._within_size(table.slice(0, table.num_rows // 2))
             yield from self._within_size(table.slice(table.num_rows // 2))
+
+
+def _without(batch: Batch, start: int, is_left_out: np.ndarray) -> Batch:
+    """`is_left_out` is for the batch's sound and bad rows together, of which the first is row `start`."""
+    rows = batch.rows.filter(np.delete(~is_left_out, [bad.row - start for bad in batch.skipped]))
+    return Batch(rows, [bad for bad in batch.skipped if not is_left_out[bad.row - start]])
 
 
 def ids_from_path(prefix: str, stem: str, rows: np.ndarray) -> pa.Array:

@@ -2,8 +2,12 @@
 
 import math
 import re
+import zlib
 from collections.abc import Iterator, Mapping
+from typing import Self
 
+import msgspec
+import numpy as np
 import pyarrow as pa
 
 from medoid.errors import BadRequest
@@ -16,12 +20,27 @@ from medoid.rows.schema import AttributeType
 _MOST_BYTES = 1 << 27  # of a batch, however far its file unfolds
 
 
+class LeftOut(msgspec.Struct, frozen=True, array_like=True):
+    """The rows of a shard that an import does not write."""
+
+    count: int
+    packed: bytes
+
+    @classmethod
+    def of(cls, mask: np.ndarray) -> Self:
+        return cls(int(mask.sum()), zlib.compress(np.packbits(mask).tobytes()))
+
+    def mask(self, rows: int) -> np.ndarray:
+        return np.unpackbits(np.frombuffer(zlib.decompress(self.packed), np.uint8), count=rows).view(bool)
+
+
 class Shard:
     def __init__(self, vectors: Reader, metadata: Reader | None) -> None:
         self.vectors, file = vectors, vectors.file
         self.readers = [self.vectors]
         self.name = file.name
         self.metadata = metadata
+        self.left_out: LeftOut | None = None
         if self.metadata is not None:
             if vectors.has_gaps and (self.metadata.has_gaps or self.metadata.rows != self.rows):
                 for reader in vectors, self.metadata:
@@ -37,6 +56,10 @@ class Shard:
     @property
     def rows(self) -> int:
         return self.vectors.rows
+
+    @property
+    def rows_kept(self) -> int:
+        return self.rows - (self.left_out.count if self.left_out else 0)
 
     @property
     def files(self) -> list[File]:

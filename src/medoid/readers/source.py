@@ -17,7 +17,7 @@ from medoid.errors import BadRequest
 from medoid.pool import Pool
 from medoid.readers import account, common_schema, erasing, repeats
 from medoid.readers.files import File, PathLike, UrlToFs, shown
-from medoid.readers.known import Known, digest, mark_of
+from medoid.readers.known import digest
 from medoid.readers.layout import Layout
 from medoid.readers.notes import log
 from medoid.readers.outdated import Stems
@@ -32,7 +32,7 @@ from medoid.rows.schema import IdType, Schema
 
 BATCH_BYTES = 1 << 24
 
-_THREADS = 8
+THREADS = 8
 _READING = 4  # raised when the same files come to give other batches
 
 
@@ -68,45 +68,38 @@ def open_source(
     paths: PathLike | Sequence[PathLike],
     options: ReadOptions | None = None,
     into: Schema | None = None,
-    known: Known | None = None,
 ) -> "Source":
     """Open files, folders or patterns. `into` is the schema of a collection that the rows must fit.
 
     If that has no vectors, the files are tables of an annotation's entries.
-    The `known` files are passed over. If that leaves no rows, it raises `AllKnown`.
     """
-    with Pool(_THREADS) as pool:
-        source = examine(_many(paths), options or ReadOptions(), into, known or {}, pool)
-    log.info(source.summary)
-    for note in source.notes:
-        log.warning(note)
+    with Pool(THREADS) as pool:
+        options = options or ReadOptions()
+        source = checked_source(lay_out(_many(paths), options, into, pool), options, into, pool)
+    source.tell()
     return source
 
 
-def examine(
+def lay_out(
     paths: Sequence[PathLike],
     options: ReadOptions,
     into: Schema | None,
-    known: Known,
     pool: Executor,
     confinement: UrlToFs | None = None,
-) -> "Source":
-    """Every rule about the input as a whole. The `pool` does whatever takes more than a glance at a file."""
+) -> Layout:
+    """The `pool` does whatever takes more than a glance at a file."""
     has_vectors = into is None or into.dim > 0
-    layout = Layout(paths, _many(options.metadata or []), options, pool, known, confinement, has_vectors)
-    if layout.known_files and not any(shard.rows for shard in layout.shards):
-        raise AllKnown(layout.known_files)
+    return Layout(paths, _many(options.metadata or []), options, pool, confinement, has_vectors)
+
+
+def checked_source(layout: Layout, options: ReadOptions, into: Schema | None, pool: Executor) -> "Source":
+    """The other rules about the input as a whole."""
     source = Source(layout.shards, options, into, pool)
-    source.known_files, source.notes = layout.known_files, layout.notes + source.notes
+    source.notes = layout.notes + source.notes
     if source.id_column is not None and not options.as_given:
         erasing.refuse_erasing(layout.shards, source.recipe)
         repeats.refuse_repeats(repeats.by_path(layout.shards, layout.paths), source.recipe, pool)
     return source
-
-
-class AllKnown(Exception):
-    def __init__(self, files: int) -> None:
-        self.files = files
 
 
 class Content(Question, frozen=True):
@@ -119,7 +112,6 @@ class Source:
 
     def __init__(self, files: list[Shard], options: ReadOptions, into: Schema | None, pool: Executor) -> None:
         self.files = files
-        self.known_files = 0
         self._pool = pool
         self.options = options
         shards = [shard for shard in files if shard.rows or shard.vectors.stamp]
@@ -173,6 +165,23 @@ class Source:
             batch_bytes=BATCH_BYTES,
         )
 
+    def keep_only(self, shards: list[Shard]) -> None:
+        """Pass over the other files, and the rows that these leave out. The IDs must not be row numbers."""
+        own, columns = (
+            {(each.name, each.rows) for each in shards},
+            {name for each in shards for name in each.columns},
+        )
+        self.stems = {stem: file for stem, file in self.stems.items() if file in own}
+        self.files, self.expected_rows = shards, sum(shard.rows_kept for shard in shards)
+        attributes = {name: kind for name, kind in self.schema.attributes.items() if name in columns}
+        self.schema = msgspec.structs.replace(self.schema, attributes=attributes)
+        self.recipe = msgspec.structs.replace(self.recipe, schema=self.schema, rows=self.expected_rows)
+
+    def tell(self) -> None:
+        log.info(self.summary)
+        for note in self.notes:
+            log.warning(note)
+
     @property
     def summary(self) -> str:
         return account.summary(self.files, self.schema, self.id_column, self.options.id_from_path)
@@ -182,11 +191,6 @@ class Source:
         """As in CollectionInfo. An export does not say from which column its IDs first came."""
         is_export = any(shard.vectors.stamp for shard in self.files)
         return None if is_export else [] if self.id_column is None else [self.id_column]
-
-    @property
-    def marks(self) -> dict[str, str]:
-        """By which a later import knows these files."""
-        return dict(self._pool.map(lambda shard: mark_of(shard.files, self.options), self.files))
 
     @property
     def placing(self) -> dict[str, int]:
@@ -246,7 +250,7 @@ class Source:
 
     def read_all(self) -> tuple[pa.Table, list[BadRow]]:
         """Every sound row, in order, and the rows skipped."""
-        with Pool(_THREADS) as pool:
+        with Pool(THREADS) as pool:
             by_file = pool.map(self._read_file, range(len(self.files)))
             batches = [batch for batches in by_file for batch in batches]
         rows = joined(batch.rows for batch in batches) if batches else pa.table({})

@@ -5,17 +5,21 @@ import math
 import secrets
 import time
 from collections import defaultdict
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 import msgspec
 
-from medoid.api.collections import BeginImport, ImportInfo, MadeIds, Original
+from medoid.api.collections import BeginImport, ImportInfo, MadeIds, Original, Sent
 from medoid.api.headers import MAX_ID_COLUMNS
-from medoid.catalog.backups import RESTORE
+from medoid.api.importing import NOT_WHOLE, lacks_rows
+from medoid.catalog.backups import LEAP, RESTORE
+from medoid.catalog.clock import TIME
 from medoid.catalog.data import (
     COLLECTIONS,
     FINISHED_IMPORTS,
     ID_CLAIMS,
+    IMPORT_DELETES,
     IMPORT_ENDS,
     IMPORTS,
     PARTS,
@@ -26,9 +30,10 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Compare, Etcd, Op, only_if
 from medoid.catalog.tables import Stored
-from medoid.catalog.transfers import KNOWN_FILES
+from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, Abandoned
+from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
-from medoid.coordinator.data import claims
+from medoid.coordinator.data import claims, reruns
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
@@ -38,6 +43,14 @@ MAX_UNFINISHED = 100
 MAX_IMPORTS = 999_999
 NAMED = "request:"
 """How the receipt of a part starts, if a request ID names its rows."""
+
+
+class LastStep(NamedTuple):
+    """The transaction that finishes an import, and what the import then is."""
+
+    when: list[Compare]
+    ops: list[Op]
+    done: ImportInfo
 
 
 def import_id_of(collection: Collection, record: Import) -> str:
@@ -62,8 +75,9 @@ def other_rows(import_id: str, part: int | None) -> Conflict:
     )
 
 
-def _rows_lost(import_id: str) -> Conflict:
-    return Conflict(f"rows that import {import_id} had written are lost: run the import again")
+def _rows_lost(collection: Collection, stored: Stored[Import]) -> Conflict:
+    """What was deleted or replaced among them is lost too, so they cannot simply be written again."""
+    return reruns.cannot_resume(collection, stored, "rows that it had written may be lost")
 
 
 async def _require_receipts(store: Etcd, collection: Collection, stored: Stored[Import]) -> None:
@@ -73,13 +87,11 @@ async def _require_receipts(store: Etcd, collection: Collection, stored: Stored[
     """
     restore = None if stored.record.tag else await RESTORE.get(store, "")
     if restore and stored.created <= restore.revision:
-        name = import_id_of(collection, stored.record)
-        raise Conflict(
-            f"import {name} cannot be resumed: release 0.3.0 or earlier began it, and after a restore it is "
-            "not known which of its parts were written. To write all its rows anew, also those that have "
-            f"been changed, deleted or purged since, run `medoid imports abandon {collection.name} {name}` "
-            "and import again"
+        why = (
+            "release 0.3.0 or earlier began it, and after a restore it is not known which of its parts were "
+            "written"
         )
+        raise reruns.cannot_resume(collection, stored, why)
 
 
 async def still_writing(store: Etcd, collection: Collection, import_id: str) -> Stored[Import]:
@@ -87,7 +99,7 @@ async def still_writing(store: Etcd, collection: Collection, import_id: str) -> 
     if (stored := await IMPORTS.get(store, _key(collection, import_id))) is None:
         raise no_such_import(collection, import_id)
     if stored.record.lost_rows:
-        raise _rows_lost(import_id)
+        raise _rows_lost(collection, stored)
     if stored.record.overtaken:
         raise Conflict(
             f"another import has taken IDs of import {import_id} for other files of the same names, so "
@@ -110,6 +122,7 @@ class Imports:
     async def begin(
         self, collection: Collection, request: BeginImport, id_columns: list[str] | None = None
     ) -> ImportInfo:
+        """Or resume one. If another run has finished it since the request's `seen`, that is the answer."""
         with_rows = await self._with_stray_rows(collection, request.made_ids) if request.made_ids else set()
         # Each beginning makes all those under way start again, so many at once would swamp the catalog.
         async with self._turns.setdefault(collection.uid, asyncio.Lock()):
@@ -131,9 +144,12 @@ class Imports:
             if stored is None or stored.record.uid != collection.uid:
                 raise NotFound(f"collection {collection.name!r} has been dropped")
             unfinished = await IMPORTS.scan(self._etcd, collection.uid + "/")
-            known = next(
-                (each for each in unfinished if each.record.fingerprint == request.fingerprint), None
-            )
+            # After that scan, so that an import which ends just now is found by one or the other.
+            if finished := await reruns.ended_meanwhile(self._etcd, collection, request):
+                return _info(collection, finished)
+            known = await reruns.to_resume(self._etcd, collection, request, unfinished)
+            if known and known.record.lost_rows and await self._parts_of(known):
+                raise _rows_lost(collection, known)
             number, taking, made = stored.record.imports + 1, claims.Taking(), request.made_ids
             strays, source_in_0_2 = None, request.source.rpartition(" ")[0]
             if made:  # beginnings rewrite the collection, so no claim is missed
@@ -166,7 +182,8 @@ class Imports:
                 raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
             if number > MAX_IMPORTS:
                 raise TooLarge(f"{collection.name!r} has had {MAX_IMPORTS:,} imports: copy it to a new one")
-            size = RECORD_BYTES + len(msgspec.json.encode(taking.new | taking.reused))
+            plan = request.plan if request.plan and await upgrade.is_finished(self._context) else None
+            size = RECORD_BYTES + len(msgspec.json.encode([taking.new | taking.reused, plan]))
             await self._quota.reserve(collection.owner, catalog=size)
             if request.copy_of:
                 await self._copy_claims(request.copy_of, stored)
@@ -178,10 +195,11 @@ class Imports:
                 claim=f"{taking.under}{number:06}" if taking.new else None,
                 replaces=replaces,
                 tag=secrets.token_hex(3),
+                plan=plan or msgspec.UNSET,
             )
             key = _key(collection, import_id_of(collection, new))
             ops = [
-                *(_ending(collection, known.key) if known else []),
+                *(await self._abandoning(collection, known.key) if known else []),
                 *await self._overtaking(taking, [each for each in unfinished if each is not known]),
                 *([ID_CLAIMS.put(strays.key, strays.record)] if strays else []),
                 *([ID_CLAIMS.put(new.claim, taking.new)] if new.claim else []),
@@ -190,7 +208,10 @@ class Imports:
                 IMPORTS.put(key, new),
             ]
             if (await self._etcd.txn([COLLECTIONS.unchanged(stored)], ops)).succeeded:
-                return msgspec.structs.replace(_info(collection, new), outdated=outdated)
+                ended = (
+                    import_id_of(collection, known.record) if known and not known.record.lost_rows else None
+                )
+                return msgspec.structs.replace(_info(collection, new), outdated=outdated, in_place_of=ended)
 
     async def _parts_of(self, stored: Stored[Import]) -> list[Stored[Receipt]] | None:
         """None if the import has ended since it was read, as its end also deletes them."""
@@ -228,10 +249,14 @@ class Imports:
             parts[part.key.rpartition("/")[0]].append(part)
         return [_progress(collection, stored.record, parts[stored.key]) for stored in found]
 
-    async def finish(self, collection: Collection, import_id: str) -> ImportInfo:
+    async def finish(self, collection: Collection, import_id: str, sent: Sent | None = None) -> ImportInfo:
         """Seal the import's rows, count those that replaced others, and let snapshots be taken again."""
-        while last_step := await self.prepare_finish(collection, import_id):
-            await self._etcd.txn(*last_step)
+        while step := await self.last_step(collection, import_id, sent):
+            if (await self._etcd.txn(step.when, step.ops)).succeeded:
+                return step.done
+        return await self.finished(collection, import_id)
+
+    async def finished(self, collection: Collection, import_id: str) -> ImportInfo:
         if finished := await FINISHED_IMPORTS.get(self._etcd, _key(collection, import_id)):
             return _info(collection, finished.record)
         raise no_such_import(collection, import_id)
@@ -239,26 +264,48 @@ class Imports:
     async def prepare_finish(
         self, collection: Collection, import_id: str
     ) -> tuple[list[Compare], list[Op]] | None:
-        """All of `finish` but its transaction, which is returned. None if the import has ended."""
+        step = await self.last_step(collection, import_id)
+        return (step.when, step.ops) if step else None
+
+    async def last_step(
+        self, collection: Collection, import_id: str, sent: Sent | None = None
+    ) -> LastStep | None:
+        """All of `finish` but its transaction. None if the import has ended."""
         stored = await IMPORTS.get(self._etcd, key := _key(collection, import_id))
         if stored is None or (parts := await self._parts_of(stored)) is None:
             return None
-        unsent = {f"{key}/{part}" for part in stored.record.lost_parts} - {part.key for part in parts}
-        if stored.record.lost_rows or unsent:
-            raise _rows_lost(import_id)
+        if stored.record.lost_rows:
+            raise _rows_lost(collection, stored)
+        if {f"{key}/{part}" for part in stored.record.lost_parts} - {part.key for part in parts}:
+            raise Conflict(f"rows that import {import_id} had written are lost: run the import again")
+        if sent:
+            await self._check_whole(sum(part.record.rows for part in parts), sent)
+        await reruns.forget_old_ends(self._etcd, collection.uid)
         head = (await self._sealer.seal(collection)).record
         done = msgspec.structs.replace(
             stored.record,
             rows=sum(part.record.rows for part in parts),
             replaced=head.replaced.get(stored.record.number, 0) + sum(part.record.repeated for part in parts),
+            plan=msgspec.UNSET,
         )
         lease = int((await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)}))["ID"])
         self._quota.tally(collection.owner, RECORD_BYTES + stored.size)
         last = max((part.revision for part in parts), default=0)
-        return (
+        ops = [FINISHED_IMPORTS.put(key, done, lease), reruns.noting_end(collection.uid, stored)]
+        return LastStep(
             [IMPORTS.unchanged(stored), PARTS.none_under(key + "/", written_after=last)],
-            [*_ending(collection, key, is_finished=True), FINISHED_IMPORTS.put(key, done, lease)],
+            [*_ending(collection, key), *ops],
+            _info(collection, done),
         )
+
+    async def _check_whole(self, rows: int, sent: Sent) -> None:
+        if rows < sent.rows:
+            raise lacks_rows(rows, sent.rows)
+        if sent.deleting_since is not None:
+            now = await TIME.get(self._etcd, "")
+            if now and now.record.now - sent.deleting_since > LEAP // 10:  # as only a restore moves the clock
+                cause = "the catalog was restored meanwhile, so rows of the replaced files may be back"
+                raise Conflict(f"{cause}: {NOT_WHOLE}")
 
     async def abandon(self, collection: Collection, import_id: str, only_if_empty: bool = False) -> None:
         """Accept no more parts. Those that are committed stay."""
@@ -270,11 +317,21 @@ class Imports:
         # A repeat finds the import gone, and succeeds. A wrong ID must not, while the one it is like goes on.
         if any(each.record.number == number and each.key != key for each in unfinished):
             raise no_such_import(collection, import_id)
-        if (stored := await IMPORTS.get(self._etcd, key)) and (claim := stored.record.claim):
-            unwritten = [IMPORTS.exists(key), PARTS.none_under(key + "/")]
-            await self._etcd.txn(unwritten, [*_ending(collection, key), ID_CLAIMS.delete(claim)])
-        is_empty = [PARTS.none_under(key + "/")] if only_if_empty else []
-        await self._etcd.txn([IMPORTS.exists(key), *is_empty], _ending(collection, key))
+        if (stored := await IMPORTS.get(self._etcd, key)) is None:
+            return
+        traceless = [*_ending(collection, key), KNOWN_FILES.delete_under(key + "/")]
+        traceless += [ID_CLAIMS.delete(claim)] if (claim := stored.record.claim) else []
+        is_empty = [IMPORTS.exists(key), *(table.none_under(key + "/") for table in (PARTS, IMPORT_DELETES))]
+        was_empty = (await self._etcd.txn(is_empty, traceless)).succeeded
+        if not (was_empty or only_if_empty):
+            ops = [*await self._abandoning(collection, key), reruns.noting_end(collection.uid, stored)]
+            await self._etcd.txn([IMPORTS.exists(key)], ops)
+
+    async def _abandoning(self, collection: Collection, key: str) -> list[Op]:
+        """Its files' marks stay, to say whose rows it may have overwritten."""
+        if await upgrade.is_finished(self._context):
+            return [*_ending(collection, key), KNOWN_FILES.put(f"{key}/{ABANDONED}", Abandoned(b""))]
+        return [*_ending(collection, key), KNOWN_FILES.delete_under(key + "/")]
 
 
 def _with_import(collection: Collection, id_columns: list[str] | None) -> Collection:
@@ -302,9 +359,8 @@ def _key(collection: Collection, import_id: str) -> str:
     return f"{collection.uid}/{import_id}"
 
 
-def _ending(collection: Collection, key: str, is_finished: bool = False) -> list[Op]:
-    under = [table.delete_under(key + "/") for table in (PARTS, ID_CLAIMS)]
-    under += [] if is_finished else [KNOWN_FILES.delete_under(key + "/")]
+def _ending(collection: Collection, key: str) -> list[Op]:
+    under = [table.delete_under(key + "/") for table in (PARTS, IMPORT_DELETES, ID_CLAIMS)]
     return [IMPORTS.delete(key), *under, IMPORT_ENDS.put(collection.uid + "/", key)]
 
 
@@ -317,4 +373,5 @@ def _info(collection: Collection, record: Import) -> ImportInfo:
         started=record.started,
         rows=record.rows,
         replaced=record.replaced,
+        plan=record.plan or None,
     )

@@ -15,6 +15,7 @@ from medoid.catalog.clock import Clock, floor_allows, horizon_allows, sortable
 from medoid.catalog.data import (
     COLLECTIONS,
     HEADS,
+    IMPORT_DELETES,
     IMPORTS,
     PARTS,
     RECEIPTS,
@@ -34,7 +35,7 @@ from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
 from medoid.coordinator.data.purges import CheckOutdated, let_purges_start
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.upgrade import is_known_finished
+from medoid.coordinator.upgrade import is_finished, is_known_finished
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.net.loops import Lingering
 from medoid.protocol.files import Taken
@@ -54,6 +55,7 @@ _LEASE_SHARED = 1 / 2000  # of the request window: receipts within that time of 
 _LONGEST_LEASE = 9_000_000_000  # seconds, in etcd
 _ATTEMPTS = 20
 _RECEIPT_BYTES = 256  # in the catalog
+_OF_IMPORTS = PARTS, IMPORT_DELETES
 
 
 class _Once(NamedTuple):
@@ -120,7 +122,7 @@ class Intake:
 
         `by_name` is for a request that has not said which collection of this name it means.
         `along` is more for the transaction that commits the write. `unfolded` is the rows' size, if larger.
-        `during` names an import that the write is no part of, but must not outlast.
+        `during` names an import that the write is no part of, but must not outlast. It keeps the receipt.
         """
         uid = stored.record.uid
         await self._backlog.wait_for_room(stored.record, size, is_part=write.part is not None)
@@ -128,6 +130,11 @@ class Intake:
             running = await still_writing(self._etcd, stored.record, during)
             along = [*along[0], IMPORTS.unchanged(running)], along[1]
         once = (await self._once(stored.record, write, by_name))._replace(along=along)
+        if during and once.table is UNTIMED_RECEIPTS:
+            body = ""  # a later run may find fewer of the IDs, or some that have been inserted again
+            if await is_finished(self._context):
+                key = f"{uid}/{during}/{write.request_id}"
+                once = once._replace(table=IMPORT_DELETES, key=key, by_name=None)
         alone = partial(self._write_alone, stored, write, check, size, body, unfolded, during)
         if once.table is PARTS or any(along) or size > _SMALL or unfolded > 4 * MOST_BYTES:
             return await alone(once)
@@ -271,7 +278,7 @@ class Intake:
             if await once.table.get(self._etcd, once.key):  # a retry, which stores nothing more
                 return once
             raise
-        if once.table is not PARTS:
+        if once.table not in _OF_IMPORTS:
             self._quota.tally(collection.owner, sizes["catalog"], write.ticket)
         if once.table is UNTIMED_RECEIPTS:
             once = once._replace(lease=await asyncio.shield(self._leases.start(None, self._new_lease)))
@@ -337,7 +344,7 @@ class Intake:
         why = cause.record.why if (cause := BLOCKED.one(blocked)) else ""
         # An import learns of a loss when it ends.
         if own and (
-            why or (rows_gone and own[0].created < rows_gone[0].revision and once.table is not PARTS)
+            why or (rows_gone and own[0].created < rows_gone[0].revision and once.table not in _OF_IMPORTS)
         ):
             raise Conflict(
                 "rows have been lost since an earlier attempt at this write, so it is no longer known "

@@ -1,15 +1,29 @@
-"""The files that a collection's finished imports have brought."""
+"""The files whose rows a collection has, as far as its imports tell."""
 
 from collections import defaultdict
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 
+from medoid.api.collections import ImportsSeen
 from medoid.catalog.data import IMPORTS, Collection
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.transfers import KNOWN_FILES, Marks
-from medoid.coordinator.data.imports import import_number, still_writing
+from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, RUN_AFTER, Marks
+from medoid.coordinator.data.imports import import_number, no_such_import, still_writing
 from medoid.coordinator.data.quota import Quota
+from medoid.coordinator.data.reruns import has_parts
+from medoid.errors import Conflict
+from medoid.readers.known import half_written
 
 _A_RECORD = 4096 * 16  # bytes
+_MIXED = "0" * 16  # a version that no file has
+
+
+@dataclass
+class _Noted:
+    marks: dict[str, str] = field(default_factory=dict)
+    is_finished: bool = True
+    run_after: int = 0
+    """The number of the last import that had begun when this one was last run, if that is another."""
 
 
 class KnownFiles:
@@ -18,29 +32,61 @@ class KnownFiles:
         self._quota = quota
 
     async def of(self, collection: Collection) -> dict[str, str]:
-        """Each in the version that was imported last."""
-        return {k: v for marks in (await self._by_import(collection)).values() for k, v in marks.items()}
+        """Each in the version that was imported last, unless another may have been partly written since."""
+        known: dict[str, str] = {}
+        for noted in (await self._by_import(collection)).values():
+            for place, version in noted.marks.items():
+                if noted.is_finished:
+                    known[place] = version
+                elif place in known:
+                    again = half_written(version)
+                    known[place] = again if known[place] in (version, again) else _MIXED
+        return known
 
-    async def note(self, collection: Collection, import_id: str, marks: Mapping[str, str]) -> None:
-        """Call it before the import is finished. It also drops the records that later ones have outdated."""
+    async def note(
+        self,
+        collection: Collection,
+        import_id: str,
+        marks: Mapping[str, str],
+        seen: ImportsSeen | None = None,
+    ) -> None:
+        """Call it before the import writes. It also drops the records that later ones have outdated.
+
+        With `seen`, the files are to be written only because they were not known then.
+        """
         running, later = await still_writing(self._etcd, collection, import_id), set[str]()
-        for key, own in reversed((await self._by_import(collection)).items()):
-            if own.keys() <= later:
-                await self._etcd.txn((), [KNOWN_FILES.delete_under(key + "/")])
-            later.update(own)
+        for key, noted in reversed((await self._by_import(collection)).items()):
+            is_news = seen and noted.is_finished and not seen.had_ended(key.partition("/")[2])
+            if is_news and noted.marks.items() & marks.items() and not await has_parts(self._etcd, running):
+                raise Conflict("another import has just brought some of these files: run this again")
+            if noted.marks.keys() <= later:
+                await self._etcd.txn([IMPORTS.absent(key)], [KNOWN_FILES.delete_under(key + "/")])
+            later.update(noted.marks if noted.is_finished else ())
         packed = bytes.fromhex("".join(place + version for place, version in sorted(marks.items())))
         await self._quota.reserve(collection.owner, catalog=2 * len(packed))
-        for start in range(0, len(packed), _A_RECORD):
-            put = KNOWN_FILES.put(f"{running.key}/{start}", Marks(packed[start : start + _A_RECORD]))
-            await self._etcd.txn([IMPORTS.exists(running.key)], [put])
+        pieces = {str(start): packed[start : start + _A_RECORD] for start in range(0, len(packed), _A_RECORD)}
+        if collection.imports > running.record.number:
+            pieces[f"{RUN_AFTER}{collection.imports}"] = b""
+        for name, piece in pieces.items():
+            put = KNOWN_FILES.put(f"{running.key}/{name}", Marks(piece))
+            if not (await self._etcd.txn([IMPORTS.exists(running.key)], [put])).succeeded:
+                raise no_such_import(collection, import_id)
 
-    async def _by_import(self, collection: Collection) -> dict[str, dict[str, str]]:
-        """Those that are finished, oldest first."""
+    async def _by_import(self, collection: Collection) -> dict[str, _Noted]:
+        """In the order in which they were last run."""
         revision, under = (await self._etcd.txn((), ())).revision, collection.uid + "/"
         unfinished = {each.key for each in await IMPORTS.scan(self._etcd, under, revision)}
-        found = defaultdict[str, dict[str, str]](dict)
+        found = defaultdict[str, _Noted](_Noted)
         for each in await KNOWN_FILES.scan(self._etcd, under, revision):
-            words = each.record.packed.hex(" ", 8).split()
-            found[each.key.rpartition("/")[0]].update(zip(words[::2], words[1::2], strict=True))
-        keys = sorted(found.keys() - unfinished, key=lambda key: import_number(collection, key[len(under) :]))
-        return {key: found[key] for key in keys}
+            key, _, name = each.key.rpartition("/")
+            noted, words = found[key], each.record.packed.hex(" ", 8).split()
+            noted.marks.update(zip(words[::2], words[1::2], strict=True))
+            noted.is_finished &= name != ABANDONED and key not in unfinished
+            if name.startswith(RUN_AFTER):
+                noted.run_after = max(noted.run_after, int(name.removeprefix(RUN_AFTER)))
+
+        def turn(key: str) -> tuple[int, bool, int]:
+            number, after = import_number(collection, key.removeprefix(under)), found[key].run_after
+            return max(number, after), bool(after), number
+
+        return {key: found[key] for key in sorted(found, key=turn)}

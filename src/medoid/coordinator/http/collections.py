@@ -12,7 +12,7 @@ import pyarrow as pa
 from xxhash import xxh3_64_hexdigest
 
 from medoid.api import collections as api
-from medoid.api.headers import ID_COLUMNS
+from medoid.api.headers import ID_COLUMNS, SENT
 from medoid.api.jobs import ARROW
 from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
@@ -290,7 +290,8 @@ class _Handlers:
         """Begin an import, or resume the unfinished one with the same fingerprint."""
         collection = (await self._find_own(call)).record
         call.means(f"{IMPORT_ENDS.prefix}{collection.uid}/")
-        return await self._data.imports.begin(collection, call.body, _id_columns(call))
+        id_columns = _header(call, ID_COLUMNS, list[str], "list of names")
+        return await self._data.imports.begin(collection, call.body, id_columns)
 
     async def list_imports(self, call: Call) -> list[api.ImportInfo]:
         """List a collection's unfinished imports."""
@@ -298,7 +299,11 @@ class _Handlers:
 
     async def finish_import(self, call: Call) -> api.ImportInfo:
         """Finish an import, and count the rows that it replaced."""
-        return await self._data.imports.finish((await self._find_own(call)).record, call.path["import_id"])
+        collection, sent = (
+            (await self._find_own(call)).record,
+            _header(call, SENT, api.Sent, "object with rows"),
+        )
+        return await self._data.imports.finish(collection, call.path["import_id"], sent)
 
     async def abandon_import(self, call: Call) -> None:
         """Give up an import. The rows that it has written stay."""
@@ -353,6 +358,7 @@ class _Handlers:
             id_columns=collection.id_columns,
             annotates=collection.annotates.name if collection.annotates else None,
             annotates_uid=collection.annotates.uid if collection.annotates else None,
+            imports_begun=collection.imports,
         )
 
     async def _snapshot_info(self, collection: Collection, record: SnapshotRecord) -> api.SnapshotInfo:
@@ -419,8 +425,8 @@ def owned(stored: Stored[Collection], call: Call) -> Stored[Collection]:
     return stored
 
 
-def _id_columns(call: Call) -> list[str] | None:
+def _header(call: Call, name: str, kind: Any, what: str) -> Any:
     try:
-        return msgspec.json.decode(call.request.headers.get(ID_COLUMNS, "null"), type=list[str] | None)
+        return msgspec.json.decode(call.request.headers.get(name, "null"), type=kind | None)
     except (msgspec.DecodeError, UnicodeError):
-        raise BadRequest(f"{ID_COLUMNS} must be a JSON list of names") from None
+        raise BadRequest(f"{name} must be a JSON {what}") from None

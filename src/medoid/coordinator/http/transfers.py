@@ -16,8 +16,8 @@ from medoid.coordinator.http.collections import owned
 from medoid.coordinator.http.downloads import chosen
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.transfers.importing import ImportRequest
 from medoid.coordinator.transfers.service import Transfers
+from medoid.coordinator.transfers.twins import ImportRequest
 from medoid.coordinator.upgrade import is_finished
 from medoid.errors import BadRequest, Forbidden, NotFound
 from medoid.exporting.stores import refuse_unwritable
@@ -108,7 +108,9 @@ class TransferRoutes:
         """Record the marks of an unfinished import's files. They are known once it is finished."""
         stored = owned(await collection_to_change(self._data, call, call.path["collection"], call.uid), call)
         if await is_finished(self._data.context, to=5):
-            await self._data.known_files.note(stored.record, call.path["import_id"], call.body.marks)
+            await self._data.known_files.note(
+                stored.record, call.path["import_id"], call.body.marks, call.body.seen
+            )
 
     async def _own(self, call: Call) -> Transfer:
         if not _may_see(call, info := await self._transfers.get(call.path["transfer"])):

@@ -9,6 +9,7 @@ from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.data import (
     COLLECTIONS,
     ID_CLAIMS,
+    IMPORT_DELETES,
     IMPORTS,
     PARTS,
     RETIRED,
@@ -34,7 +35,16 @@ from medoid.storage.segment import least_bytes
 
 _KEY_BYTES = 64  # that etcd spends on a record beside its key and value
 _JOB_INDEX_BYTES = 4 * 140  # the small records that lead to a job
-_OF_OWNER: tuple[Table, ...] = (SCHEMAS, RETIRED, IMPORTS, PARTS, ID_CLAIMS, KNOWN_FILES, PURGES)
+_OF_OWNER: tuple[Table, ...] = (
+    SCHEMAS,
+    RETIRED,
+    IMPORTS,
+    PARTS,
+    IMPORT_DELETES,
+    ID_CLAIMS,
+    KNOWN_FILES,
+    PURGES,
+)
 
 _Amounts = tuple[int, int | None]
 """What is live, and what has ever died if that is known."""

@@ -1,10 +1,9 @@
-"""Having the nodes write every part of an import. A *feed* is a run of shards, which one node reads."""
+"""Having the nodes write every part of an import. One node at a time reads each feed."""
 
 import asyncio
 import contextlib
 import secrets
 from collections import defaultdict
-from collections.abc import Iterator
 from functools import partial
 
 from msgspec.structs import replace
@@ -16,6 +15,7 @@ from medoid.catalog.data import PARTS, Collection, Receipt
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.imports import NAMED
 from medoid.coordinator.data.intake import ByNode
+from medoid.coordinator.transfers.pace import Pace
 from medoid.coordinator.transfers.run import Run
 from medoid.coordinator.transfers.waves import Waves
 from medoid.errors import Error
@@ -24,6 +24,7 @@ from medoid.net.peers import patiently
 from medoid.protocol.files import Taken
 from medoid.protocol.grid import WIDE
 from medoid.protocol.transfers import BatchOrder, Reach
+from medoid.readers.cutting import feeds_of, size_of
 from medoid.readers.headers import ShardHeader
 from medoid.readers.orders import READ_PART, Input, Part, ReadPart
 
@@ -38,13 +39,12 @@ def part_bytes_for(files: Input, memory: int) -> int:
 
     A small one needs enough of them for all the nodes. `memory` is the least of any box.
     """
-    size = _LEAST_PART * (sum(_size(files, shard) for shard in files.shards) / 1e9) ** 0.25
+    size = _LEAST_PART * (_size(files, files.shards) / 1e9) ** 0.25
     return int(max(min(size, _MOST_PART, memory // _PARTS_IN_MEMORY), _LEAST_PART))
 
 
-def _size(files: Input, shard: ShardHeader) -> int:
-    """About the bytes of its rows."""
-    return shard.rows * (files.recipe.vector_bytes + 16 + 8 * len(files.recipe.schema.attributes))
+def _size(files: Input, shards: list[ShardHeader]) -> int:
+    return size_of(files.recipe, sum(shard.rows for shard in shards))
 
 
 class Feeds:
@@ -53,38 +53,44 @@ class Feeds:
     ) -> None:
         self._run, self._data, self._info = run, run.data, run.info
         self._stored, self._files, self._part_bytes, self._reach = stored, files, part_bytes, reach
-        total = sum(_size(files, shard) for shard in files.shards)
+        self._most_bytes = part_bytes or files.recipe.batch_bytes
+        self._pace, self._checked, self._only_reads = Pace(), set[int](), False
         self._commits, self._gate = asyncio.Semaphore(_COMMITS_AT_ONCE), asyncio.Lock()
         self._landed = defaultdict[int, dict[int, Receipt]](dict)
         self._names = {node.url: node.name for node in run.data.context.members.nodes.values()}
-        self._waves = Waves(partial(run.data.sealer.seal, stored.record), total, part_bytes, len(self._names))
+        seal = partial(run.data.sealer.seal, stored.record)
+        self._waves = Waves(seal, _size(files, files.shards), self._most_bytes, len(self._names))
 
-    async def write_all(self) -> None:
-        info, under = self._info, f"{self._stored.record.uid}/{self._info.import_id}/"
+    async def write_all(self, since: int) -> None:
+        """The parts from before the revision `since` are compared with what the files hold now."""
+        under, earlier = f"{self._stored.record.uid}/{self._info.import_id}/", set[int]()
         for each in await PARTS.scan(self._data.context.etcd, under):
             feed, number = divmod(int(each.key.removeprefix(under)), PARTS_A_FEED)
             self._landed[feed][number] = each.record
+            if each.created < since:
+                earlier.add(feed)
+        self._checked = self._landed.keys() - earlier
+        async with running(self._waves.run()):
+            await self._go_through()
+
+    async def find_bad_rows(self) -> None:
+        """Of an import that another run has finished."""
+        self._only_reads = True
+        await self._go_through()
+
+    async def _go_through(self) -> None:
+        info, shards = self._info, self._files.shards
         info.rows = sum(part.rows for parts in self._landed.values() for part in parts.values())
         info.skipped_rows, info.skipped = 0, []
-        async with running(self._waves.run()):
-            await all_of(self._feed(*each) for each in enumerate(self._runs()))
+        feeds = feeds_of(self._files.recipe, [shard.rows for shard in shards], self._part_bytes)
+        await all_of(self._feed(feed, [shards[at] for at in own]) for feed, own in enumerate(feeds) if own)
         if (read := info.rows + info.skipped_rows) != info.expected_rows:
             raise Error(f"{read:,} rows were read, and not {info.expected_rows:,}")
         info.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
 
-    def _runs(self) -> Iterator[list[ShardHeader]]:
-        shards, size = list[ShardHeader](), 0
-        for shard in (each for each in self._files.shards if each.rows):
-            if shards and size + _size(self._files, shard) > self._part_bytes:
-                yield shards
-                shards, size = [], 0
-            shards.append(shard)
-            size += _size(self._files, shard)
-        if shards:
-            yield shards
-
     async def _feed(self, feed: int, shards: list[ShardHeader]) -> None:
-        if sum(part.rows for part in self._landed[feed].values()) == sum(shard.rows for shard in shards):
+        landed = sum(part.rows for part in self._landed[feed].values())
+        if feed in self._checked and landed == sum(shard.rows_kept for shard in shards):
             return
         files = [file for shard in shards for file in shard.files]
         order: ReadPart | None = ReadPart(
@@ -109,7 +115,13 @@ class Feeds:
         )
 
     async def _part(self, url: str, feed: int, order: ReadPart) -> Part:
-        call, parts = partial(self._data.context.peers.call, url, READ_PART, timeout=_LONGEST), list[Part]()
+        async def call(order: ReadPart) -> Part:
+            reading = self._data.context.peers.call(url, READ_PART, order, timeout=_LONGEST)
+            return await self._pace.kept(feed, order.number, reading)
+
+        parts = list[Part]()
+        if self._only_reads:
+            return await call(order)
         if landed := self._landed[feed].get(order.number):
             if NAMED + (part := await call(order)).name != landed.body:
                 raise other_files()
@@ -125,7 +137,7 @@ class Feeds:
             return part.taken, part.name
 
         write = Write(import_id=self._info.import_id, part=feed * PARTS_A_FEED + order.number)
-        size = min(order.part_bytes, sum(_size(self._files, shard) for shard in order.shards))
+        size = min(self._most_bytes, _size(self._files, order.shards))
         async with self._waves.part(), contextlib.AsyncExitStack() as committing:
             recent = self._data.collections.recent.get(self._stored.key, self._stored)
             stored = recent if recent.record.uid == self._stored.record.uid else self._stored
@@ -139,5 +151,5 @@ class Feeds:
         info.bytes_written += part.taken.size if part.taken else 0
         info.skipped_rows += part.skipped_rows
         info.skipped += part.skipped[: MAX_LISTED - len(info.skipped)]
-        info.notes += part.doubts
+        info.notes += [doubt for doubt in part.doubts if doubt not in info.notes]
         self._run.dealer.progressed()

@@ -2,22 +2,24 @@
 
 import asyncio
 from functools import partial
-from itertools import takewhile
 
 import msgspec
 import pyarrow as pa
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from medoid.api import importing
-from medoid.api.collections import BeginImport, CreateCollection, Write
-from medoid.api.transfers import ImportFiles
-from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS, IMPORTS, Collection
+from medoid.api.collections import BeginImport, CreateCollection, ImportInfo, Sent, Write
+from medoid.catalog.data import COLLECTIONS, DROPPED, FINISHED_IMPORTS, IMPORT_ENDS, IMPORTS, Collection
+from medoid.catalog.etcd import Fence, Fenced
 from medoid.catalog.tables import Stored
-from medoid.catalog.transfers import RUNNING, TRANSFERS
+from medoid.catalog.transfers import RUNNING
+from medoid.coordinator.data import reruns
 from medoid.coordinator.data.export import export_rows
 from medoid.coordinator.data.imports import still_writing
 from medoid.coordinator.transfers.feeds import Feeds, part_bytes_for
 from medoid.coordinator.transfers.run import Run
+from medoid.coordinator.transfers.twins import ImportRequest, beside, with_same_request
+from medoid.coordinator.upgrade import is_finished
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge
 from medoid.net.peers import patiently
 from medoid.protocol.grid import WIDE
@@ -27,15 +29,6 @@ from medoid.readers.outdated import Outdated
 from medoid.readers.source import read_options
 from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete
-
-_DELETED_AT_ONCE = 20_000
-
-
-class ImportRequest(msgspec.Struct, frozen=True, tag=True):
-    asked: ImportFiles
-    uid: str | None
-    """Of the collection, if there was one."""
-    by_admin: bool
 
 
 class _Plan(msgspec.Struct, frozen=True):
@@ -56,8 +49,13 @@ class _Import:
         self._etcd = run.data.context.etcd
         self._request, self._reach = request, reach
         self._options = asdict(request.asked)
+        self._submitted = 0
+        """The catalog's revision at the time."""
 
     async def run(self) -> None:
+        if not (running := await RUNNING.get(self._etcd, self._info.transfer)):
+            return
+        self._submitted = running.created
         info, found = self._info, await self._run.decided("files", Examined, self._examine)
         info.known_files = found.known_files
         if (files := found.new) is None:
@@ -70,20 +68,46 @@ class _Import:
         stored = await self._data.collections.get(info.collection, plan.uid)
         try:
             await self._write(stored, files, plan)
-            done = await self._data.imports.finish(stored.record, plan.import_id)
+            await self._finish(stored, files, plan)
         except Error as error:
             error.add_note(await self._what_is_left(stored.record, plan.import_id, error))
             raise
-        info.rows, info.replaced = done.rows, done.replaced or 0
+
+    async def _finish(self, stored: Stored[Collection], files: Input, plan: _Plan) -> None:
+        """The transfer ends in the same commit, or a cancel could ask for a rerun with nothing to resume."""
+        info, imports, collection = self._info, self._data.imports, stored.record
+        while step := await imports.last_step(collection, plan.import_id, Sent(info.rows)):
+            await self._count(collection, step.done)
+            # An earlier one that has yet to list the files might find others, and write these again too.
+            earlier = await with_same_request(
+                self._data, info, await beside(self._data, info, only_earlier=True)
+            )
+            key = f"{plan.uid}/{plan.import_id}"
+            ops = [IMPORT_ENDS.put(reruns.end_key(plan.uid, each.transfer), key) for each in earlier]
+            if await self._run.end(replace(info, state="done"), step.when, step.ops + ops):
+                return
+            await self._run.check_running()
+        done = await imports.finished(collection, plan.import_id)
+        if done.rows + info.skipped_rows < info.expected_rows:
+            await Feeds(self._run, stored, files, plan.part_bytes, self._reach).find_bad_rows()
+        await self._count(collection, done)
+
+    async def _count(self, collection: Collection, done: ImportInfo) -> None:
+        """It also closes the earlier runs whose rows this one has rewritten."""
+        info = self._info
+        info.rows, info.replaced = min(done.rows, info.expected_rows), done.replaced or 0
         info.skipped_rows = info.expected_rows - info.rows
-        for other in await self._data.imports.unfinished(stored.record):
+        for other in await self._data.imports.unfinished(collection):
             if importing.supersedes(done, other):
-                await self._data.imports.abandon(stored.record, other.import_id)
+                await self._data.imports.abandon(collection, other.import_id)
                 info.notes += [importing.closed_note(other)] if other.rows else []
 
     async def _examine(self) -> Examined:
         asked, collection = self._request.asked, await self._existing()
+        # In this order, so that an import which ends just now is seen in one or the other.
+        unfinished = await IMPORTS.scan(self._etcd, collection.uid + "/") if collection else []
         known = await self._data.known_files.of(collection) if collection and asked.skip_known else {}
+        is_upgraded = await is_finished(self._data.context)
 
         async def examine_on(url: str) -> Examined:
             order = Examine(
@@ -94,6 +118,9 @@ class _Import:
                 replace=asked.replace,
                 known=known,
                 helpers=self._run.places() or {url: 1},
+                skip_known=asked.skip_known,
+                plans=[each.record.plan for each in unfinished if each.record.plan],
+                is_upgraded=is_upgraded,
             )
             with patiently(len(order.helpers) >= WIDE):
                 return await self._data.context.peers.call(url, EXAMINE, order, timeout=None)
@@ -105,6 +132,8 @@ class _Import:
         if not request.uid and not await COLLECTIONS.get(self._etcd, name):
             return None
         collection = (await self._data.collections.get(name, request.uid)).record
+        if any(each.revision > self._submitted for each in await DROPPED.scan(self._etcd, name + "/")):
+            raise _dropped(name)
         if not request.by_admin and collection.owner != self._info.team:
             raise Forbidden(f"only team {collection.owner!r} or an admin may change {name!r}")
         if not collection.schema.dim:
@@ -118,7 +147,10 @@ class _Import:
             fields |= importing.new_placing(self._options, files.recipe.rows, files.stamp)
             try:
                 wanted = CreateCollection(name=name, request_id=self._info.transfer, **fields)
-                return await self._data.collections.create(wanted, self._info.team)
+                with Fence([DROPPED.none_under(name + "/", written_after=self._submitted)], [], 0):
+                    return await self._data.collections.create(wanted, self._info.team)
+            except Fenced:
+                raise _dropped(name) from None
             except Conflict:  # another import has just created it
                 if (collection := await self._existing()) is None:
                     raise
@@ -130,13 +162,20 @@ class _Import:
     async def _begin(self, files: Input) -> _Plan:
         collection = await self._collection(files)
         memory = min(node.memory or 1 << 40 for node in self._data.context.members.nodes.values())
-        part_bytes = part_bytes_for(files, memory)
         begin = BeginImport(
-            fingerprint=f"{files.fingerprint} in parts of {part_bytes}",
+            fingerprint=importing.in_parts(files.fingerprint, part_bytes_for(files, memory)),
             source=f"{importing.describe_input(self._request.asked.paths, self._options)} (by the nodes)",
             made_ids=files.made_ids,
+            plan=files.plan,
+            seen=self._request.seen,
         )
+        rerun = await IMPORT_ENDS.get(self._etcd, reruns.end_key(collection.uid, self._info.transfer))
+        if rerun and not await reruns.ended_meanwhile(self._etcd, collection, begin):
+            raise reruns.overtaken_by(rerun)
         begun = await self._data.imports.begin(collection, begin, files.id_columns)
+        if begun.in_place_of:
+            self._info.notes.append(importing.started_over_note(begun.in_place_of))
+        part_bytes = importing.part_bytes_in(begun.fingerprint)
         return _Plan(collection.uid, begun.import_id, part_bytes, begun.rows, begun.outdated)
 
     async def _write(self, stored: Stored[Collection], files: Input, plan: _Plan) -> None:
@@ -145,8 +184,9 @@ class _Import:
         await self._let_earlier_ones_end()
         try:
             await still_writing(self._etcd, stored.record, plan.import_id)
-            await self._data.known_files.note(stored.record, plan.import_id, files.marks)
-            await Feeds(self._run, stored, files, plan.part_bytes, self._reach).write_all()
+            seen = self._request.seen if self._request.asked.skip_known else None
+            await self._data.known_files.note(stored.record, plan.import_id, files.marks, seen)
+            await Feeds(self._run, stored, files, plan.part_bytes, self._reach).write_all(self._submitted)
             if plan.outdated:
                 await self._delete_outdated(stored, files, plan)
         except NotFound:
@@ -155,35 +195,26 @@ class _Import:
 
     async def _delete_outdated(self, stored: Stored[Collection], files: Input, plan: _Plan) -> None:
         data, info = self._data, self._info
-
-        async def delete(ids: pa.Array) -> None:
-            for start in range(0, len(ids), _DELETED_AT_ONCE):
-                some = IdsToDelete(ids[start : start + _DELETED_AT_ONCE].cast(pa.large_string()))
-                await data.intake.write(stored, Write(), some, some.ids.nbytes, "", during=plan.import_id)
-
         if info.skipped_rows > len(info.skipped):
             raise TooLarge("too many rows are bad to delete those that they replace: add --read-by client")
         outdated = Outdated(files.recipe.id_from_path or "", files.stems, plan.outdated, info.notes.append)
-        for ids in outdated.counted(info.skipped):
-            await delete(ids)
         if outdated.needs_search:
             record = await data.snapshots.create(stored.record, None, partial=True, team=info.team)
             snapshot = await data.snapshots.open(stored.record, record)
             async for rows in export_rows(
                 data.context.peers, data.snapshots, snapshot, range(len(snapshot.rows))
             ):
-                await delete(await asyncio.to_thread(outdated.among, rows[ID]))
-            outdated.end_search()
+                await asyncio.to_thread(outdated.search, rows[ID])
+        for name, ids in outdated.deletes(plan.import_id, info.skipped):
+            some, write = IdsToDelete(ids.cast(pa.large_string())), Write(request_id=name)
+            await data.intake.write(stored, write, some, some.ids.nbytes, "", during=plan.import_id)
 
     async def _let_earlier_ones_end(self) -> None:
         """A command that is run again while its transfer goes on must not double the work."""
         own = self._info
         while True:
-            names = [
-                each.key for each in sorted(await RUNNING.scan(self._etcd), key=lambda each: each.created)
-            ]
-            earlier = await TRANSFERS.get_many(self._etcd, list(takewhile(own.transfer.__ne__, names)))
-            if not (same := [each.record for each in earlier if each.record.import_id == own.import_id]):
+            earlier = await beside(self._data, own, only_earlier=True)
+            if not (same := [each for each in earlier if each.import_id == own.import_id]):
                 return
             own.rows = own.resumed = same[0].rows
             await asyncio.sleep(0.5)
@@ -198,3 +229,7 @@ class _Import:
                 if not await IMPORTS.get(self._etcd, f"{collection.uid}/{import_id}"):
                     return importing.NOTHING_WRITTEN
         return importing.unfinished_note(import_id)
+
+
+def _dropped(name: str) -> NotFound:
+    return NotFound(f"collection {name!r} has been dropped since this import was started")

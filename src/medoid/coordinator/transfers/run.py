@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -14,7 +14,7 @@ from medoid.api.jobs import Failure
 from medoid.api.transfers import SkippedRow
 from medoid.catalog import records
 from medoid.catalog.data import BLOBS, PINS
-from medoid.catalog.etcd import Entry, Op, permitted_by
+from medoid.catalog.etcd import Compare, Entry, Op, permitted_by
 from medoid.catalog.layout import digest_of
 from medoid.catalog.transfers import (
     DRIVERS,
@@ -111,30 +111,31 @@ class Run:
     async def report(self) -> None:
         await self._with_report(self.info, [TRANSFERS.put(self.info.transfer, without_report(self.info))])
 
-    async def end(self, info: Transfer) -> None:
-        """Unless it has ended already."""
+    async def end(self, info: Transfer, when: Sequence[Compare] = (), also: Sequence[Op] = ()) -> bool:
+        """In one commit with `also`. False if it has ended already, or if `when` does not hold."""
         kept = math.ceil(min(self.data.context.config.job_ttl, _KEPT))
         lease, name = int((await self._etcd.call("lease/grant", {"TTL": max(kept, 60)}))["ID"]), info.transfer
         ops = [TRANSFERS.put(name, without_report(info), lease), RUNNING.delete(name), DRIVERS.delete(name)]
-        ops += [BLOBS.delete_under(transfer_blob(name)), HUSHED.delete(name)]
+        ops += [BLOBS.delete_under(transfer_blob(name)), HUSHED.delete(name), *also]
         if info.folder and (held := await EXPORTING.get(self._etcd, digest_of(info.folder))):
             ops += [EXPORTING.delete(held.key), *map(PINS.delete, held.record.pins)]
         unreported = BLOBS.delete(report_blob(info.collection, name))
         # Such a cause names no row, and may be that no file can be written.
         if info.state == "cancelled" or (info.failure and info.failure.status == Unavailable.status):
             ops[0] = TRANSFERS.put(name, replace(without_report(info), failure=info.failure), lease)
-            await self._etcd.txn([RUNNING.exists(name)], [*ops, unreported])
-        else:
-            await self._with_report(info, ops, lease)
+            return (await self._etcd.txn([RUNNING.exists(name), *when], [*ops, unreported])).succeeded
+        return await self._with_report(info, ops, lease, when)
 
-    async def _with_report(self, info: Transfer, ops: list[Op], lease: int = 0) -> None:
+    async def _with_report(
+        self, info: Transfer, ops: list[Op], lease: int = 0, needed: Sequence[Compare] = ()
+    ) -> bool:
         name = info.transfer
         while True:
             is_hushed = await HUSHED.get(self._etcd, name) is not None
             blobs = {report_blob(info.collection, name): _report_of(info, is_hushed)}
-            when = [RUNNING.exists(name), *[HUSHED.absent(name)] * (not is_hushed)]
+            when = [RUNNING.exists(name), *[HUSHED.absent(name)] * (not is_hushed), *needed]
             async with self.data.blobs.staged(blobs, lease=lease) as (in_time, named):
                 outcome = await self._etcd.txn([*when, *in_time], ops + named, [RUNNING.read(name)])
-            if outcome.succeeded or not outcome.reads[0]:
-                return
+            if outcome.succeeded or not (outcome.reads[0] and (await self._etcd.txn(needed, ())).succeeded):
+                return outcome.succeeded
             await asyncio.sleep(0.1)

@@ -10,10 +10,12 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
+from medoid.api.collections import ImportsSeen
 from medoid.api.jobs import Failure
 from medoid.api.locations import folder_url
 from medoid.api.transfers import TransferInfo, folder_taken
 from medoid.catalog.backups import no_restore
+from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS, IMPORTS
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
 from medoid.catalog.transfers import (
@@ -32,9 +34,10 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.transfers.exporting import ExportRequest, run_export
-from medoid.coordinator.transfers.importing import ImportRequest, run_import
+from medoid.coordinator.transfers.importing import run_import
 from medoid.coordinator.transfers.locations import Locations
 from medoid.coordinator.transfers.run import Report, Run
+from medoid.coordinator.transfers.twins import ImportRequest, beside, with_same_request
 from medoid.errors import Error, NotFound, TooLarge, Unavailable
 from medoid.net.dealing import GivenUp
 from medoid.net.loops import every, first_of
@@ -51,6 +54,11 @@ Request = ImportRequest | ExportRequest
 _RUNS: dict[str, Callable[[Run, Any, Reach], Awaitable[None]]] = {"import": run_import, "export": run_export}
 
 
+def _log_failure(driver: asyncio.Task[None]) -> None:
+    if not driver.cancelled() and (error := driver.exception()):
+        log.error("the driver of transfer %s has failed, and starts again", driver.get_name(), exc_info=error)
+
+
 class Transfers:
     def __init__(self, data: Data) -> None:
         self._data = data
@@ -63,7 +71,12 @@ class Transfers:
         self, name: str, team: str, collection: str, request: ImportRequest
     ) -> TransferInfo:
         info = Transfer(transfer=name, kind="import", collection=collection, team=team, started=time.time())
-        await self._admit(team, request)
+        seen = ImportsSeen()
+        if request.uid:
+            begun = (await self._data.collections.get(collection, request.uid)).record.imports
+            unfinished = await IMPORTS.scan(self._etcd, request.uid + "/")
+            seen = ImportsSeen(begun, [each.key.partition("/")[2] for each in unfinished])
+        await self._admit(team, request := replace(request, seen=seen))
         while not (recorded := await self._record(info, request, [], [])):
             pass
         return recorded
@@ -154,7 +167,20 @@ class Transfers:
         )
 
     async def cancel(self, info: Transfer) -> None:
-        await Run(self._data, info).end(replace(info, state="cancelled"))
+        """An import stops only if all the transfers that stand for it do."""
+        others = await beside(self._data, info) if (info.kind, info.state) == ("import", "running") else []
+        twins = [each for each in others if info.import_id and each.import_id == info.import_id]
+        with contextlib.suppress(Unavailable):  # a transfer can be cancelled while no file can be read
+            undecided = [each for each in others if not (info.import_id and each.import_id)]
+            twins += await with_same_request(self._data, info, undecided)
+        for each in *twins, info:
+            await self._cancel(await self.get(each.transfer))
+
+    async def _cancel(self, info: Transfer) -> None:
+        """Unless another run has finished its import, so that there would be nothing to resume."""
+        into = await COLLECTIONS.get(self._etcd, info.collection) if info.import_id else None
+        when = [FINISHED_IMPORTS.absent(f"{into.record.uid}/{info.import_id}")] if into else []
+        await Run(self._data, info).end(replace(info, state="cancelled"), when)
 
     async def run(self) -> None:
         async def oversee() -> None:
@@ -185,7 +211,8 @@ class Transfers:
             self._driven.pop(name).cancel()
         for name in own:
             if name not in self._driven or self._driven[name].done():
-                self._driven[name] = asyncio.create_task(self._drive(name))
+                self._driven[name] = asyncio.create_task(self._drive(name), name=name)
+                self._driven[name].add_done_callback(_log_failure)
 
     async def _drive(self, name: str) -> None:
         """If it returns before the transfer has ended, it is started again."""
@@ -202,7 +229,8 @@ class Transfers:
                 ended = replace(run.info, state="failed", failure=Failure(status=cause.status, error=text))
             while True:
                 with contextlib.suppress(Unavailable):
-                    return await run.end(ended)
+                    await run.end(ended)
+                    return
                 await asyncio.sleep(1)
 
     async def _persist(self, run: Run) -> None:

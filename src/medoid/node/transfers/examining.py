@@ -20,10 +20,10 @@ from medoid.protocol.grid import WIDE
 from medoid.readers.confinement import Confinement
 from medoid.readers.formats import Open, format_of
 from medoid.readers.headers import Header, ReaderHeader, ShardHeader, header_of, named
-from medoid.readers.orders import ASK, Answer, Ask, Examine, Examined, Input
+from medoid.readers.orders import ASK, Answer, Ask, Examine, Examined, Input, LaterQuestion
+from medoid.readers.planning import AllKnown, Earlier, plan_import
 from medoid.readers.questions import Question
 from medoid.readers.reader import Reader
-from medoid.readers.source import AllKnown, examine
 from medoid.rows.columns import listed
 from medoid.rows.vector_columns import NoVectors
 
@@ -90,39 +90,46 @@ def _answer(asked: Ask, confined: Callable[[], Confinement], _: object) -> list[
 
 
 def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[[Any], Any]) -> Examined:
-    pool = _Helpers(ask, confinement := confined())
+    pool = _Helpers(ask, confinement := confined(), order.is_upgraded)
+    earlier = Earlier(order.into, order.known if order.known or order.skip_known else None, order.plans)
     try:
-        source = examine(order.paths, order.options, order.into, order.known, pool, confinement)
+        planned = plan_import(order.paths, order.options, order.replace, earlier, pool, confinement)
     except AllKnown as known:
         return Examined(known.files)
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
-    for shard in (each for each in source.files if each.vectors.is_text):
-        raise _left_to_client(shard.name)
+    for shard in (source := planned.source).files:
+        if shard.vectors.is_text:
+            raise _left_to_client(shard.name)
+        if shard.left_out and not order.is_upgraded:
+            raise Forbidden(f"a known file has IDs of {shard.name}, and the upgrade is not finished")
     new = Input(
         shards=list(map(ShardHeader.of, source.files)),
         recipe=source.recipe,
         fingerprint=source.fingerprint,
-        made_ids=source.made_ids(order.replace),
+        made_ids=planned.made_ids,
         stems=source.stems if order.options.id_from_path is not None else {},
         id_columns=source.id_columns,
         stamp=source.stamp,
-        marks=source.marks,
+        marks=planned.marks,
         ignored_columns=source.ignored_columns,
         notes=[source.summary, *source.notes],
+        plan=planned.plan,
     )
-    return Examined(source.known_files, new)
+    return Examined(planned.known_files, new)
 
 
 class _Helpers(Pool):
     """A pool that deals questions to the nodes, and runs any other function in its own threads."""
 
-    def __init__(self, ask: Callable[[Any], list[Answer]], confinement: Confinement) -> None:
+    def __init__(
+        self, ask: Callable[[Any], list[Answer]], confinement: Confinement, is_upgraded: bool
+    ) -> None:
         super().__init__(_THREADS)
-        self._ask, self._confinement = ask, confinement
+        self._ask, self._confinement, self._is_upgraded = ask, confinement, is_upgraded
 
     def map(self, fn: Callable[..., Any], *iterables: Iterable[Any], **options: Any) -> Iterator[Any]:
-        if not isinstance(fn, Question):
+        if not isinstance(fn, Question) or (isinstance(fn, LaterQuestion) and not self._is_upgraded):
             return super().map(fn, *iterables, **options)
         subjects: list[Any] = list(*iterables)
         if isinstance(fn, Open):

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import islice
+from itertools import islice, starmap
 from pickle import PickleBuffer
 
 import pyarrow as pa
@@ -16,11 +16,11 @@ from medoid.node.transfers.readers import Readers
 from medoid.node.transfers.reading_process import Ask
 from medoid.node.transfers.worker import Worker
 from medoid.readers.confinement import Confinement
+from medoid.readers.cutting import parts_of
 from medoid.readers.headers import named
 from medoid.readers.orders import Part, ReadPart
-from medoid.readers.recipe import name_of_rows
-from medoid.rows.checks import BadRow, check_rows
-from medoid.rows.origins import joined
+from medoid.readers.recipe import Batch, name_of_rows
+from medoid.rows.checks import check_rows
 from medoid.rows.schema import Schema
 from medoid.storage.container import Packed
 from medoid.storage.preparing import Prepared, prepare
@@ -67,11 +67,15 @@ def _make(
 
 def _parts(order: ReadPart, confinement: Confinement) -> _Parts:
     """It keeps none of a part's rows while it waits."""
-    tables, skipped, doubts = list[pa.Table](), list[BadRow](), list[str]()
-    left = sum(shard.rows for shard in order.shards)
+    doubts = list[str]()
 
-    def cut() -> tuple[Part, pa.Table]:
-        rows = joined(tables)
+    def batches() -> Iterator[Batch]:
+        for shard in order.shards:
+            doubt = doubts.append if order.starts_input and shard is order.shards[0] else None
+            yield from order.recipe.batches(shard.on(confinement.at), doubt=doubt)
+
+    def described(batch: Batch, is_last: bool) -> tuple[Part, pa.Table]:
+        rows, skipped = batch
         part = Part(
             rows=len(rows),
             name=name_of_rows(rows),
@@ -80,22 +84,13 @@ def _parts(order: ReadPart, confinement: Confinement) -> _Parts:
                 SkippedRow(bad.row, _plain(bad.id), bad.reason, bad.file) for bad in skipped[:MAX_LISTED]
             ],
             doubts=list(doubts),
-            is_last=not left,
+            is_last=is_last,
         )
-        for each in tables, skipped, doubts:
-            each.clear()
+        doubts.clear()
         return part, rows
 
-    for shard in order.shards:
-        doubt = doubts.append if order.starts_input and shard is order.shards[0] else None
-        for rows, bad in order.recipe.batches(shard.on(confinement.at), doubt=doubt):
-            tables.append(rows)
-            skipped += bad
-            left -= len(rows) + len(bad)
-            size = sum(table.nbytes for table in tables) + order.recipe.batch_bytes // 2
-            if left and (size >= order.part_bytes or len(skipped) >= MAX_LISTED):
-                yield cut()
-    yield cut()  # only now has every reader seen its file's end
+    count = sum(shard.rows_kept for shard in order.shards)
+    return starmap(described, parts_of(order.recipe, batches(), count, order.part_bytes))
 
 
 def _fit(read_for: Schema, schema: Schema) -> bool:

@@ -1,0 +1,9 @@
+# A refused import left the types that its bad row had caused
+
+- **Found by** a tester of the clients (a model).
+- **Showed** as IDs and numbers stored as text, from the mended file.
+- **Cause.** A line of units made text of every column, and the collection was created before that line was checked.
+- **Fix.** If a type is new to the collection, and most of its first values would do with a narrower one, all rows are checked before anything is created or written.
+- **Test.** `tests/transfers/test_reruns.py`: `test_a_bad_row_leaves_no_type_behind` and the next.
+- **Cost.** Such files are read once more. Files that state their own types are checked so only up to about 1M rows, since keys of digits are usual there.
+- **Set aside.** Dropping the collection if nothing was written. That misses a bad row in the second file, races with other importers, and makes plain HTTP writes to that name need a header.

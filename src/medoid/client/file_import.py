@@ -1,0 +1,82 @@
+"""An import of files that this client reads, into a collection or an annotation."""
+
+import os
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+from itertools import chain
+from typing import Any
+
+from medoid.api.collections import BeginImport, ImportsSeen
+from medoid.api.importing import describe_input
+from medoid.api.transfers import MAX_FILES
+from medoid.client.collection import Collection
+from medoid.client.importer import Import, Imported, Part, Progress
+from medoid.client.transport import Transport
+from medoid.pool import Pool
+from medoid.readers.cutting import feeds_of, parts_of
+from medoid.readers.files import shown
+from medoid.readers.planning import AllKnown, Earlier, plan_import
+from medoid.readers.source import THREADS, Source, read_options
+from medoid.rows.schema import Schema
+
+Target = Callable[[Source], Collection]
+"""Gives the collection, which it creates if need be."""
+
+
+@dataclass
+class FileImport:
+    transport: Transport
+    name: str
+    found: Collection | None
+    replace: bool = False
+    skip_known: bool = False
+
+    def run(
+        self,
+        paths: Sequence[str],
+        options: Mapping[str, Any],
+        into: Schema | None,
+        target: Target,
+        progress: Progress | None,
+    ) -> Imported:
+        seen, earlier = self._look_back(into)
+        try:
+            with Pool(THREADS) as pool:
+                planned = plan_import(paths, read_options(options), self.replace, earlier, pool)
+        except AllKnown as every:
+            return Imported(self.name, 0, known_files=every.files, others_unfinished=seen.unfinished)
+        (source := planned.source).tell()
+        spelled = [shown(path) if "://" in path else os.path.abspath(path) for path in paths]
+        begin = BeginImport(
+            fingerprint=source.fingerprint,
+            source=describe_input(spelled, options),
+            made_ids=planned.made_ids,
+            plan=planned.plan,
+            seen=seen,
+        )
+        running = Import(
+            self.transport, target(source), begin, source.id_columns, source.files[0].vectors.file
+        )
+        if len(source.files) <= MAX_FILES:
+            running.note_files(planned.marks, seen if self.skip_known else None)
+        places = feeds_of(source.recipe, [shard.rows for shard in source.files], running.part_bytes)
+        feeds = [partial(_feed, source, own, running.part_bytes) for own in places]
+        done = running.run(feeds, source.expected_rows, progress, source)
+        done.ignored_columns, done.known_files = source.ignored_columns, planned.known_files
+        return done
+
+    def _look_back(self, into: Schema | None) -> tuple[ImportsSeen, Earlier]:
+        if not self.found:
+            return ImportsSeen(), Earlier(into)
+        # In this order, so that an import which ends just now is seen in one or the other.
+        unfinished = self.found.imports()
+        known = self.found.known_files() if self.skip_known else None
+        seen = ImportsSeen(self.found.info.imports_begun, [each.import_id for each in unfinished])
+        return seen, Earlier(into, known, [each.plan for each in unfinished if each.plan])
+
+
+def _feed(source: Source, places: list[int], part_bytes: int) -> Iterator[Part]:
+    rows = sum(source.files[place].rows_kept for place in places)
+    batches = chain.from_iterable(map(source.batches, places))
+    return (part for part, _ in parts_of(source.recipe, batches, rows, part_bytes))

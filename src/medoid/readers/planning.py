@@ -1,0 +1,102 @@
+"""What an import is to write, from its files and from what earlier imports have done with them.
+
+Every rule about the input as a whole sees all its files. Only then are the known ones passed over.
+"""
+
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from itertools import compress
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from medoid.api.collections import ImportPlan, MadeIds
+from medoid.readers.files import PathLike, UrlToFs
+from medoid.readers.guessed_types import refuse_types_of_bad_rows
+from medoid.readers.known import Known, digest, half_written, marks_of, version_known
+from medoid.readers.overlaps import Overlaps
+from medoid.readers.shard import LeftOut
+from medoid.readers.source import ReadOptions, Source, checked_source, lay_out
+from medoid.rows.schema import Schema
+
+
+class Earlier(msgspec.Struct, frozen=True):
+    """What the collection has had."""
+
+    schema: Schema | None = None
+    known: Known | None = None
+    """None unless known files are to be passed over."""
+    plans: Sequence[ImportPlan] = ()
+    """Of its unfinished imports."""
+
+
+class Planned(NamedTuple):
+    source: Source
+    """With just the files to read."""
+    plan: ImportPlan
+    made_ids: MadeIds | None
+    marks: dict[str, str]
+    """By which a later import knows those files."""
+    known_files: int
+
+
+class AllKnown(Exception):
+    def __init__(self, files: int) -> None:
+        self.files = files
+
+
+def plan_import(
+    paths: Sequence[PathLike],
+    options: ReadOptions,
+    replace: bool,
+    earlier: Earlier,
+    pool: Executor,
+    confinement: UrlToFs | None = None,
+) -> Planned:
+    """An unfinished import of the same files keeps its plan. If nothing is to be done, raises `AllKnown`."""
+    layout = lay_out(paths, options, earlier.schema, pool, confinement)
+    shards = layout.shards
+    marks = dict(zip(shards, pool.map(lambda shard: marks_of(shard.files, options), shards), strict=True))
+    name, may_pass = digest(list(marks.values())), earlier.known is not None
+    begun = [each for each in earlier.plans if each.input == name and (may_pass or not each.passed)]
+    plan = begun[-1] if begun else None
+    source = checked_source(layout, options, plan.schema if plan else earlier.schema, pool)
+    overlaps = Overlaps(shards, source.recipe, pool) if source.id_column is not None else None
+    if plan:
+        is_passed = np.unpackbits(np.frombuffer(plan.passed + b"\0", np.uint8), count=len(shards)) > 0
+    else:
+        versions = [version_known(shard.files, marks[shard], earlier.known or {}) for shard in shards]
+        is_passed = _known(versions, overlaps)
+    read, passed = np.flatnonzero(~is_passed).tolist(), np.flatnonzero(is_passed).tolist()
+    for place, is_lost in list(overlaps.outranked(read, passed)) if overlaps else ():
+        shards[place].left_out = LeftOut.of(is_lost)
+    schema = source.schema
+    source.keep_only(list(compress(shards, ~is_passed)))
+    made_ids = source.made_ids(replace)
+    if not any(shard.rows for shard in source.files) and not (made_ids and made_ids.files):
+        raise AllKnown(len(passed))
+    if not plan:
+        refuse_types_of_bad_rows(source.files, source.recipe, earlier.schema, pool)
+        plan = ImportPlan(name, schema, np.packbits(is_passed).tobytes().rstrip(b"\0"))
+    # An empty file that makes IDs has had its effect only once it has replaced the rows of its name.
+    done = [
+        shard
+        for shard in source.files
+        if shard.rows
+        or not made_ids
+        or (replace and (shard.name, 0) == source.stems.get(shard.files[0].stem))
+    ]
+    noted = {key: version for shard in done for key, version in marks[shard].items()}
+    return Planned(source, plan, made_ids, noted, len(passed))
+
+
+def _known(versions: list[tuple[str, str | None]], overlaps: Overlaps | None) -> np.ndarray:
+    """Whether each shard can be passed over, from its version and the one that the collection has."""
+    is_known = np.array([had == own for own, had in versions])
+    doubted = [place for place, (own, had) in enumerate(versions) if had == half_written(own)]
+    is_known[doubted] = True
+    if overlaps:  # an import that stopped may have written an earlier file's rows over these
+        unsure = [place for place, (own, had) in enumerate(versions) if had != own]
+        is_known[overlaps.rivals(unsure, doubted)] = False
+    return is_known
