@@ -69,6 +69,15 @@ def test_no_file_erases_a_column_that_it_lacks(ending, paths):
     assert sorted(entries(paths)[ID]) == [1, 2, *IDS]
 
 
+def test_a_file_with_no_column_that_is_kept_writes_no_empty_entries():
+    save("d/a.parquet")
+    save("d/rows.parquet", [1, 2], emb=[[0.5], [1.5]])
+    assert entries() == RIGHT
+    save("d/b.parquet", [1, 2], unsafe=[True, False])
+    with pytest.raises(BadRequest, match=r"b\.parquet has no column of values"):
+        entries(attributes=["score"])
+
+
 def test_a_later_file_may_correct_entries_and_bring_more_columns():
     save("d/a.parquet")
     save("d/b.parquet", IDS[3:4], score=[9.0], why=["typo"])

@@ -6,12 +6,14 @@ import os
 import shutil
 from datetime import datetime
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from medoid.api.export import Stamp
 from medoid.errors import BadRequest
 from medoid.readers import open_source, read_ids
 from medoid.rows.schema import ID, VECTOR, Schema
@@ -29,6 +31,7 @@ from tests.readers.saving import (
     read,
     shards,
     table,
+    text,
 )
 from tests.support.stores import web_server
 
@@ -278,3 +281,30 @@ def test_named_files_with_unlike_names_may_not_restart_their_ids():
     parquet("web.parquet", id=NUMBERS, emb=(-X).tolist())
     with pytest.raises(BadRequest):
         read(["books.parquet", "web.parquet"])
+
+
+@pytest.mark.parametrize("is_export", [False, True])
+def test_a_table_in_another_order_is_not_taken_for_metadata(is_export):
+    npy("d/emb.npy", X)
+    stamp = Stamp(id_column="id", vector_column="id", digest="", rows=12, partitions=1, placement_key=0)
+    labels = pa.table({"id": IDS[::-1], "label": NUMBERS})
+    if is_export:
+        labels = labels.replace_schema_metadata({"medoid.export": msgspec.json.encode(stamp)})
+    else:
+        text("d/ids.txt", IDS)
+        parquet("d/labels.parquet", id=IDS, label=NUMBERS)
+        assert read()["label"] == NUMBERS
+    pq.write_table(labels, "d/labels.parquet")
+    with pytest.raises(BadRequest, match="may not go with the vectors"):
+        read()
+    assert read(metadata="d/labels.parquet")[ID] == IDS[::-1]
+
+
+def test_integers_in_pandas_spelling_do_not_miss_rows_whose_ids_are_texts():
+    table("a.csv", [["id", "emb"], *((float(one), row) for one, row in PAIRS)])
+    assert read_ids("a.csv", "int64").to_pylist() == IDS
+    with pytest.raises(BadRequest, match=r"may mean '100' or '100\.0'"):
+        read_ids("a.csv", "string")
+    for dim in 0, 6:
+        with pytest.raises(BadRequest, match="may mean"):
+            open_source("a.csv", into=Schema(dim=dim, id_type="string"))

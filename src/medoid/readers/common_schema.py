@@ -60,6 +60,17 @@ def common_id_type(shards: Sequence[Shard], column: str) -> IdType:
     return "string" if "string" in types else "int64"
 
 
+def refuse_floats_as_text_ids(reader: Reader, name: str) -> None:
+    """pandas writes the integer 20 as 20.0 once a value is missing. Among texts, either may be the ID."""
+    if reader.is_text and reader.kinds.get(name) == "float64" and name not in reader.not_integers:
+        first = next(reader.tables({name: "string"}, 1, alone=True))[name].drop_null()[:1].to_pylist()
+        for text in (text for text in first if "." in text):
+            raise BadRequest(
+                f"{reader.file.name}: the rows' IDs are texts, so {text} may mean {text.partition('.')[0]!r} "
+                f"or {text!r}; save column {name!r} as integers, or as texts in Parquet or JSON"
+            )
+
+
 def check_vector_columns(shards: Sequence[Shard]) -> None:
     found = {shard.vectors.vector: shard for shard in reversed(shards) if shard.vectors.vector is not None}
     if len(found) > 1:

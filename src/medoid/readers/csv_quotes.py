@@ -14,7 +14,7 @@ from medoid.rows.vector_text import NUMBER
 
 
 class RunawayQuotes:
-    """A file's cells whose lines look like rows, weighed against those that show a writer that quotes."""
+    """A file's quoted lines that look like rows, weighed against the cells that show a writer that quotes."""
 
     def __init__(self, delimiter: str, is_padded: bool) -> None:
         self._delimiter = delimiter
@@ -32,7 +32,7 @@ class RunawayQuotes:
                 cells = cells.filter(pc.greater(pc.multiply(breaks, 2), lines))
             for example in cells[:1].to_pylist():
                 self._examples.setdefault(place, example)
-            self._suspects[place] += len(cells)
+            self._suspects[place] += pc.sum(pc.count_substring(cells, "\n"), min_count=0).as_py()
             self._sound[place] += pc.or_(spans, pc.match_substring(column, self._delimiter)).true_count - len(
                 cells
             )

@@ -14,7 +14,10 @@ def without_entries(tables: Sequence[Reader], id_column: str | None) -> dict[Rea
     ids = {
         table: {n for n in table.names if n == id_column or n.lower() in {ID, *ID_NAMES}} for table in tables
     }
-    values = {table: {n for n in table.names if not is_frame_index(n)} - ids[table] for table in tables}
+    values = {
+        table: {n for n in table.names if not (is_frame_index(n) or n in table.unusable)} - ids[table]
+        for table in tables
+    }
     whole = {
         each for each in tables if ids[each] and (values[each] or each.file.partition or len(ids[each]) > 1)
     }

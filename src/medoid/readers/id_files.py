@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.readers import folders, left_out
+from medoid.readers.common_schema import refuse_floats_as_text_ids
 from medoid.readers.files import File, Found, PathLike, find_files, is_pipe, reading, shown
 from medoid.readers.formats import FORMATS, foreign_format, format_of, open_reader
 from medoid.readers.json_shapes import BARE
@@ -242,6 +243,8 @@ def _from_file(
         if name not in ("id", BARE, id_column):
             log.info(f"{file.name}: the IDs are taken from its column {name!r}")
         reader.id_type(name)  # refuses IDs that were rounded
+        if id_type == "string":
+            refuse_floats_as_text_ids(reader, name)
         tables = list(reader.tables({name: "string"}, 1 << 18))
         table = pa.concat_tables(tables) if tables else pa.table({name: pa.array([], pa.string())})
         if FAULT in table.column_names and (row := pc.index(table[FAULT].is_valid(), True).as_py()) >= 0:

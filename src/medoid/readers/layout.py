@@ -208,7 +208,12 @@ class Layout:
         self._as_metadata([file for file in tables if not is_meant(file)])
         tables = [file for file in tables if is_meant(file) or may_match(file)]
         lists = [file for file in files if file.unnumbered.lower() in ID_NAMES and format_of(file)]
-        return [file for file in tables if file.suffix != ".json"] or lists or tables
+        chosen = [file for file in tables if file.suffix != ".json"]
+        guessed = self._as_metadata([file for file in chosen if file.stem not in stems])
+        _refuse_other_order(
+            guessed, self._as_metadata([file for file in lists if guessed and file not in chosen][:1])
+        )
+        return chosen or lists or tables
 
     def _leave_out(self, files: list[File], readers: list[Reader], hidden: list[str]) -> None:
         unread = {file: why for file in files if not isinstance(why := self._opened.get(file), Reader)}
@@ -229,6 +234,24 @@ def _sound(opened: Reader | BadRequest) -> Reader:
     if isinstance(opened, BadRequest):
         raise opened
     return opened
+
+
+def _refuse_other_order(tables: list[Reader | BadRequest], lists: list[Reader | BadRequest]) -> None:
+    """Only their lengths say that these tables are metadata. A list of IDs may show the vectors' order."""
+    sound = [each for each in tables if isinstance(each, Reader)]
+    doubts = {table: "is an export, in an order of its own" for table in sound if table.stamp}
+    for table, other in zip(sound, lists, strict=False):
+        if isinstance(other, Reader) and other.names == ["id"]:
+            order = other.texts("id")
+            for name in (name for name in table.kinds if name.lower() in ID_NAMES):
+                ids = table.texts(name).cast(order.type)
+                if not ids.equals(order) and ids.sort().equals(order.sort()):
+                    doubts[table] = f"has the IDs of {other.file.name} in another order"
+    for table, doubt in doubts.items():
+        raise BadRequest(
+            f"{table.file.name} {doubt}, so its rows may not go with the vectors; move it, or name the "
+            "metadata with --metadata"
+        )
 
 
 def _without(files: list[File], others: list[File]) -> list[File]:

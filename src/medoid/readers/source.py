@@ -123,6 +123,9 @@ class Source:
             )
         common_schema.check_vector_columns(shards)
         self.id_column, id_type = self._ids(shards)
+        if self.id_column is not None and into and (id_type, into.id_type) == ("int64", "string"):
+            for shard in shards:
+                common_schema.refuse_floats_as_text_ids(shard.columns[self.id_column], self.id_column)
         for shard in files if self.id_column is None else ():
             shard.number_rows(on_into_the_next=options.id_from_path is None and shard is not files[-1])
         self.expected_rows = sum(shard.rows for shard in files)
@@ -152,8 +155,9 @@ class Source:
             vector_type=into.vector_type if into else "float16" if all_half else "float32",
             attributes=merge_attributes({}, attributes),
         )
-        if not (self.schema.dim or attributes):
-            raise BadRequest(f"{shards[0].name} has no column of values beside its IDs")
+        for shard in shards:
+            if not self.schema.dim and attributes.keys().isdisjoint(shard.columns):
+                raise BadRequest(f"{shard.name} has no column of values beside its IDs")
 
         self.recipe = Recipe(
             schema=self.schema,
