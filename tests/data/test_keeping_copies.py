@@ -11,7 +11,7 @@ from medoid.catalog.etcd import put
 from medoid.coordinator.members import CHANGED, NODES, Members
 from medoid.coordinator.steward import repair
 from tests.data.helpers import Tracked, copies
-from tests.support.backups import back_up
+from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually
 from tests.support.losses import blobs, layout_file, waiting
 from tests.support.stepping import Stepper
@@ -147,6 +147,32 @@ def test_repair_takes_a_spare_from_another_rack_when_the_homes_are_full(start_cl
     asked, completed = asyncio.run(choose())
     assert set(asked) == {roomy, *file.holders[:2]}
     assert len(set(completed) - set(file.holders)) == 1, "a new file gets such a copy before it is listed"
+
+
+def test_a_backup_that_could_not_read_a_layout_keeps_and_repairs_its_segments(start_cluster, tmp_path):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(100))
+    points.snapshot("v1")
+    cluster.kill("node", "coordinator")
+    aside = {path: path.rename(tmp_path / str(at)) for at, path in enumerate(copies(cluster, "layout"))}
+    cluster.up()
+    cluster.run("catalog", "backup", tmp_path / "backup.json", code=3)
+    points.call("DELETE")
+    segments = set(copies(cluster, "segment"))
+    let_pass(steward, 60)
+    assert set(copies(cluster, "segment")) == segments and len(segments) == 3
+
+    cluster.kill("node")
+    for path, moved in aside.items():
+        moved.rename(path)
+    segments.pop().unlink()
+    cluster.up()
+    let_pass(steward, 60)
+    assert len(copies(cluster, "segment")) == 3
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", tmp_path / "backup.json")
+    points.check("v1")
 
 
 def test_a_lost_roll_is_made_again(start_cluster, tmp_path):

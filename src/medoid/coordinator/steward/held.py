@@ -6,8 +6,10 @@ from medoid.catalog import records
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Label, begun_at, decode_hold
+from medoid.catalog.layout import decode_layout
 from medoid.catalog.mends import MENDS, Mend, mend_name
 from medoid.catalog.purges import UNHELD
+from medoid.catalog.segment_names import is_segment
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.replicas import Replicas
 
@@ -23,6 +25,8 @@ class Held(NamedTuple):
     mend: Mend
     mend_blob: Stored[File] | None
     label: Label
+    unread: str = ""
+    """Its layout, if that was out of reach when the backup was made, and `files` still lacks the segments."""
 
     @property
     def is_guess(self) -> bool:
@@ -36,12 +40,19 @@ class HeldFiles:
         self._replicas = replicas
         self._holds: dict[str, Hold] = {}
         self._mends: dict[str, Mend] = {}
+        self._segments: dict[str, frozenset[str]] = {}
+        """By their layout's name, those that a hold does not name."""
+
+    async def complete(self, layout: File) -> None:
+        """From now on, the backups that left this layout `unread` have its segments among their files."""
+        listed = decode_layout(bytes(await self._replicas.read(layout))).stored()
+        self._segments[layout.name] = frozenset(segment.file.name for segment, _ in listed)
 
     async def read(self) -> list[Held]:
         # Before the holds: what has none then is of a released backup.
         unheld = {stored.key for stored in await UNHELD.scan(self._etcd)}
         blobs = {stored.key: stored for stored in await BLOBS.scan(self._etcd, MENDS)}
-        holds, mends, held, released = {}, {}, [], set(unheld)
+        holds, mends, held, released, unneeded = {}, {}, [], set(unheld), set(self._segments)
         for stored in await BLOBS.scan(self._etcd, HOLDS):
             file, backup = stored.record, stored.key.removeprefix(HOLDS)
             hold = holds[file.name] = self._holds.get(file.name) or decode_hold(
@@ -54,8 +65,14 @@ class HeldFiles:
                     mend = mends[name] = self._mends.get(name) or await read_mend(self._replicas, blob.record)
                 released.discard(key := f"{backup}/{uid}")
                 if key not in unheld:
+                    is_bare = uid != UNKNOWN and not any(map(is_segment, files))
                     files = mend.held(files) if blob else files
-                    held.append(Held(backup, uid, files, since, mend, blob, hold.label))
+                    unread = next((each for each in files if "-layout-" in each), "") if is_bare else ""
+                    unneeded.discard(unread)
+                    if unread in self._segments:
+                        files, unread = files | self._segments[unread], ""
+                    held.append(Held(backup, uid, files, since, mend, blob, hold.label, unread))
+        self._segments = {name: its for name, its in self._segments.items() if name not in unneeded}
         self._holds, self._mends = holds, mends
         await self._etcd.in_batches([*map(UNHELD.delete, released), *map(BLOBS.delete, blobs)])
         return held

@@ -1,6 +1,7 @@
 """What the catalog says that there should be, and what the nodes say that there is."""
 
 import asyncio
+import contextlib
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -23,6 +24,7 @@ from medoid.catalog.segment_names import (
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.whereabouts import identify
 from medoid.coordinator.safety import Domains
 from medoid.coordinator.steward.held import Held, HeldFiles
 from medoid.errors import Error, Unavailable
@@ -72,10 +74,13 @@ class Listing:
     """See `Survey.short`."""
     holds_unreadable: bool = False
     """So some may be missing from `exposed`."""
+    unread_holds: list[Held] = field(default_factory=list)
+    """Their segments are not known, so those are missing from `exposed` too."""
 
     def may_have_missed(self, name: str) -> list[str]:
-        """The unreadable collections that may need this file."""
-        return [each.name for each in self.unreadable if self._may_list(each.uid, name)]
+        """The unreadable collections, and the backups of such, that may need this file."""
+        backups = [each.backup for each in self.unread_holds if self._may_list(each.uid, name)]
+        return [each.name for each in self.unreadable if self._may_list(each.uid, name)] + backups
 
     def _may_list(self, uid: str, name: str) -> bool:
         if is_old_segment(name) and uid in self.old_segments:
@@ -176,8 +181,19 @@ class Survey:
         self._shown = {name: held.names for name, held in holdings.items() if held.answers}
         self._anywhere = None
         listing.holds_unreadable = holds is None
-        listing.exposed = await self._exposed(holds, listing) if holds else []
+        if holds and self._held:
+            holds = await self._completed(self._held, holds)
+            listing.unread_holds = [each for each in holds if each.unread]
+            listing.exposed = await self._exposed(holds, listing)
         return listing
+
+    async def _completed(self, held: HeldFiles, holds: list[Held]) -> list[Held]:
+        unread = {each.unread for each in holds if each.unread}
+        for name in unread:
+            with contextlib.suppress(Unavailable):
+                await held.complete(await identify(self._context, name, self.showing(File(name, 0, "", ()))))
+                holds = await held.read()
+        return holds
 
     async def short(self, listing: Listing) -> dict[str, int]:
         """By name, the copies of its `files` and `exposed` that have too few. They are counted once."""
