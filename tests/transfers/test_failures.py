@@ -109,6 +109,12 @@ def test_a_second_request_for_the_same_files_ends_with_the_first(halted):
     halted.check()
 
 
+def test_cancelling_a_second_request_for_the_same_files_stops_the_first(halted):
+    second = halted.client.submit_import(halted.name, halted.paths, on_bad_row="skip")
+    eventually(lambda: second.poll().import_id, 120)
+    assert (second.cancel().state, halted.transfer.poll().state) == ("cancelled", "cancelled")
+
+
 @pytest.mark.parametrize("how", ["cancelled", "no location"])
 def test_a_stopped_one_resumes(halted, how):
     client, location = halted.client, f"{halted.web.url}/shared"

@@ -4,6 +4,7 @@ import os
 import shutil
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -138,3 +139,14 @@ def test_a_slow_run_does_not_write_files_that_have_become_known(client, name, sh
     with pytest.raises(medoid.Conflict, match="has just brought"):
         load()
     assert (column(client.collection(name)), client.collection(name).imports()) == ({1: 1, 7: 2}, [])
+
+
+@by_either
+def test_tables_are_not_known_once_they_are_given_metadata(client, name, shared, load):
+    (shared / "meta").mkdir()
+    for number in range(3):
+        write_points(shared / f"rows/part-{number}.parquet", [2 * number, 2 * number + 1], seed=number)
+        pq.write_table(pa.table({"v": [number] * 2}), shared / f"meta/part-{number}.parquet")
+    load(shared / "rows")
+    load(shared / "rows", metadata=shared / "meta")
+    assert column(client.collection(name)) == {row: row // 2 for row in range(6)}

@@ -99,7 +99,8 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     annotates: str | None = None
     """For an annotation, its parent."""
     annotates_uid: str | None = None
-    imports_begun: int = 0
+    imports_begun: int | None = None
+    """None from release 0.5.0."""
 
 
 class Find(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

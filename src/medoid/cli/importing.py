@@ -51,7 +51,7 @@ def import_(collection: str, paths: tuple[str, ...], as_json: bool, detach: bool
     if as_json:
         return print_json(vars(done) | {"skipped": [bad._asdict() for bad in done.skipped]})
     facts = [f"replaced {done.replaced:,}"]
-    facts += [f"skipped {done.expected_rows - done.rows:,}"] if done.skipped else []
+    facts += [f"skipped {done.expected_rows - done.rows:,}"] if done.expected_rows > done.rows else []
     facts += [f"passed over {counted(done.known_files, 'known file')}"] if done.known_files else []
     facts += [f"{done.resumed:,} were written by an earlier run"] if done.resumed else []
     facts += ["read by the nodes"] if done.transfer and done.rows else []

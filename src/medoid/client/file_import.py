@@ -47,19 +47,20 @@ class FileImport:
         except AllKnown as every:
             return Imported(self.name, 0, known_files=every.files, others_unfinished=seen.unfinished)
         (source := planned.source).tell()
+        is_counted = not self.found or self.found.info.imports_begun is not None
         spelled = [shown(path) if "://" in path else os.path.abspath(path) for path in paths]
         begin = BeginImport(
             fingerprint=source.fingerprint,
             source=describe_input(spelled, options),
             made_ids=planned.made_ids,
             plan=planned.plan,
-            seen=seen,
+            seen=seen if is_counted else None,
         )
         running = Import(
             self.transport, target(source), begin, source.id_columns, source.files[0].vectors.file
         )
         if len(source.files) <= MAX_FILES:
-            running.note_files(planned.marks, seen if self.skip_known else None)
+            running.note_files(planned.marks, seen if self.skip_known and is_counted else None)
         places = feeds_of(source.recipe, [shard.rows for shard in source.files], running.part_bytes)
         feeds = [partial(_feed, source, own, running.part_bytes) for own in places]
         done = running.run(feeds, source.expected_rows, progress, source)
@@ -72,7 +73,7 @@ class FileImport:
         # In this order, so that an import which ends just now is seen in one or the other.
         unfinished = self.found.imports()
         known = self.found.known_files() if self.skip_known else None
-        seen = ImportsSeen(self.found.info.imports_begun, [each.import_id for each in unfinished])
+        seen = ImportsSeen(self.found.info.imports_begun or 0, [each.import_id for each in unfinished])
         return seen, Earlier(into, known, [each.plan for each in unfinished if each.plan])
 
 

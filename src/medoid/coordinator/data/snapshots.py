@@ -156,6 +156,13 @@ class Snapshots:
                 raise BadRequest(f"{name!r} is no annotation of {snapshot.collection!r}{but}")
             if any(each.uid == found.uid for each in others):
                 raise BadRequest(f"--with names {name!r} more than once")
+            # A row with no verdict yet would pass for one that the job has judged. Its import is the first.
+            unfinished = await IMPORTS.scan(self._etcd, found.uid + "/") if partial and not at else []
+            if any(each.record.fingerprint == found.request_id for each in unfinished):
+                raise Conflict(
+                    f"a job has saved only a part of {name!r}, which --partial does not cover: wait for that "
+                    "job, or run it again"
+                )
             others.append(await self.take(name, version if at else None, partial, found.uid, team))
         return _joining(snapshot, others)
 

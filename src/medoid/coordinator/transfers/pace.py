@@ -21,15 +21,17 @@ class Pace:
     def __init__(self) -> None:
         self._times = deque[float](maxlen=64)
         self._moves = Counter[int]()
+        self._open = self._most_open = 0
 
     async def kept(self, feed: int, number: int, reading: Coroutine[Any, Any, T]) -> T:
         """The outcome of reading that part of the feed, or `Busy`, upon which the feed is dealt again."""
         began = time.monotonic()
 
         def is_late() -> bool:
-            usual = statistics.median(self._times) if self._times else None
+            if not self._times or 2 * self._open > self._most_open + 1:  # all may be slow, and none is idle
+                return False
             # The next node must first read the earlier parts again.
-            return usual is not None and time.monotonic() - began > usual * (_TIMES_SLOWER + number)
+            return time.monotonic() - began > statistics.median(self._times) * (_TIMES_SLOWER + number)
 
         async def until_late() -> T:
             await asyncio.sleep(_LEAST_WAIT * 2 ** self._moves[feed])
@@ -38,6 +40,11 @@ class Pace:
             self._moves[feed] += 1
             raise Busy("a node is far slower than the others")
 
-        outcome = await (first_of(reading, until_late()) if self._moves[feed] < _MOST_MOVES else reading)
+        self._open += 1
+        self._most_open = max(self._most_open, self._open)
+        try:
+            outcome = await (first_of(reading, until_late()) if self._moves[feed] < _MOST_MOVES else reading)
+        finally:
+            self._open -= 1
         self._times.append(time.monotonic() - began)
         return outcome
