@@ -150,3 +150,13 @@ def test_tables_are_not_known_once_they_are_given_metadata(client, name, shared,
     load(shared / "rows")
     load(shared / "rows", metadata=shared / "meta")
     assert column(client.collection(name)) == {row: row // 2 for row in range(6)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the IDs that a changed file had are not kept")
+@pytest.mark.parametrize("read_by", ["client"])
+def test_a_correction_that_is_withdrawn_is_taken_back(client, name, shared, load):
+    write(shared / "0.parquet", range(20), 0)
+    for ids in [19, 20], [20]:
+        write(shared / "1.parquet", ids, 1)
+        load()
+    assert column(client.collection(name))[19] == 0

@@ -21,6 +21,7 @@ from medoid.coordinator.transfers import pace
 from medoid.coordinator.transfers.service import Transfers
 from medoid.coordinator.transfers.twins import ImportRequest
 from medoid.errors import Busy
+from medoid.readers import guessed_types
 from medoid.rows.schema import from_matrix
 from tests.data.helpers import coordinator
 from tests.support.cluster import eventually
@@ -272,6 +273,20 @@ def test_nor_does_one_that_came_through_a_data_frame(client, name, shared, read_
         client.import_files(name, shared, read_by=read_by)
     write_points(shared / "a.parquet", [1, 2])
     client.import_files(name, shared, read_by=read_by)
+    assert column(client.collection(name)).keys() == {1, 2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a large input with stated types is read once")
+def test_nor_does_one_far_into_a_large_input(client, name, tmp_path, monkeypatch):
+    monkeypatch.setattr(guessed_types, "_TYPED_ROWS_CHECKED", 1)
+    monkeypatch.setattr(guessed_types, "_SHARDS_LOOKED_AT", 1)
+    write_points(tmp_path / "0.parquet", ["1"])
+    write_points(tmp_path / "1.parquet", ["2", None], seed=1)
+    with pytest.raises(medoid.BadRequest, match="row 1"):
+        client.import_files(name, tmp_path)
+    for number in range(2):
+        write_points(tmp_path / f"{number}.parquet", [number + 1], seed=number)
+    client.import_files(name, tmp_path)
     assert column(client.collection(name)).keys() == {1, 2}
 
 

@@ -53,9 +53,10 @@ class Check(Question, frozen=True):
     """It raises what the import would."""
 
     recipe: Recipe
+    batches: int | None
 
     def __call__(self, shard: Shard) -> None:
-        for _ in self.recipe.batches(shard):
+        for _ in islice(self.recipe.batches(shard), self.batches):
             pass
 
 
@@ -64,12 +65,12 @@ def refuse_types_of_bad_rows(
 ) -> None:
     """If a few rows may have widened a type that is new to the collection, look for bad rows beforehand."""
     shards, schema = [shard for shard in shards if shard.rows], recipe.schema
-    # Those who write types have more likely meant them, so a large input of that kind is not read twice.
     is_text = any(shard.vectors.is_text for shard in shards)
-    if recipe.skip_bad_rows or not (is_text or recipe.rows <= _TYPED_ROWS_CHECKED):
-        return
     new: dict[str, str] = {recipe.id_column: schema.id_type} if recipe.id_column and not into else {}
     new |= {name: kind for name, kind in schema.attributes.items() if not (into and name in into.attributes)}
     kinds = {name: kind for name, kind in new.items() if kind == "string" or (kind == "float64" and is_text)}
-    if kinds and any(list(pool.map(LooksNarrower(kinds), shards[:_SHARDS_LOOKED_AT]))):
-        list(pool.map(Check(recipe), shards))
+    first = shards[:_SHARDS_LOOKED_AT]
+    if kinds and not recipe.skip_bad_rows and any(list(pool.map(LooksNarrower(kinds), first))):
+        # Those who write types have more likely meant them, so a large input of that kind is not read twice.
+        is_whole = is_text or recipe.rows <= _TYPED_ROWS_CHECKED
+        list(pool.map(Check(recipe, None if is_whole else 1), shards if is_whole else first))
