@@ -1,5 +1,8 @@
 # Keeping picks away from an evaluation set
 
+Since 0.6.0 every leaf checks every candidate, which is the first option below. Mending failed picks broke the promise of half of greedy: see
+[the bug](bugs/avoid-hides-best-candidates.md). Of the savings below, only that of the census remains.
+
 ## The problem
 
 Covering an evaluation set seeks out its near copies: 7 of the tutorial's 100 picks had a cosine of 0.95 or more to one of its rows. The check has to be exact, leave k picks if k rows

@@ -54,6 +54,23 @@ At 50M rows in 500 partitions the mergers fell from 234 to 179. **The whole jobs
 So few rows cannot judge a shortlist at any effort. A region's own rows now judge alone only if there are 64 for each of its picks, the number below which the search already takes more care.
 That job's mergers took 25 CPU s so, beside 16.5 with the saving and 28 in 0.4.0, on a full box. Of the jobs timed above, those of 800,000 x 384 and 1.6M x 768 have 32 rows a pick, and lose this saving too.
 
+**And another.** The last jobs of the panel showed `tail6m-k50000` at 0.981 of 0.4.0's gain, and a second long tail of that size at 0.983. We replayed the first from its leaves, once each, and judged on 200,000 rows:
+
+| | mergers' CPU s | gain |
+|---|---|---|
+| as it was | 43 to 45 | 0.981 |
+| no outdone edges dropped | 45 | 0.983 |
+| four rows an offer in the check | 41 | 0.982 |
+| own rows, at 1.1 of the effort; with a shortlist of 3.2 times the offers | 43; 45 | 0.982; 0.985 |
+| visitors too, at 0.7 and 1.5 times | 46 | 0.986 |
+| visitors too, at 0.5 and 2.2 times | 48 | 0.991 |
+| visitors too, at 0.7 and 2.2 times | 49 | 0.994 |
+| **as in 0.4.0** | 53 | 0.999 |
+
+No effort makes up for the visitors, probably because a small topic has no cell of its own and lies across regions.
+**Wrong guess:** that adding the visitors could only help other data. We took the last line but one, and `folded-filter` and `sheets-k20000` fell from 0.990 and 0.994 to 0.987.
+With 0.4.0's shortlist they have 0.993 and 0.995. So the second, third and fourth savings of the first table are all given back, for about a fifth more of the mergers' CPU time.
+
 ## What failed
 
 **Visits by the ceiling.** A row visits the regions within a fixed margin of its own. We tried the rule that cells use, under which a row that is nearly served stays at home. Within one merger it looked

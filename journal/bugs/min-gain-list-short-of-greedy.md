@@ -26,8 +26,15 @@
   value. But the mergers have already compared most near pairs, so the lucky rows are among their offers. The root now sums exact gains for its k picks, the offers by worth, and then
   its pool, as far as the budget goes and for at least 4 k. Five of the six then had 1.00 to 1.01. Four jobs on 150,000 rows had 0.98 to 1.00, with all of the offers.
   One of the six showed a second fault, at any size: the exact sums ran only if one of the *last* picks tried had nearly passed. It had 0.76, and now has 1.00.
+- **Fifth fix.** We had put every shortfall among lucky rows down to size. **Wrong guess:** jobs that compared all pairs fell short too, as they only *added* to a list from a rough search, and a lucky row that
+  is taken out of turn leaves two others just short. We ran five sets of 20,000 normal rows, with least gains that 5 to 200 rows pass, with one root and with mergers. The worst had 0.75 of greedy's value.
+  A list of up to 64 picks is now also made by exact lazy greedy, among the at most 2,048 candidates that gain enough after its strong picks, and the better list is taken. 39 of those 40 jobs have 1.00 or more.
+  The other has 0.94, and is greedy's own list: with ties broken at random, greedy ends at that value in 11 runs of 20. The jobs take 6% more CPU time.
+  `test_a_list_of_the_luckiest_rows_is_worth_greedys` had 0.80 and 0.83.
+- **Sixth fix.** `tests/tree/test_option_pairs.py` showed lists with 0.83 of greedy's value. Five of six picks stayed, which is over four fifths, so nothing was picked anew. But where gains are alike,
+  a sixth of the picks is a sixth of the value. A list now counts as whole only if the least gain for each lost pick also comes to at most 4% of its value. Such jobs now pay for picking anew.
 - **What cannot be done.** Take a least gain equal to the largest gain of any row. Greedy's list is that one row, and any other list is empty. So any share of greedy's value, however small,
   needs the exact maximum over all rows. Under `coverage` with a least gain of 2, that decides whether any two of n vectors have a given cosine, and no method much
   faster than all pairs is known for long vectors. One would refute the strong exponential time hypothesis (Williams, 2005). All pairs of 2B rows of 64 take 22 years of a core.
-- **So the limit is this.** Where no row stands out, and the least gain lets only the luckiest thousandth of the rows pass, a job that is too large for all pairs finds only those that the mergers saw.
-  The sixth job is of that kind: its best row gains 213 and the least is 190. It lists 19 picks for greedy's 21, or 0.88, and 20 with all pairs.
+- **So the limit is this.** Where no row stands out, and the least gain lets only the luckiest thousandth of the rows pass, a job that is too large for all pairs (over 740,000 rows of 64 numbers, or 210,000 of 768) finds only those that the mergers saw.
+  The sixth job is of that kind: its best row gains 213 and the least is 190. It lists 19 picks for greedy's 21, or 0.88, if it may not compare all pairs (measured before the fifth fix).

@@ -106,6 +106,15 @@ def test_there_are_k_picks_if_k_rows_qualify(route, qualifying, to_avoid):
     assert any("only 5 rows could be picked" in each for each in result.warnings) == (qualifying == 5)
 
 
+@pytest.mark.parametrize("route", ["all rows", "a target", "small groups", "groups and a target"])
+def test_the_random_estimate_takes_no_notice_though_the_picks_are_all_that_qualify(route):
+    options, threshold = ROUTES[route][0], float(np.sort(nearness(ROW[:100], VECTORS[:1500]))[4:6].mean())
+    result = points(1500).select(12, **options, avoid="id < 100", avoid_threshold=threshold)
+    scored = points(1500).score(result.ids, **options)
+    assert len(result.ids) == 5
+    assert result.random_value_estimate == pytest.approx(scored.random_value_estimate, rel=0.05)
+
+
 @pytest.mark.parametrize("route", ROUTES)
 def test_a_job_in_which_no_row_qualifies_is_refused(route, to_avoid):
     with pytest.raises(medoid.BadRequest, match="raise --avoid-threshold"):

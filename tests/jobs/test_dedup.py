@@ -55,6 +55,17 @@ def test_every_row_is_covered_by_nearly_as_few_as_greedy_keeps(shape):
     assert abs(found.copies_left_estimate - left) <= 4 * found.copies_left_error
 
 
+def test_a_kept_rows_own_copies_do_not_hide_another_kept_row(monkeypatch):
+    """Two scenes lie near each other, and each is needed for three more. Every scene has 50 frames."""
+    monkeypatch.setattr(plan, "REGION_ROWS", ROWS)
+    axes = np.eye(16)
+    hubs = axes[0] + np.array([[-0.13], [0.13]]) * axes[1]
+    scenes = np.r_[hubs, hubs.repeat(3, 0) + 0.29 * axes[2:8]]
+    vectors = (scenes.repeat(50, 0) + 0.001 * np.random.default_rng(0).normal(size=(400, 16))).astype("f4")
+    found = medoid.dedup(vectors, 0.95, partitions=3)
+    assert (found.kept, found.copies_left_estimate, found.copies_left_error) == (2, 2, 0)
+
+
 def test_a_threshold_that_reaches_across_many_regions_still_covers_every_row():
     vectors, _ = with_copies(ROWS)
     assert len(assert_covers(medoid.dedup(vectors, 0.4).to_arrow(), vectors, 0.4)) < ROWS / 20

@@ -60,6 +60,16 @@ def test_it_closes_most_of_the_gap_from_random_to_greedy_and_tells_its_value(sha
             assert abs(found.value_estimate - value) <= 4 * found.value_error + 1e-6
 
 
+def test_in_one_region_each_row_has_its_nearest_kept_row(monkeypatch):
+    monkeypatch.undo()
+    random = np.random.default_rng(0)
+    vectors = (random.normal(size=(5, 32)).repeat(400, 0) + 0.2 * random.normal(size=(2000, 32))).astype("f4")
+    found = medoid.downsample(vectors, 200)
+    best = (unit(vectors) @ unit(vectors[assert_assigns(found.to_arrow(), vectors)]).T).max(axis=1)
+    assert found.to_arrow().sort_by("id")["similarity"].to_numpy() == pytest.approx(best, abs=1e-6)
+    assert (found.value_estimate, found.value_error) == (pytest.approx(found.assigned_value, rel=1e-12), 0)
+
+
 @pytest.mark.parametrize("keep", ["1%", "100%", 10 * ROWS])
 def test_rows_that_are_all_alike_are_kept_in_the_number_asked_for(keep):
     found = medoid.downsample(vectors := np.ones((ROWS, 5), np.float32), keep)

@@ -13,8 +13,8 @@ from medoid.tree.coreset import NO_TWIN, ROW, Candidates, Role, Sample
 from medoid.tree.problem import Problem
 
 
-@pytest.mark.parametrize(("places", "judges"), [(10, 1000), (50, 4000)])
-def test_visitors_judge_too_unless_the_region_has_many_rows_for_each_pick(monkeypatch, places, judges):
+@pytest.mark.parametrize("places", [10, 50])
+def test_visitors_judge_too_however_many_rows_the_region_has_for_each_pick(monkeypatch, places):
     vectors, rows = np.random.default_rng(0).standard_normal((4000, 16), np.float32), np.zeros(4000, ROW)
     rows["number"], rows["weight"], rows["opening"], rows["ceiling"] = np.arange(4000), 1, 1, 0.5
     rows["role"] = np.where(rows["number"] < 1000, Role.HOME, Role.VISITOR)
@@ -24,4 +24,4 @@ def test_visitors_judge_too_unless_the_region_has_many_rows_for_each_pick(monkey
     monkeypatch.setattr(merge, "shortlist", listing := mock.Mock(wraps=merge.shortlist))
     wanted = merge.Wanted(1, np.inf, 0, False, places, 200, 200)
     merge.offers(Problem(Cosine(), 200, 0, None, 1), candidates, np.full(1000, NO_TWIN), sample, wanted)
-    assert len(listing.call_args.args[1]) == judges
+    assert len(listing.call_args.args[1]) == 4000

@@ -164,3 +164,27 @@ def test_a_large_job_picks_anew_only_if_its_weak_picks_matter(monkeypatch, share
     result = rows.select(200, min_gain=gains[-1], merge_capacity=6000)
     assert anew.called == is_relisted and result.value >= 0.96 * gains.sum()
     assert len(result.ids) == pytest.approx(len(gains), rel=0.1, abs=2)
+
+
+@pytest.mark.parametrize(("seed", "options"), [(4, {}), (26, {}), (4, {"merge_capacity": 1500})], ids=str)
+def test_a_list_of_the_luckiest_rows_is_worth_greedys(seed, options):
+    random, objective = np.random.default_rng(seed), {"objective": "coverage", "threshold": 0.5}
+    vectors, weight = unit(random.normal(size=(4000, 16)).astype(np.float32)), 1 + random.random(4000) / 100
+    near = vectors.astype(float) @ vectors.T >= 0.5
+    least, left = float(np.sort(near @ weight)[-40]) - 1e-6, weight.copy()  # the weights leave greedy no ties
+    near = near[near @ weight >= least]
+    while (gains := near @ left).max() >= least:
+        left[near[gains.argmax()]] = 0
+    rows = medoid.Points(vectors, attributes={"w": weight}, partitions=4, threads=2)
+    result = rows.select(200, min_gain=least, weight="w", **objective, **options)
+    assert result.value >= 0.98 * (weight - left).sum()
+
+
+@pytest.mark.parametrize("least", [50, 600])
+@pytest.mark.parametrize("options", [{"balance": "all"}, {"stratify": "all", "candidates": "all"}], ids=str)
+def test_a_group_with_few_picks_gets_the_one_row_between_its_topics(options, least):
+    random = np.random.default_rng(0)
+    middle = unit(random.normal(size=(1, 64)))
+    topics = unit(middle + unit(random.normal(size=(40, 64))))
+    vectors = np.r_[middle, topics.repeat(30, 0) + 0.02 * random.normal(size=(1200, 64))]
+    assert medoid.select(vectors, 40, min_gain=least, attributes={"all": True}, **options).ids == [0]

@@ -1,8 +1,8 @@
 """`avoid`: no pick is near a row that passes that filter.
 
-A sweep gathers those rows before round 1. Each later task that offers candidates pulls them, and offers
-only rows that it has checked exactly. So the mergers know nothing of it. A root without groups needs them
-only to fill the places of idle picks, or to pick anew for a least gain.
+A sweep gathers those rows before round 1. On every route, a leaf checks all its candidates exactly before any
+search sees them, since a barred row that takes a place in a search hides those that should have had it. So
+mergers and roots know nothing of it, unless a root reads rows from storage for idle picks or a least gain.
 """
 
 from collections.abc import Callable
@@ -27,6 +27,9 @@ MOST_NUMBERS = 1 << 28
 """Rows to avoid, times dimensions."""
 _SECONDS = 2
 
+Barring = Callable[[Job, Inputs, np.ndarray], np.ndarray]
+"""`passing` or `unlisted`."""
+
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     def scan_task(partition: int) -> Task:
@@ -48,9 +51,10 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
     count, dim = _count(reports), job.schema.dim
 
     def with_rows(task: Task) -> Task:
-        if task.partition is None and not (stage.name == "root" and allotted_by(job.request)):
-            if stage.name != "root" or not (job.request.objective == "coverage" or job.request.min_gain):
-                return task
+        reads_rows = stage.name == "root" and (job.request.objective == "coverage" or job.request.min_gain)
+        if task.partition is None and not reads_rows:
+            return task
+        if task.partition is None and not allotted_by(job.request):
             # By then its search is over, and what it pulled for that is at most half of its memory.
             rows = min(max(piece_rows(job), *job.rows), sum(job.rows))
             memory = task.memory // 2 + share_bytes(job, 3 * rows + count) + cover_bytes(rows, count, dim)
@@ -60,7 +64,7 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
             task,
             pulls=(*task.pulls, OUTPUT),
             memory=task.memory + share_bytes(job, rows + count) + cover_bytes(rows, count, dim),
-            seconds=task.seconds + cover_seconds(rows // 8, count, dim),
+            seconds=task.seconds + cover_seconds(rows, count, dim),
         )
 
     return replace(stage, tasks=tuple(map(with_rows, stage.tasks)))
@@ -73,15 +77,24 @@ def screen(job: Job, inputs: Inputs, keep: np.ndarray) -> Screen:
         return Screen.of(np.ones(len(kept), bool))
     assert share is not None
     is_open = ~filter_mask(job.request.avoid, share, job.schema)[kept]
-    return screen_of(job, inputs, lambda rows: to_matrix(share[VECTOR].take(kept[rows])), is_open)
+    passes = check(job, inputs)
+    return Screen(is_open, is_open.copy(), lambda rows: ~passes(to_matrix(share[VECTOR].take(kept[rows]))))
 
 
-def screen_of(
-    job: Job, inputs: Inputs, vectors: Callable[[np.ndarray], np.ndarray], is_open: np.ndarray
-) -> Screen:
+def passing(job: Job, inputs: Inputs, keep: np.ndarray) -> np.ndarray:
+    """Those marks on the share's rows, less the ones on barred rows."""
     if not job.request.avoid:
-        return Screen.of(is_open)
-    return Screen.checking(vectors, is_open, check(job, inputs))
+        return keep
+    marks = keep.copy()
+    marks[keep] = screen(job, inputs, keep).passes(np.arange(np.count_nonzero(keep)))
+    return marks
+
+
+def unlisted(job: Job, inputs: Inputs, keep: np.ndarray) -> np.ndarray:
+    """As `passing`, but less only the rows to avoid themselves. For a root, which will `check` a few."""
+    marks = keep.copy()
+    marks[keep] = screen(job, inputs, keep).is_open
+    return marks
 
 
 def check(job: Job, inputs: Inputs, near: float | None = None) -> Callable[[np.ndarray], np.ndarray]:

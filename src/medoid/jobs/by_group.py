@@ -31,10 +31,9 @@ from medoid.jobs import (
     strata,
     target_in_groups,
 )
-from medoid.jobs.avoid_in_groups import passing_picks
 from medoid.jobs.census import Group
 from medoid.jobs.parts import Parts, pack, unpack
-from medoid.jobs.request import has_target
+from medoid.jobs.request import has_target, objective_of
 from medoid.jobs.score import Round
 from medoid.jobs.select import stored
 from medoid.jobs.select.common import (
@@ -55,8 +54,8 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import cover
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.rows.schema import ID, VECTOR, to_matrix
-from medoid.tree import few, idle, kept, relisting, root, target, unsent, wire
+from medoid.rows.schema import ID, VECTOR
+from medoid.tree import all_rows, few, idle, kept, relisting, root, target, unsent, wire
 from medoid.tree.coreset import NO_TWIN, Candidates
 from medoid.tree.costs import TASK_MEMORY
 from medoid.tree.finalists import ranked
@@ -157,7 +156,7 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     return {"leaf": _leaf, "root": _root}[stage_name](job, task, inputs)
 
 
-def _numbered(job: Job, inputs: Inputs) -> pa.Table:
+def _numbered(job: Job, inputs: Inputs, barring: avoid.Barring = avoid.passing) -> pa.Table:
     """The share, with each row's weight and the number of its group."""
     share, groups, is_open = inputs.share, inputs.table("groups"), ~eligible.given(inputs)
     assert share is not None
@@ -166,7 +165,7 @@ def _numbered(job: Job, inputs: Inputs) -> pa.Table:
     weight[counted] = 1 if weights is None else weights
     allowed = eligible.allowed(job, inputs) & is_open
     number = np.where(counted | allowed, strata.numbers(share, groups[GROUP]), len(groups))
-    allowed[allowed.copy()] = avoid.screen(job, inputs, allowed).is_open
+    allowed = barring(job, inputs, allowed & (number < len(groups)))
     return pa.table(
         {ID: share[ID], VECTOR: share[VECTOR], "number": number, "weight": weight, "allowed": allowed}
     )
@@ -183,6 +182,8 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     demand, is_unsearched, is_stored = picks.copy(), [False] * tasks, [False] * tasks
     for place, group, problem in _groups(job, inputs, groups, np.flatnonzero(~is_whole)):
         own = np.flatnonzero(number == place)
+        allowed = rows["allowed"].take(own).to_numpy()
+        buckets[group.task][f"{place}.candidates"] = pa.table({"leaf": [np.count_nonzero(allowed)]})
         if has_target(job.request):
             buckets.append({_WHOLE: rows.take(own)})
             sampled = target_in_groups.sample(job, problem, group, rows.take(own))
@@ -193,12 +194,7 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         budget = group.sizes(job).budget()
         assert budget is not None
         candidates, own_weight = Candidates.of(rows.take(own)), weight[own] if job.request.weight else None
-        leaf = (
-            frame_of(job, inputs),
-            task.partition,
-            len(job.rows),
-            avoid.screen(job, inputs, number == place),
-        )
+        leaf = frame_of(job, inputs), task.partition, len(job.rows), allowed
         room = -(-group.sizes(job).room * len(own) // group.rows)
         core = coreset(
             problem, candidates.vectors, own_weight, budget, *leaf, room, census.can_take_all(job, group.rows)
@@ -207,7 +203,7 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         held = np.arange(len(own) * (reads_all or idle_picks.needs_rows(job)))
         times = np.ones(len(held))
         if len(held) and not reads_all:
-            if drawn_rows := kept.sample(problem, core.opening, leaf[-1], job.schema.dim, len(job.rows)):
+            if drawn_rows := kept.sample(problem, core.opening, allowed, job.schema.dim, len(job.rows)):
                 held, times = drawn_rows
             elif stored.spares(job, task.partition, len(own)):
                 held, times, is_stored[group.task] = held[:0], times[:0], True
@@ -226,7 +222,7 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         picks[group.task] += len(core.picks)
         demand[group.task] += len(core.sample)
         if is_uneven(job):
-            heavy, times, in_few = heavy_rows(job, problem, core)
+            heavy, times, in_few = heavy_rows(job, problem, core, allowed)
             left = core.opening.left * core.opening.unit
             drawn = target.Target(candidates.vectors, weight[own]).take(heavy, times)
             buckets[group.task][f"{place}.heavy"] = as_table(drawn)
@@ -251,7 +247,7 @@ def _root(job: Job, task: Task, inputs: Inputs) -> Output:
     if len(wrong := own[(sizes != due * groups["is_whole"].to_numpy())[own]]):
         raise Error(f"a group came with {sizes[wrong[0]]:,} rows where the census counted {due[wrong[0]]:,}")
 
-    table, of_picks = (_avoiding if job.request.avoid else _picks)(job, inputs, whole, buckets, own)
+    table, of_picks = _picks(job, inputs, whole, buckets, own)
 
     # The groups take turns, so that the head of the list keeps the proportions.
     order = np.argsort(of_picks, kind="stable")
@@ -284,37 +280,14 @@ def _pieces_of(job: Job, inputs: Inputs, place: int) -> Iterator[pa.Table]:
     def is_empty(table: pa.Table) -> bool:
         return not len(_buckets_in(table)[0][_WHOLE])
 
-    def all_rows(job: Job, inputs: Inputs) -> pa.Table:
-        rows = (rows := _numbered(job, inputs)).filter(rows["number"].to_numpy() == place)
+    def from_storage(job: Job, inputs: Inputs) -> pa.Table:
+        rows = (rows := _numbered(job, inputs, avoid.unlisted)).filter(rows["number"].to_numpy() == place)
         return _as_table([{_WHOLE: rows.append_column("twin", [np.full(len(rows), NO_TWIN, np.uint32)])}])
 
     pull = inputs.pulls("large")[earlier]
-    pull = stored.Rows(job, inputs, pull, is_empty, all_rows) if inputs.shares else pull
+    pull = stored.Rows(job, inputs, pull, is_empty, from_storage) if inputs.shares else pull
     for piece in pieces(job, pull, groups["largest"][place].as_py()):
         yield pa.concat_tables(bucket[_WHOLE] for bucket in _buckets_in(piece))
-
-
-def _avoiding(
-    job: Job, inputs: Inputs, whole: pa.Table, buckets: list[Parts], own: np.ndarray
-) -> tuple[pa.Table, np.ndarray]:
-    """As `_picks`. The leaves have checked only their core-sets."""
-    vectors, number = to_matrix(whole[VECTOR]), whole["number"].to_numpy()
-    screen = avoid.screen_of(job, inputs, vectors.__getitem__, whole["allowed"].to_numpy().copy())
-
-    def allowing(marks: np.ndarray) -> pa.Table:
-        return whole.drop_columns("allowed").append_column("allowed", [marks])
-
-    def pick(rows: np.ndarray, marks: np.ndarray) -> np.ndarray:
-        picks, _ = _picks(job, inputs, some := allowing(marks).take(rows), buckets, np.unique(number[rows]))
-        return rows[lookup.positions(picks[ID], some).to_numpy()]
-
-    if not avoid.is_dear(job, inputs, int(inputs.table("groups")["rows"].to_numpy().sum())):
-        return _picks(job, inputs, allowing(screen.passes(np.arange(len(whole)))), buckets, own)
-    labelled = whole.append_column(GROUP, inputs.table("groups")[GROUP].take(number))
-    rows = passing_picks(job.request, screen, labelled, pick, inputs.threads)
-    sampled, of_sampled = _picks(job, inputs, whole[:0], buckets, np.setdiff1d(own, number))
-    picks = pa.concat_tables([Candidates.of(whole.take(rows)).to_table(), sampled])
-    return picks, np.append(number[rows], of_sampled)
 
 
 def _picks(
@@ -324,22 +297,21 @@ def _picks(
     groups, rows = inputs.table("groups"), Candidates.of(whole)
     number, weight, allowed = (whole[name].to_numpy() for name in ("number", "weight", "allowed"))
     found = _in_one_call(job, inputs, rows.vectors, whole, groups)
+    # Only plain greedy's list is as good for a least gain as it is for k.
+    is_rough = few.is_rough(objective_of(job.request), groups["rows"].to_numpy(), job.schema.dim)
+    is_final = ~(is_rough[number[found]] & bool(job.request.min_gain))
+    found, drafted = found[is_final], found[~is_final]
     tables, numbers = [rows[found].to_table()], [number[found]]
     rest = np.setdiff1d(own, numbers[0])
     places = np.full(len(groups), len(rest))
     places[rest] = np.arange(len(rest))
-    members = strata.members(places[number], len(rest))
-    for (place, group, problem), some in zip(_groups(job, inputs, groups, rest), members, strict=True):
-        if not group.is_whole:
-            picks = _of_large(job, inputs, problem, group, place, buckets)
-        elif has_target(job.request):
-            points = some[weight[some] > 0]
-            demand = target.Target(rows.vectors[points], weight[points])
-            pool = rows[some[allowed[some]]]
-            picks = next(iter(target.choose(problem, pool, demand)[0].values()))
-            picks = relisting.chosen(problem, picks, pool, demand)
+    members, drafts = (strata.members(places[each], len(rest)) for each in (number, number[drafted]))
+    listed = zip(_groups(job, inputs, groups, rest), members, drafts, strict=True)
+    for (place, group, problem), some, draft in listed:
+        if group.is_whole:
+            picks = _of_whole(job, problem, rows[some], weight[some], allowed[some], rows[drafted[draft]])
         else:
-            picks = _of_rows(problem, rows[some], weight[some], allowed[some])
+            picks = _of_large(job, inputs, problem, group, place, buckets)
         if idle_picks.needs_rows(job):
             held = (
                 partial(map, whole.take, [some])
@@ -365,7 +337,9 @@ def _of_large(
     every_row = partial(_rows_in, job, tables)
 
     def as_target(sampled: pa.Table) -> Candidates:
-        return target_in_groups.picks(job, inputs, problem, group, sampled, tables(), every_row)
+        # The census counts candidates that it has not checked against the rows to avoid.
+        counted = group._replace(candidates=sum(part(".candidates")["leaf"].to_pylist()))
+        return target_in_groups.picks(job, inputs, problem, counted, sampled, tables(), every_row)
 
     if has_target(job.request):
         return as_target(part())
@@ -374,15 +348,12 @@ def _of_large(
 
     def others() -> Iterator[unsent.Piece]:
         for piece in _pieces_of(job, inputs, place):
-            rows = Candidates.of(piece)
-            screen = avoid.screen_of(
-                job, inputs, rows.vectors.__getitem__, piece["allowed"].to_numpy().copy()
-            )
-            yield unsent.Piece(rows, piece["twin"].to_numpy(), screen, len(rows) / group.rows)
+            rows = piece.filter(piece["allowed"])
+            yield unsent.Piece(Candidates.of(rows), rows["twin"].to_numpy(), len(piece) / group.rows)
 
     is_unsearched = any(part(".unsearched")["leaf"].to_pylist())
     picks = _of_coresets(job, inputs, problem, part(), others() if is_unsearched else None)
-    return relisting.chosen_from(problem, picks, every_row, group.rows, avoid.check(job, inputs))
+    return relisting.chosen_from(problem, picks, every_row, group.rows)
 
 
 def _rows_in(job: Job, tables: Callable[[], Iterable[pa.Table]]) -> Iterator[idle.Rows]:
@@ -431,15 +402,18 @@ def _groups(
         yield number, group, replace(problem, objective=objectives[place], k=group.picks, given=own)
 
 
-def _of_rows(problem: Problem, rows: Candidates, weight: np.ndarray, allowed: np.ndarray) -> Candidates:
-    picks, judges = root.of_rows(problem, rows, weight, allowed, is_hurried=True)
-    if judges is None:
-        return picks
-    pool, demand = (
-        rows if allowed.all() else rows[np.flatnonzero(allowed)],
-        target.Target(rows.vectors, weight),
-    )
-    return relisting.chosen(problem, ranked(problem, picks, judges), pool, demand)
+def _of_whole(
+    job: Job, problem: Problem, rows: Candidates, weight: np.ndarray, allowed: np.ndarray, picks: Candidates
+) -> Candidates:
+    """For a group whose rows are all here. It may have `picks` already, from `_in_one_call`."""
+    pool, demand = all_rows.roles(rows, weight, allowed)
+    if has_target(job.request):
+        demand = target.Target(rows.vectors[weight > 0], weight[weight > 0])
+    if not len(picks) and has_target(job.request):
+        picks = next(iter(target.choose(problem, pool, demand)[0].values()))
+    elif not len(picks):
+        picks = all_rows.picks(problem, rows, weight, allowed, is_hurried=True)
+    return relisting.chosen(problem, picks, pool, demand)
 
 
 def _of_coresets(

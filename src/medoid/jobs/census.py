@@ -24,7 +24,7 @@ from medoid.tree.screen import Screen
 
 MAX_GROUPS = 100_000
 
-_SUMS = ("points", "weighty", "allowed", "candidates", "given", "rows", "passed")
+_SUMS = ("points", "weighty", "allowed", "candidates", "given", "rows", "passed", "offered")
 _MOST_SINGLES = (
     0.75  # of the rows: with more that are alone in their groups, the column is an ID or a measure
 )
@@ -58,6 +58,7 @@ class Census(msgspec.Struct, frozen=True):
 
     points: int
     candidates: int
+    """With those that `avoid` bars."""
     picks: int
     groups: int
     served: int
@@ -108,12 +109,12 @@ def _scan(job: Job, task: Task, inputs: Inputs, checks_all: bool = False) -> Par
         eligible.given(inputs),
     )
     weighty = eligible.weighty(job, inputs) if job.request.weight else counted
-    candidates = allowed & ~given
-    passed = candidates.copy()
+    offered = allowed & ~given
+    candidates, passed = offered.copy(), offered.copy()
     if job.request.avoid:
         screen, rows = _screened(job, inputs, candidates, checks_all), np.flatnonzero(candidates)
         candidates[rows], passed[rows] = screen.is_open, screen.has_passed
-    marks = (counted, weighty, allowed, candidates, given, (counted | allowed) & ~given, passed)
+    marks = (counted, weighty, allowed, candidates, given, (counted | allowed) & ~given, passed, offered)
     table = pa.table([inputs.share[GROUP], *(each.astype(np.int64) for each in marks)], [GROUP, *_SUMS])
     counts = _by_group(table.filter(counted | allowed | given), dict.fromkeys(_SUMS, "sum"))
     _check_count(job, counts)
@@ -156,7 +157,7 @@ def _check_count(job: Job, counts: pa.Table) -> None:
 def _allotments(job: Job, counts: pa.Table) -> tuple[np.ndarray, int]:
     """Each group's picks, and how many groups are left out. Refuses a job whose picks would be arbitrary."""
     request, column = job.request, allotted_by(job.request)
-    points, weighty, allowed, candidates, given, rows, _ = (counts[name].to_numpy() for name in _SUMS)
+    points, weighty, allowed, candidates, given, rows, *_ = (counts[name].to_numpy() for name in _SUMS)
     eligible.check_matched(job, points.sum(), allowed.sum())
     claims = (weighty > 0) * (1 if request.balance else points)
     picks = apportion.allotments(request.k, claims, candidates, given)
@@ -213,7 +214,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     served = served.append_column("is_whole", pa.array(is_whole, pa.bool_())).append_column("task", [task_of])
     report = Census(
         points=int(counts["points"].to_numpy().sum()),
-        candidates=int(counts["candidates"].to_numpy().sum()),
+        candidates=int(counts["offered"].to_numpy().sum()),
         picks=int(picks.sum()),
         groups=len(counts),
         served=len(served),

@@ -11,7 +11,6 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import avoid
 from medoid.jobs.census import Group, root_memory
 from medoid.jobs.request import has_target
 from medoid.jobs.select.for_target import as_table, check_seen
@@ -49,12 +48,11 @@ def picks(
     shared = demand.take(*demand.draw(problem, sizes.shared(evidence.rows(GREEDY.rows_per_hub)), 7))
     kept, unserved = list[pa.Table](), target.Unserved(shared, stand_ins)
     for rows in chain([first], offered):
-        screen = avoid.screen_of(job, inputs, rows.vectors.__getitem__, np.ones(len(rows), bool))
         count, leaves = -(-sizes.pool * len(rows) // group.candidates), -(-group.candidates // len(rows))
         # Pieces are few beside leaves, and the root has no room to make up for a rough search of each.
-        wanted = count, leaves, evidence, screen, GREEDY.least_pairs / 4
+        wanted = count, leaves, evidence, GREEDY.least_pairs / 4
         found = target.leaf_picks(problem, rows.vectors, unserved, *wanted)
-        found = np.union1d(found, screen.passing(np.arange(len(stand_ins) * (rows is first))))
+        found = np.union1d(found, np.arange(len(stand_ins) * (rows is first)))
         kept.append(rows[found].to_table())
     del unserved
     inputs.require(root_memory(job, sum(map(len, kept)), len(demand)))  # hubs come on top of the pool
@@ -63,7 +61,7 @@ def picks(
         check_seen(evidence, len(shared))
     best = next(iter(sets.values()))
     if len(pool) < group.candidates:
-        return relisting.chosen_for(problem, best, demand, again, group.candidates, avoid.check(job, inputs))
+        return relisting.chosen_for(problem, best, demand, again, group.candidates)
     return relisting.chosen(problem, best, pool, demand)
 
 

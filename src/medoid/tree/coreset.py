@@ -6,6 +6,7 @@ from enum import IntEnum
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from medoid.greedy.demand import Demand
 from medoid.kernels.codes import Codes, Space, spread
@@ -124,3 +125,12 @@ class Sample:
         parts = [part.moved_to(space) for part in parts]
         codes = Codes.concatenate([part.codes for part in parts])
         return Sample(codes, space, np.concatenate([part.rows for part in parts]))
+
+
+def joined(*parts: Candidates) -> Candidates:
+    return Candidates(pa.concat_arrays([p.ids for p in parts]), np.concatenate([p.vectors for p in parts]))
+
+
+def distinct(candidates: Candidates) -> Candidates:
+    """The first with each ID."""
+    return candidates[np.unique(pc.index_in(candidates.ids, candidates.ids).to_numpy())]

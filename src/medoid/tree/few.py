@@ -39,6 +39,11 @@ def suits(objective: Objective, rows: np.ndarray, k: np.ndarray, has_target: boo
     return np.where(rows <= _tiny(objective), not has_target, (k <= _MOST_PICKS) & objective.smooth)
 
 
+def is_rough(objective: Objective, rows: np.ndarray, dim: int) -> np.ndarray:
+    """Marks the groups whose picks are not plain greedy's, since they are searched for or rounded."""
+    return ((rows > _TINY_ROWS) | (rows * rows * dim > _FLOAT_WORK)) & objective.smooth
+
+
 def seconds(rows: np.ndarray, k: np.ndarray, dim: int) -> np.ndarray:
     """For each group, on one core."""
     searched = rows * (2e-7 + 2e-8 * k) + np.minimum(rows, 32_768) * (5e-7 + 2.5e-7 * k)
@@ -69,8 +74,7 @@ def picks(problem: Problem, groups: Groups, has_target: bool) -> np.ndarray:
     found, is_open = np.full(groups.k.sum(), -1), suits(objective, sizes, groups.k, has_target)
     if not objective.unit:
         is_open &= ~_overflows(groups)
-    is_large = (sizes > _TINY_ROWS) | (sizes * sizes * groups.vectors.shape[1] > _FLOAT_WORK)
-    if (marks := is_open & is_large & objective.smooth).any():
+    if (marks := is_open & is_rough(objective, sizes, groups.vectors.shape[1])).any():
         space = Space.around(groups.vectors, objective.unit)
         found[marks.repeat(groups.k)], is_open[marks] = _in_space(problem, groups.only(marks), space)
     if is_open.any():
@@ -108,6 +112,8 @@ def _in_space(problem: Problem, groups: Groups, space: Space) -> tuple[np.ndarra
     for marks, solve in (is_tiny, search.greedy), (~is_tiny, search.run):
         if marks.any():
             found[marks.repeat(k)], left[marks] = solve(sites.only(marks), demand.only(marks), k[marks])
+    if isinstance(objective, Rbf):  # scores so faint are lost in the losses' rounding
+        found[(left > (1 - FAINT) * demand.total()).repeat(k)] = -1
     # Rounding moves a point by a twelfth of a squared step along each axis.
     blur = np.minimum(objective.loss(codes.scale**2 * np.float32(codes.values.shape[1] / 6)), loss)
     return np.where(found < 0, -1, order[found]), rows.sums(weight * blur) > _TOLERANCE * left

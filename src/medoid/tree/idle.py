@@ -9,12 +9,11 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
-import pyarrow as pa
 
 from medoid.kernels.exact import Cover, cover, has_neighbour
 from medoid.kernels.objectives import Coverage
 from medoid.tree import root
-from medoid.tree.coreset import Candidates
+from medoid.tree.coreset import Candidates, joined
 from medoid.tree.problem import Problem
 from medoid.tree.target import Target
 
@@ -145,7 +144,3 @@ def _cover(problem: Problem, points: np.ndarray, picks: np.ndarray) -> tuple[Cov
     assert isinstance(problem.objective, Coverage)
     found = cover(problem.objective, points, picks, None, problem.threads)
     return found, np.flatnonzero(found.closeness < problem.objective.threshold)
-
-
-def joined(*parts: Candidates) -> Candidates:
-    return Candidates(pa.concat_arrays([p.ids for p in parts]), np.concatenate([p.vectors for p in parts]))

@@ -14,7 +14,6 @@ from medoid.kernels import search
 from medoid.kernels.codes import total
 from medoid.tree.leaf import leaf_picks
 from medoid.tree.problem import Problem
-from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 _SHORTER = 16  # times, from one length that a leaf picks for to the next
@@ -23,7 +22,7 @@ _TRIAL_ERROR = 0.05
 
 
 def sample(
-    problem: Problem, rows: Demand, screen: Screen, dim: int, leaves: int, has_target: bool = False
+    problem: Problem, rows: Demand, allowed: np.ndarray, dim: int, leaves: int, has_target: bool = False
 ) -> tuple[np.ndarray, np.ndarray] | None:
     """Of one of so many leaves, with how many rows each stands for. None if it must keep all."""
     if not is_large(len(rows), problem.k, dim, leaves):
@@ -33,14 +32,14 @@ def sample(
     # A share with little at stake knows too little of the others.
     if len(drawn) == rows.urn.count:
         return None
-    idlers = np.flatnonzero(screen.is_open & (rows.at_stake == 0))[: count * has_target]
+    idlers = np.flatnonzero(allowed & (rows.at_stake == 0))[: count * has_target]
     if len(idlers) and not problem.objective.smooth:  # any may be the one candidate that covers a row
         return None
     shows_all_that_stay = problem.least_gain >= _SEEN * rows.left * rows.unit / count
-    if not (problem.objective.smooth or shows_all_that_stay or _outnumber_picks(problem, rows, screen)):
+    if not (problem.objective.smooth or shows_all_that_stay or _outnumber_picks(problem, rows, allowed)):
         return None
     more = np.setdiff1d(
-        np.append(_for_shorter_lists(problem, rows, screen, count // 8 + 1, leaves), idlers), drawn
+        np.append(_for_shorter_lists(problem, rows, allowed, count // 8 + 1, leaves), idlers), drawn
     )
     return np.append(drawn, more), np.append(times, np.zeros(len(more)))
 
@@ -54,7 +53,7 @@ def _sample_size(k: int, dim: int, leaves: int) -> int:
     return -(-max(TUNING.kept_numbers // max(dim, 64), TUNING.kept_per_pick * k) // leaves)
 
 
-def _outnumber_picks(problem: Problem, rows: Demand, screen: Screen) -> bool:
+def _outnumber_picks(problem: Problem, rows: Demand, allowed: np.ndarray) -> bool:
     """Whether more rows are alone in the share than k picks could cover.
 
     The rows of one pick need not cover each other, but about half of their pairs have the square of the
@@ -64,13 +63,15 @@ def _outnumber_picks(problem: Problem, rows: Demand, screen: Screen) -> bool:
     trial = rows.take(tried, times)
     to_another = search.top(trial.codes, rows.codes, 2, problem.threads)[1][:, 1]
     wider = np.float32(max(2 - problem.objective.reach / 2, 1))  # one plus the threshold
-    alone = total(trial.capped(to_another / wider).at_stake * screen.passes(tried)) / trial.left
+    alone = total(trial.capped(to_another / wider).at_stake * allowed[tried]) / trial.left
     return alone > 2 * problem.k / (math.e * rows.effective_rows) + _TRIAL_ERROR
 
 
-def _for_shorter_lists(problem: Problem, rows: Demand, screen: Screen, most: int, leaves: int) -> np.ndarray:
+def _for_shorter_lists(
+    problem: Problem, rows: Demand, allowed: np.ndarray, most: int, leaves: int
+) -> np.ndarray:
     """The best picks of a short list may be no use in a long one, and too few to be drawn."""
-    found, k, own = [np.empty(0, np.int64)], problem.k, np.flatnonzero(screen.is_open)
+    found, k, own = [np.empty(0, np.int64)], problem.k, np.flatnonzero(allowed)
     if not problem.least_gain or not len(own):
         return found[0]
     codes = rows.codes if len(own) == len(rows) else rows.codes[own]

@@ -23,11 +23,9 @@ from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
 from medoid.tree.frame import Frame
 from medoid.tree.problem import Problem
-from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 _STAND_IN_COPIES = 32  # stand-ins hide their own clusters, so the leaves send this many leaves' worth of them
-_MOSTLY = 0.95  # of the rows: if so many may be picked, the others are only screened out afterwards
 _LEAST_CUT = 50_000  # rows
 _FEW_AXES, _LOOSE_REGRET = 128, 0.35
 
@@ -73,11 +71,11 @@ def coreset(
     frame: Frame,
     leaf: int,
     leaves: int,
-    screen: Screen | None = None,
+    allowed: np.ndarray | None = None,
     room: int = 0,
     can_take_all: bool = True,
 ) -> Coreset:
-    """Of that one of so many leaves.
+    """Of that one of so many leaves. `allowed` marks the rows that may be picked.
 
     A root that can read all the rows in pieces has `room` for so many sampled ones. The search for hubs is
     left to it where given points serve the rows well, or if it could not take all but that sample will do.
@@ -94,27 +92,29 @@ def coreset(
     count = budget.picks if budget.picks < size else size // 4 + 1
     is_gauge = budget.picks >= size >= _LEAST_CUT and problem.objective.smooth and space is frame.space
     among = _rougher(frame, demand, rough, threads) if is_gauge else rough
-    screen, searched = screen or Screen.of(np.ones(size, bool)), replace(demand, codes=among)
-    if 0 < len(own := np.flatnonzero(screen.is_open)) < _MOSTLY * size:
+    own = np.arange(size) if allowed is None else np.flatnonzero(allowed)
+    searched = replace(demand, codes=among)
+    if 0 < len(own) < size:
         lists = leaf_picks(problem, among[own], searched.among(own, size), count, budget.leaves)
         picks, finalist, sites = (own[each] for each in lists)
     else:
         picks, finalist, sites = leaf_picks(problem, among, searched, count, budget.leaves)
-    picks, finalist, sites = screen.mended(rough, threads, picks, usual := finalist, sites)
-    # A share that sends every row that passes hides no hub, however little those earn.
-    tried = finalist if len(picks) == count else usual
+    tried = finalist
+    if not len(own):  # such a share hides no hub, and its set only shows how well rows can be served
+        picks = finalist = sites = own
     share = earned(codes[np.sort(tried[~np.isin(tried, held_out)])], trial, threads)
     evidence = problem.evidence(share, opening.mean_score)
     cannot_judge = evidence.rows(TUNING.evidence) > opening.effective_rows
     is_seen = evidence.rows(GREEDY.rows_per_hub) <= room * budget.leaves
     is_unsearched = room > 0 and budget.picks < size and not evidence.is_safe
     is_unsearched = is_unsearched and (evidence.is_served or (cannot_judge and is_seen and not can_take_all))
-    if budget.picks >= size or (cannot_judge and not is_unsearched):
-        picks = screen.passing(np.arange(size))
+    if budget.picks >= len(own) or (cannot_judge and not is_unsearched):
+        picks = own
     elif evidence.radius and not is_unsearched:
         effort = problem.effort(_pairs(problem.k, size, budget.leaves))
-        found = possible_hubs(codes, demand, finalist, evidence.hubs(opening.left), effort)
-        picks = _distinct([picks, *screen.mended(rough, threads, found), finalist], size)
+        candidates, hubs = codes if len(own) == size else codes[own], evidence.hubs(opening.left)
+        found = possible_hubs(candidates, demand.among(own, size), own.searchsorted(finalist), hubs, effort)
+        picks = _distinct([picks, own[found], finalist], size)
 
     urn = opening.fair_urn(problem.k, threads, rough)
     wanted = evidence.rows(4 * GREEDY.rows_per_hub)

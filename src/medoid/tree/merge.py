@@ -32,12 +32,10 @@ OFFER = np.dtype(
     ]
 )
 
-_HOME_ROWS_PER_OFFER, _HOME_PAIRS, _GROWTH = (4, 2), 1200, 16
+_HOME_ROWS_PER_OFFER, _HOME_PAIRS, _GROWTH = 4, 1200, 16
 _FEW_OFFERS = 512  # a search among so few costs little
 _LEAST_ROWS_PER_PLACE = 64  # with fewer, single pairs decide, and the search must find more of them
 _MOST_EDGES = 1 << 24
-_OWN_EFFORT = 0.7  # for a shortlist on the region's own rows. At 0.3 a long tail loses 0.015 of the gap
-_MOST_VISITORS = 32  # for each of the region's own rows, if those alone are to judge
 _FAINT = 0.7  # of the mean gain of an offer's edges
 
 
@@ -86,20 +84,13 @@ def offers(
 
     sites = np.arange(len(codes))
     homes = int(np.count_nonzero(is_home))
-    # Many jobs sample just that many, and chance should not decide for their regions.
-    has_enough = 4 * homes >= 3 * least_rows and homes * _MOST_VISITORS > len(demand)
-    is_easy = problem.objective.smooth and not hubs.radius and has_enough
-    if (listed := int(count * TUNING.listed_per_offer[is_easy])) < len(codes):
+    if (listed := int(count * TUNING.listed_per_offer)) < len(codes):
         # Every row needs some pairs, and where visitors are many their cells alone would take them all.
         for_rows = min(len(demand) // 8, 3 * len(codes))
         effort = problem.effort(max(len(codes), least_rows // 2, for_rows) * TUNING.merger_pairs)
         # Under a threshold a search for hubs on all rows lists every edge, and leaves a shortlist none.
         is_all = not problem.objective.smooth and hubs.radius and hub_rows(demand, hubs) == len(demand)
-        some = demand
-        if is_easy:  # the region's own rows are a sixth of all, and have three fifths of the edges
-            some = demand.take(np.flatnonzero(is_home))
-            effort = effort.times(_OWN_EFFORT)
-        sites = sites[:0] if is_all else np.sort(shortlist(codes, some, wanted.places, listed, effort))
+        sites = sites[:0] if is_all else np.sort(shortlist(codes, demand, wanted.places, listed, effort))
         if hubs.radius:
             found = possible_hubs(codes, demand, sites[:0], hubs, effort, listed if is_all else 0)
             sites = np.union1d(sites, found)
@@ -117,7 +108,7 @@ def offers(
 
     # The ceilings are only promises. What the region's own rows lose above them counts too.
     home = replace(opening, floor=demand.loss).take(own := np.flatnonzero(is_home))
-    drawn, times = home.fair_urn(count, threads).draw(_HOME_ROWS_PER_OFFER[is_easy] * count)
+    drawn, times = home.fair_urn(count, threads).draw(_HOME_ROWS_PER_OFFER * count)
     known = _nearest_listed(graph.only(picks.index[:kept]), own[drawn], len(demand))
     index, facts = _with_facts(codes, index, home.take(drawn, times), known, count, effort)
     facts["worth"][: len(gain)] += gain

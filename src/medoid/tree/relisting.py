@@ -17,11 +17,10 @@ from medoid.kernels.codes import total
 from medoid.kernels.exact import cover, gains_over
 from medoid.kernels.objectives import Coverage
 from medoid.tree import root, target
-from medoid.tree.coreset import Candidates
+from medoid.tree.coreset import Candidates, distinct, joined
 from medoid.tree.finalists import filled, ranked
-from medoid.tree.idle import Check, Pieces, Rows, always, joined
+from medoid.tree.idle import Check, Pieces, Rows, always
 from medoid.tree.problem import Problem
-from medoid.tree.screen import Screen
 from medoid.tree.target import Target
 
 NAME = "relisted"
@@ -41,6 +40,8 @@ _EXACT_WORK = 1 << 45  # pairs times dimensions, or five minutes of a core
 _LEADS_PER_PICK = 4  # so many candidates get exact gains at any size, for the work of as many scorings
 _DEAR_PAIR = 64  # times the usual work, for a pair that is nearer than the row's pick
 _AT_ONCE = 4096  # candidates, on top of twice the list
+_SHORT = 80  # least gains. Completing a list of less value compares much of all pairs anyway
+_MOST_LUCKY = 2048
 
 _Gains = Callable[[Problem, Candidates], np.ndarray]
 
@@ -155,12 +156,16 @@ def _from_pieces(
     kept = [first[np.arange(short.k * (share < 1))].to_table()]
     unserved = target.Unserved(rows, stand_ins)
     for piece in filter(len, pieces()):
-        vectors = piece.points.vectors
-        screen = Screen.checking(vectors.__getitem__, piece.allowed.copy(), whole.passes)
-        wanted = math.ceil(share * len(piece)), -(-size // len(piece)), evidence, screen
-        kept.append(piece.points[target.leaf_picks(short, vectors, unserved, *wanted)].to_table())
+        wanted = unserved, math.ceil(share * len(piece)), -(-size // len(piece)), evidence
+        pool = piece.points if piece.allowed.all() else piece.points[np.flatnonzero(piece.allowed)]
+        found = pool[target.leaf_picks(short, pool.vectors, *wanted)]
+        if not whole.passes(found.vectors).all():  # no leaf has checked rows that come from storage
+            pool = pool[np.flatnonzero(whole.passes(pool.vectors))]
+            found = pool[target.leaf_picks(short, pool.vectors, *wanted)]
+        kept.append(found.to_table())
+        del wanted, pool
     del unserved
-    return _relisted(problem, first, count, _distinct(Candidates.of(pa.concat_tables(kept))), rows, whole)
+    return _relisted(problem, first, count, distinct(Candidates.of(pa.concat_tables(kept))), rows, whole)
 
 
 def _enough(problem: Problem, pieces: Pieces, size: int, dim: int) -> tuple[Pieces, int]:
@@ -183,8 +188,15 @@ def _enough(problem: Problem, pieces: Pieces, size: int, dim: int) -> tuple[Piec
 def _length(problem: Problem, gains: np.ndarray) -> int:
     """To pick anew for, if a list has those gains. Zero if it is good as it is."""
     stays = gains >= problem.least_gain
-    is_good = stays.sum() >= _NEARLY_ALL * len(gains) or not gains[~stays].any()
+    is_good = _is_nearly_whole(problem, gains) or not gains[~stays].any()
     return 0 if is_good else int(stays.sum()) * 5 // 4 + 1
+
+
+def _is_nearly_whole(problem: Problem, gains: np.ndarray) -> bool:
+    """Whether few picks would go, and others that just gained enough in their places would add little."""
+    stays = gains[gains >= problem.least_gain]
+    lost = (len(gains) - len(stays)) * problem.least_gain
+    return len(stays) >= _NEARLY_ALL * len(gains) and lost <= _MOST_LOST * total(stays)
 
 
 def _length_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int) -> int:
@@ -192,7 +204,7 @@ def _length_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int)
     gains, seen, is_dear = np.zeros(len(picks)), 0, len(picks) * size > _CHEAP_PAIRS
     for piece in pieces():
         gains += _gains(problem, picks, Target(piece.points.vectors, piece.weight))
-        if np.count_nonzero(gains >= problem.least_gain) >= _NEARLY_ALL * len(picks):
+        if _is_nearly_whole(problem, gains):
             return 0
         if (seen := seen + len(piece)) >= _ROWS_PER_GUESS * len(picks) and is_dear and problem.is_even:
             # No shorter list is worth more than all the picks, so a new one could gain little.
@@ -218,9 +230,7 @@ def _relisted(
             head, gains, tried = other
     value, weak = (math.fsum(each.tolist()) for each in (gains, gains[gains < _CLOSE * least]))
     if (weak or _CLOSE * tried.max(initial=0) > least) and weak + least > 2 * _SAME_VALUE * value:
-        head = _completed(
-            problem, head, value, len(first), _affordable(problem, head, first, candidates, whole)
-        )
+        head = _exact(problem, head, gains, len(first), _affordable(problem, head, first, candidates, whole))
     return filled(head, first)
 
 
@@ -233,6 +243,7 @@ def _grown(
         step = replace(_after(problem, head), k=min(count, len(first) - len(head)))
         opening, space = rows.opening(step, len(candidates))
         more = ranked(step, root.of_demand(step, candidates, opening, space), root.Judges(opening, space))
+        more = target.told_apart(step, more, candidates, rows)
         is_new = ~pc.is_in(more.ids, head.ids).to_numpy(zero_copy_only=False)
         tried = whole.gains(step, more)
         kept = np.flatnonzero(is_new & (tried >= least))
@@ -253,13 +264,55 @@ def _affordable(
     (count, rows), leads = whole.sizes, first if whole.leads is None else joined(first, whole.leads)
     if (most := int(_EXACT_WORK / pair / max(rows, 1))) >= count:
         return whole
-    likeliest = _distinct(joined(leads, pool[problem.shuffled(len(pool))[:most]]))
+    likeliest = distinct(joined(leads, pool[problem.shuffled(len(pool))[:most]]))
     likeliest = likeliest[np.arange(min(max(most, _LEADS_PER_PICK * len(first)), len(likeliest)))]
     return replace(whole, candidates=lambda: [likeliest], sizes=(len(likeliest), rows))
 
 
-def _distinct(candidates: Candidates) -> Candidates:
-    return candidates[np.unique(pc.index_in(candidates.ids, candidates.ids).to_numpy())]
+def _exact(problem: Problem, head: Candidates, gains: np.ndarray, most: int, whole: _Whole) -> Candidates:
+    """The list, completed. If it is short, the better of that and exact greedy's after its strong picks.
+
+    Among a few lucky rows, one that is taken out of turn can leave two others just short.
+    """
+    strong, value = head[np.flatnonzero(gains >= _CLOSE * problem.least_gain)], math.fsum(gains.tolist())
+    is_short = value <= _SHORT * problem.least_gain and len(head) < most
+    lucky = _lucky(_after(problem, strong), whole) if is_short else None
+    if lucky is None:
+        return _completed(problem, head, value, most, whole)
+    few = replace(whole, candidates=lambda: [lucky], sizes=(len(lucky), whole.sizes[1]))
+    lists = _completed(problem, head, value, most, few), _by_greedy(problem, strong, lucky, most, whole)
+    return max(lists, key=lambda each: total(whole.gains(problem, each)))
+
+
+def _lucky(problem: Problem, whole: _Whole) -> Candidates | None:
+    """The candidates that gain enough, or None if they are many."""
+    found = list[Candidates]()
+    for some in _batches(whole.candidates(), _AT_ONCE):
+        found.append(_gaining(problem, some, whole)[0])
+        if sum(map(len, found)) > _MOST_LUCKY:
+            return None
+    return joined(*found) if found else None
+
+
+def _gaining(problem: Problem, some: Candidates, whole: _Whole) -> tuple[Candidates, np.ndarray]:
+    """Those that pass and, alone, gain enough; and their gains."""
+    gains = whole.gains_alone(problem, some)
+    good = np.flatnonzero(gains >= problem.least_gain)
+    good = good[whole.passes(some.vectors[good])]
+    return some[good], gains[good]
+
+
+def _by_greedy(problem: Problem, head: Candidates, pool: Candidates, most: int, whole: _Whole) -> Candidates:
+    """Lazy greedy goes on from the head, until no candidate gains enough."""
+    bounds, is_fresh = np.full(len(pool), np.inf), np.zeros(len(pool), bool)
+    while len(head) < most and bounds.max(initial=0) >= problem.least_gain:
+        best = np.argsort(-bounds, kind="stable")[: _MOST_LUCKY // 8]
+        if is_fresh[best[0]]:
+            head, bounds[best[0]], is_fresh[:] = joined(head, pool[best[:1]]), 0, False
+        else:
+            best = best[bounds[best] >= problem.least_gain]
+            bounds[best], is_fresh[best] = whole.gains_alone(_after(problem, head), pool[best]), True
+    return head
 
 
 def _completed(problem: Problem, head: Candidates, value: float, most: int, whole: _Whole) -> Candidates:
@@ -276,10 +329,8 @@ def _completed(problem: Problem, head: Candidates, value: float, most: int, whol
 
     left, gains, seen = head[np.arange(0)], np.empty(0), 0
     for some in _batches(whole.candidates(), _AT_ONCE + 2 * len(head)):
-        more, seen = whole.gains_alone(_after(problem, head), some), seen + len(some)
-        good = np.flatnonzero(more >= least)
-        good = good[whole.passes(some.vectors[good])]
-        left, gains = best(joined(left, some[good]), np.append(gains, more[good]))
+        (good, more), seen = _gaining(_after(problem, head), some, whole), seen + len(some)
+        left, gains = best(joined(left, good), np.append(gains, more))
         if (len(left) + 1) * least * (count - seen) <= _SAME_VALUE * value * seen:
             break  # the others promise next to nothing
     for _ in range(_MOST_TURNS):
@@ -309,15 +360,13 @@ def chosen(problem: Problem, picks: Candidates, candidates: Candidates, rows: Ta
     return _better(problem, sets, partial(_gains, rows=rows))
 
 
-def chosen_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int, passes: Check) -> Candidates:
-    sets = with_relisted_from(problem, {"": picks}, pieces, size, passes)
+def chosen_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int) -> Candidates:
+    sets = with_relisted_from(problem, {"": picks}, pieces, size, always)
     return _better(problem, sets, partial(_summed, pieces=pieces))
 
 
-def chosen_for(
-    problem: Problem, picks: Candidates, rows: Target, pieces: Pieces, size: int, passes: Check
-) -> Candidates:
-    sets = with_relisted_for(problem, {"": picks}, rows, pieces, size, passes)
+def chosen_for(problem: Problem, picks: Candidates, rows: Target, pieces: Pieces, size: int) -> Candidates:
+    sets = with_relisted_for(problem, {"": picks}, rows, pieces, size, always)
     return _better(problem, sets, partial(_gains, rows=rows))
 
 
@@ -344,9 +393,7 @@ def winner(gains: Mapping[str, np.ndarray], least_gain: float) -> str:
 
 
 def _gains(problem: Problem, picks: Candidates, rows: Target) -> np.ndarray:
-    centres = picks.vectors if problem.given is None else np.concatenate([problem.given, picks.vectors])
-    gains = cover(problem.objective, rows.vectors, centres, rows.weight, problem.threads).gains
-    return gains[len(centres) - len(picks) :]
+    return rows.gains(problem, picks)
 
 
 def _summed(problem: Problem, picks: Candidates, pieces: Pieces) -> np.ndarray:

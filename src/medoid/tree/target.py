@@ -5,6 +5,7 @@ So every leaf runs greedy for one shared sample of that demand.
 
 import threading
 from dataclasses import dataclass, replace
+from functools import reduce
 
 import numpy as np
 
@@ -16,19 +17,21 @@ from medoid.greedy.shortlist import possible_hubs
 from medoid.greedy.urn import Urn
 from medoid.kernels import search
 from medoid.kernels.codes import Space, spread, total
+from medoid.kernels.exact import cover
 from medoid.kernels.objectives import FAINT, Rbf
 from medoid.kernels.resolution import TRIAL_ROWS
 from medoid.tree import leaf, root
-from medoid.tree.coreset import Candidates
+from medoid.tree.coreset import Candidates, distinct, joined
 from medoid.tree.finalists import finalists
 from medoid.tree.problem import Problem
-from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 _FLOAT_WORK = 1 << 31  # pairs times dimensions
 _STAND_IN_PAIRS = 4096  # for each row
 _STRAY_ROWS, _FAR, _MOST_STRAYS, _FURTHER = 4096, np.float32(1.5), 0.025, 1.04
-_LOG_2, _TOO_LIGHT = 0.693, 4
+_LOG_2 = 0.693
+_SCALE_BITS, _MOST_SCALES = 11, 4  # one search tells apart scores down to so many halvings of its best
+_TOO_LIGHT = 1 / 64  # of what the best single row gives
 
 
 @dataclass(frozen=True)
@@ -63,6 +66,12 @@ class Target:
 
     def take(self, rows: np.ndarray, times: np.ndarray) -> "Target":
         return Target(self.vectors.take(rows, axis=0), self.weight[rows] * times)
+
+    def gains(self, problem: Problem, picks: Candidates) -> np.ndarray:
+        """Exactly: of each pick, after the given points and the picks before it."""
+        centres = picks.vectors if problem.given is None else np.concatenate([problem.given, picks.vectors])
+        gains = cover(problem.objective, self.vectors, centres, self.weight, problem.threads).gains
+        return gains[len(centres) - len(picks) :]
 
 
 def trial(
@@ -130,13 +139,26 @@ def leaf_picks(
     count: int,
     leaves: int,
     evidence: Evidence,
-    screen: Screen,
     least_pairs: float = 0,
 ) -> np.ndarray:
     """`count` of the vectors by greedy, and any hubs."""
     if len(vectors) <= count or not len(rows.target):
-        return screen.filled(np.arange(0), count)
-    problem = _magnified(problem, vectors, rows.target) if evidence.earned < FAINT else problem
+        return np.arange(min(count, len(vectors)))
+    scales = magnified(problem, vectors, rows.target) if evidence.earned < FAINT else [problem]
+    wanted = -(-count // len(scales)), leaves, evidence, least_pairs
+    picks = reduce(np.union1d, (_leaf_picks(each, vectors, rows, *wanted) for each in scales))
+    return np.append(picks, np.setdiff1d(np.arange(count), picks)[: max(count - len(picks), 0)])
+
+
+def _leaf_picks(
+    problem: Problem,
+    vectors: np.ndarray,
+    rows: Unserved,
+    count: int,
+    leaves: int,
+    evidence: Evidence,
+    least_pairs: float,
+) -> np.ndarray:
     # Without stand-ins, every leaf would spend its few picks on the rows that all can serve.
     opening, demand, space = rows.demand(problem, len(vectors), count < problem.k)
     codes = problem.encode(space, vectors)
@@ -145,26 +167,33 @@ def leaf_picks(
         effort = problem.effort(len(codes) * TUNING.leaf_pairs[1])
         found = possible_hubs(codes, demand, finalist[:0], evidence.hubs(opening.left), effort)
         picks = np.union1d(picks, found[: max(count, 2 * evidence.places)])
-    return screen.mended(codes, problem.threads, picks)[0]
+    return picks
 
 
-def _magnified(problem: Problem, vectors: np.ndarray, target: Target) -> Problem:
-    """Under rbf, if all the candidates' scores are faint: with the best of them as 1. Else the same."""
+def magnified(problem: Problem, vectors: np.ndarray, target: Target) -> list[Problem]:
+    """For candidates that earn next to nothing: problems whose losses show their scores, the richest first.
+
+    Under rbf, light rows with near candidates and heavy rows with far ones each need a scale of their own.
+    """
     objective = problem.objective
-    if not isinstance(objective, Rbf) or objective.offset:
-        return problem
+    if not isinstance(objective, Rbf):
+        return [problem]
     opening, space = target.opening(problem, len(vectors))
-    rows = opening.take(np.flatnonzero(opening.at_stake * (opening.loss > 1 - FAINT)))
-    sites = space.encode(vectors, problem.threads)
-    distance = near(rows.codes, sites, len(rows) * _STAND_IN_PAIRS, problem.threads)[1]
-    # A row that is too light to matter sets no scale, however near its candidate. This is about log(gain).
-    gain = np.frexp(rows.weight)[1] * _LOG_2 - distance.astype(np.float64) * objective.rate
-    least = float(distance[gain > gain.max(initial=-np.inf) - _TOO_LIGHT].min(initial=np.inf))
-    return (
-        replace(problem, objective=Rbf(objective.gamma, least))
-        if 4 < least * objective.rate < 750
-        else problem
-    )
+    rows, sites = opening.take(np.flatnonzero(opening.at_stake)), space.encode(vectors, problem.threads)
+    distance = near(rows.codes, sites, len(rows) * _STAND_IN_PAIRS, problem.threads)[1].astype(np.float64)
+    gains = distance * objective.rate < 750  # past that a score is 0 in float64
+    if problem.given is not None and len(problem.given):
+        given = space.encode(problem.given, problem.threads)
+        gains &= distance < near(rows.codes, given, len(rows) * _STAND_IN_PAIRS, problem.threads)[1]
+    if not gains.any():
+        return [problem]
+    # Powers of two, as those have the same bits on any CPU.
+    halvings = ((distance := distance[gains]) * (objective.rate / _LOG_2)).astype(np.int32)
+    powers, scale = np.frexp(rows.weight[gains])[1] - halvings, (halvings - halvings.min()) // _SCALE_BITS
+    worth = np.bincount(scale, np.ldexp(1.0, powers - powers.max()))
+    best = np.argsort(-worth, kind="stable")[:_MOST_SCALES]
+    offsets = (float(distance[scale == each].min()) for each in best[worth[best] >= _TOO_LIGHT])
+    return [replace(problem, objective=Rbf(objective.gamma, max(each, 0.0))) for each in offsets]
 
 
 def choose(
@@ -173,11 +202,43 @@ def choose(
     """The finalists, ranked, and what greedy's set earns."""
     if not len(candidates) or not len(target):
         return {"root": candidates[np.arange(min(problem.k, len(candidates)))]}, problem.evidence(1.0, 0.0)
+    sets, evidence = _choose(problem, candidates, target)
+    if is_faint(problem, evidence.earned):
+        picks, evidence = faint_picks(problem, candidates, target)
+        return {"root": picks}, evidence
+    return sets, evidence
+
+
+def is_faint(problem: Problem, earned: float) -> bool:
+    """Whether picks that earn this share of what is left may be arbitrary."""
+    return earned < FAINT and isinstance(problem.objective, Rbf)
+
+
+def faint_picks(problem: Problem, candidates: Candidates, target: Target) -> tuple[Candidates, Evidence]:
+    """Those with the best exact gains, from a search at each scale; and what the first scale's earn."""
+    scales = magnified(problem, candidates.vectors, target)
+    found = [_choose(each, candidates, target) for each in scales]
+    lists = [picks for sets, _ in found for picks in sets.values()]
+    lists.sort(key=lambda each: -total(target.gains(problem, each)))
+    picks = distinct(joined(*lists))
+    return picks[np.argsort(-target.gains(problem, picks), kind="stable")[: problem.k]], found[0][1]
+
+
+def told_apart(problem: Problem, picks: Candidates, candidates: Candidates, target: Target) -> Candidates:
+    """The picks of any search among the candidates, or `faint_picks` if it may have seen no score."""
+    if not isinstance(problem.objective, Rbf) or not len(picks) or not len(target):
+        return picks
+    opening, space = target.opening(problem, len(picks))
+    share = earned(problem.encode(space, picks.vectors), opening.drawn(TRIAL_ROWS), problem.threads)
+    return faint_picks(problem, candidates, target)[0] if is_faint(problem, share) else picks
+
+
+def _choose(
+    problem: Problem, candidates: Candidates, target: Target
+) -> tuple[dict[str, Candidates], Evidence]:
     opening, space = target.opening(problem, len(candidates))
     sets, threads = {"root": root.of_demand(problem, candidates, opening, space)}, problem.threads
     share = earned(problem.encode(space, sets["root"].vectors), opening.drawn(TRIAL_ROWS), threads)
-    if share < FAINT and (magnified := _magnified(problem, candidates.vectors, target)) is not problem:
-        return choose(magnified, candidates, target)
     if is_small(opening.codes, opening):
         # Plain greedy can lose to the candidates that are nearest to its picks inside the target.
         inside = opening.codes[greedy(opening.codes, opening, problem.k, threads)]

@@ -66,8 +66,8 @@ class Tuning:
     """A region may deserve far more of the pool than its due."""
     outdone: float = 0.85
     """Of what an earlier offer gains a row. A root without swaps gets no weaker edge. At 1 it loses 0.002."""
-    listed_per_offer: tuple[float, float] = (1.5, 2.2)
-    """On a merger's shortlist: if all its rows judge, and if only its own do, with less effort."""
+    listed_per_offer: float = 1.5
+    """On a merger's shortlist. A longer one with less effort loses up to 0.02: journal/leaner-mergers.md."""
 
     # The frame.
     most_cells: int = 8192

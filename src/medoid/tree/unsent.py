@@ -18,15 +18,14 @@ from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.tree import root
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.problem import Problem
-from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 
 @dataclass(frozen=True)
 class Piece:
     rows: Candidates
+    """Those that may be picked."""
     twins: np.ndarray
-    screen: Screen
     share: float
     """Of all the rows."""
 
@@ -61,7 +60,7 @@ def with_hubs(
         codes, demand = problem.encode(space, piece.rows.vectors), replace(left, own=home.owners(piece.twins))
         effort = problem.effort(max(len(codes), len(demand)) * pairs).at_least(GREEDY.least_pairs)
         found = possible_hubs(codes, demand, np.arange(0), evidence.hubs(opening.left), effort)
-        (found,) = piece.screen.mended(codes, problem.threads, found[: math.ceil(len(pool) * piece.share)])
+        found = found[: math.ceil(len(pool) * piece.share)]
         found = found[~pc.is_in(piece.rows.ids.take(found), picks.ids).to_numpy(zero_copy_only=False)]
         tables.append(piece.rows[found].to_table())
         numbers.append(piece.twins[found])

@@ -72,6 +72,15 @@ class Finder:
         passes[doubtful] = self.cosines(points, point[doubtful], sites, site[doubtful]) >= self.threshold
         return point[passes], site[passes]
 
+    def marks(self, points: Rows, sites: Rows) -> np.ndarray:
+        """For each point and site, whether they are copies. Only the doubtful are measured exactly."""
+        distance, error = search.distances(points.codes, sites.codes), self._error(points.codes)[:, None]
+        marks = distance < self.reach**2 - error
+        doubtful = np.flatnonzero((distance < self.reach**2 + error) ^ marks)
+        point, site = np.divmod(doubtful, len(sites))
+        marks[point, site] = self.cosines(points, point, sites, site) >= self.threshold
+        return marks
+
     def _error(self, codes: Codes) -> np.ndarray:
         """What rounding hardly ever adds to the squared distance from each row to a copy: five deviations."""
         width = codes.values.shape[1]

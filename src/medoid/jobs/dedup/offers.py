@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from medoid.jobs.dedup import sightings
 from medoid.jobs.regions import numbering
 from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.tasks import Inputs, Job, Output, Task
@@ -68,9 +69,8 @@ def settle(job: Job, task: Task, inputs: Inputs) -> Output:
         "representative": pc.if_else(kept, choices[ID], choices["representative"]),
         "similarity": np.where(kept, 1.0, choices["cosine"].to_numpy()),
     }
-    copy, probe = probed[ROW].to_numpy(), probed[OTHER].to_numpy()
-    stays = kept[row.searchsorted(copy)]
-    itself, copied = (np.unique(probe[stays & marks]).tolist() for marks in (copy == probe, copy != probe))
+    probed = probed.filter(kept[row.searchsorted(probed[ROW].to_numpy())])
+    itself, copied = sightings.seen(probed[OTHER].to_numpy(), probed["merit"].to_numpy())
     return Output(pa.table(answer), msgspec.msgpack.encode(Tally(len(row), int(kept.sum()), itself, copied)))
 
 

@@ -9,11 +9,13 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
+from medoid.jobs.dedup import sightings
 from medoid.jobs.dedup.borders import copies_of_probes
 from medoid.jobs.dedup.copies import Rows
 from medoid.jobs.dedup.covering import cover
-from medoid.jobs.dedup.offers import offers
+from medoid.jobs.dedup.offers import OTHER, offers
 from medoid.jobs.dedup.options import RANK, finder_of, own_rows, prefers
 from medoid.jobs.parts import Parts, unpack
 from medoid.jobs.regions import numbering, sampling
@@ -24,13 +26,14 @@ from medoid.jobs.tasks import Inputs, Job, Output, Task
 from medoid.kernels.codes import Space
 from medoid.rows.schema import VECTOR, to_matrix
 
-PROBES = 2_048
+PROBES = sightings.PROBES
 LEAST_SAMPLE = 8_192
 _MOST_SAMPLED = 1 << 17
 _CANDIDATES = 8_192
 _LEAST_PILE = 8  # sampled rows
 _NEAREST = 4
-_MOST_PROBES = 32  # for one row
+_MOST_PROBES = 32  # for one row, in judging the borders
+_BLOCK = 512  # rows that meet all the probes at a time
 _HEAD = "$head"
 
 
@@ -53,44 +56,55 @@ def members(job: Job, rows: pa.Table, heads: pa.Table, threads: int) -> tuple[np
 
 
 def probe(job: Job, task: Task, inputs: Inputs) -> Output:
-    """A bucket for each range, with the offers to its rows in piles; then one with its copies of probes."""
-    (ranges, counts), parts = msgspec.msgpack.decode(task.params), unpack(inputs.table("map"))
+    """A bucket for each range, with the offers to its rows in piles; then one with its `sightings`."""
+    (ranges, has_choice), parts = msgspec.msgpack.decode(task.params), unpack(inputs.table("map"))
     rows, heads, probes = own_rows(job, task, inputs), parts["heads"], parts["probes"]
-    _, own, itself = np.intersect1d(rows[ROW].to_numpy(), probes[ROW].to_numpy(), True, True)
-    in_piles = members(job, rows, heads, inputs.threads)
-    # Most rows have no probe near them. One with many needs a longer look, unless a pile has dropped it.
-    row, _, _ = few = _copies(job, rows, probes, _NEAREST, inputs.threads)
-    dropped = in_piles[0][rows[ROW].to_numpy()[in_piles[0]] != heads[ROW].to_numpy()[in_piles[1]]]
-    crowded = np.setdiff1d(np.flatnonzero(np.bincount(row) == _NEAREST), dropped)
-    again, *more = _copies(job, rows.take(crowded), probes, _MOST_PROBES, inputs.threads)
-    found = [
-        (heads, in_piles),
-        (probes, tuple(each[np.bincount(row)[row] < _NEAREST] for each in few)),
-        (probes, (crowded[again], *more)),
-        (probes, (own, itself, np.ones(len(own)))),
-    ]
-    tables = [
-        offers(rows, row, others, other, cosine, np.zeros(len(row), np.int64))
-        for others, (row, other, cosine) in found
-    ]
-    table = pa.concat_tables(tables)
+    itself = pc.index_in(rows[ROW], probes[ROW].combine_chunks()).fill_null(-1).to_numpy()
+    piled, head, cosine = members(job, rows, heads, inputs.threads)
+    # Most rows have no probe near them. The others meet all, unless a pile is sure to drop them.
+    near = np.unique(_copies(job, rows, probes, _NEAREST, inputs.threads)[0])
+    dropped = piled[~np.isin(rows[ROW].to_numpy()[piled], heads[ROW].to_numpy())]
+    may_stay = near if has_choice else np.setdiff1d(near, dropped)
+    offered = offers(rows, piled, heads, head, cosine, np.zeros(len(piled), np.int64))
+    table = pa.concat_tables([offered, _sighted(job, rows, may_stay, probes, itself, inputs.threads)])
     bucket = numbering.range_of(job, table[ROW].to_numpy(), ranges)
-    bucket[len(tables[0]) :] += ranges
+    bucket[len(offered) :] += ranges
     report = None
-    if counts:
-        row, probe, _ = map(np.concatenate, zip(*(pairs for _, pairs in found[1:]), strict=True))
-        free = ~np.isin(row, in_piles[0])
-        copies = copies_of_probes(Atlas.of(parts), rows, probes, row[free], probe[free], inputs.threads)
+    if has_choice:
+        free, own = np.setdiff1d(near, piled), np.setdiff1d(np.flatnonzero(itself >= 0), piled)
+        row, probe, _ = _copies(job, rows.take(free), probes, _MOST_PROBES, inputs.threads)
+        pairs = np.append(free[row], own), np.append(probe, itself[own])
+        copies = copies_of_probes(Atlas.of(parts), rows, probes, *pairs, inputs.threads)
         near_heads = np.bincount(_copies(job, rows, heads, 2, inputs.threads)[0])
         report = copies, np.bincount(near_heads, minlength=3).tolist()
     return numbering.in_buckets(table, bucket, 2 * ranges, report)
 
 
+def _sighted(
+    job: Job, rows: pa.Table, near: np.ndarray, probes: pa.Table, itself: np.ndarray, threads: int
+) -> pa.Table:
+    """The `sightings` of the `near` rows and of the probes. `itself` numbers the rows that are probes."""
+    own, finder = np.flatnonzero(itself >= 0), finder_of(job, threads)
+    found, sites = [sightings.of_probes(own, itself[own].astype(np.int64))], _coded(job, probes, threads)
+    for start in range(0, len(near), _BLOCK):
+        some = near[start : start + _BLOCK]
+        marks = finder.marks(_coded(job, rows.select([VECTOR]).take(some), 1), sites)
+        among = np.flatnonzero(itself[some] >= 0)
+        marks[among, itself[some[among]]] = False
+        row, number, bits = sightings.of_copies(marks)
+        found.append((some[row], number, bits))
+    row, number, bits = map(np.concatenate, zip(*found, strict=True))
+    table = offers(rows, row, rows, row, np.zeros(len(row)), bits)
+    return table.set_column(table.column_names.index(OTHER), OTHER, pa.array(number, table[OTHER].type))
+
+
 def _copies(job: Job, rows: pa.Table, others: pa.Table, count: int, threads: int) -> tuple[np.ndarray, ...]:
-    space = Space(True, np.zeros(job.schema.dim, np.float32))
-    tables = rows if len(others) else rows[:0], others
-    points, sites = (Rows.of(to_matrix(each[VECTOR]), space, threads) for each in tables)
+    points, sites = (_coded(job, each, threads) for each in (rows if len(others) else rows[:0], others))
     return finder_of(job, threads).nearest(points, sites, count)
+
+
+def _coded(job: Job, rows: pa.Table, threads: int) -> Rows:
+    return Rows.of(to_matrix(rows[VECTOR]), Space(True, np.zeros(job.schema.dim, np.float32)), threads)
 
 
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:

@@ -16,12 +16,11 @@ from medoid.jobs.parts import pack, unpack
 from medoid.jobs.regions import atlas
 from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.tasks import Inputs, Job, Output, Task
-from medoid.kernels import exact, search
-from medoid.kernels.codes import Space, total
+from medoid.kernels import exact
+from medoid.kernels.codes import total
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
 ROUNDS = 3
-_MEASURED = 4  # exactly, of those that the codes put nearest to a probe
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):
@@ -43,13 +42,13 @@ def assign(job: Job, task: Task, inputs: Inputs) -> Output:
     is_kept = np.isin(numbers, inputs.joined("kept")[ROW].to_numpy())
     for own, visitors in atlas.arrivals(rows):
         sites, dropped = np.append(own[is_kept[own]], visitors[is_kept[visitors]]), own[~is_kept[own]]
-        pick[dropped] = sites[_nearest(vectors[dropped], vectors[sites], 1, threads)[:, 0]]
+        pick[dropped] = sites[_nearest(vectors[dropped], vectors[sites], threads).nearest]
     own = np.flatnonzero(rows[atlas.SLOT].to_numpy() % 2 == 0)
     kept, similarity = is_kept[own], np.ones(len(own))
     similarity[~kept] = exact.cosines(vectors, own[~kept], vectors, pick[own[~kept]], threads)
     answer = {"id": rows[ID].take(own), "kept": kept, "representative": rows[ID].take(pick[own])}
 
-    best = _best_scores(to_matrix(probes[VECTOR]), vectors[own[kept]], threads)
+    best = _nearest(to_matrix(probes[VECTOR]), vectors[own[kept]], threads).closeness.clip(0)
     assigned = np.full(len(probes), np.nan)
     _, row, probe = np.intersect1d(numbers[own], probes[ROW].to_numpy(), True, True)
     assigned[probe] = similarity[row].clip(0)
@@ -60,16 +59,8 @@ def assign(job: Job, task: Task, inputs: Inputs) -> Output:
     return Output(pack(parts), msgspec.msgpack.encode((len(own), int(kept.sum()))), np.arange(2))
 
 
-def _nearest(points: np.ndarray, sites: np.ndarray, count: int, threads: int) -> np.ndarray:
-    space = Space.around(sites, True)
-    return search.top(space.encode(points, threads), space.encode(sites, threads), count, threads)[0]
-
-
-def _best_scores(points: np.ndarray, sites: np.ndarray, threads: int) -> np.ndarray:
-    if not (count := min(_MEASURED, len(sites))):
-        return np.zeros(len(points))
-    point, site = np.arange(len(points)).repeat(count), _nearest(points, sites, count, threads).ravel()
-    return exact.cosines(points, point, sites, site, threads).reshape(-1, count).max(1).clip(0)
+def _nearest(points: np.ndarray, sites: np.ndarray, threads: int) -> exact.Cover:
+    return exact.nearest_above(points, sites, np.full(len(points), -np.inf), threads)
 
 
 def gather(job: Job, task: Task, inputs: Inputs) -> Output:

@@ -6,10 +6,9 @@ import numpy as np
 from medoid.jobs.select.common import costs_of, for_scoring, frame_of, problem_of, sizes_of, task_of
 from medoid.jobs.select.leaves import Leaves, Part, check_intake
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage
-from medoid.tree import root, wire
+from medoid.tree import all_rows, root, wire
 from medoid.tree.finalists import finalists
 from medoid.tree.relisting import with_relisted
-from medoid.tree.target import Target
 
 
 class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
@@ -24,15 +23,10 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
         if self.is_whole:
             check_intake(self.intake, len(candidates), 0)
             weight = wire.weights_in(received)
-            picks, judges = root.of_rows(problem, candidates, np.abs(weight), ~np.signbit(weight))
-            sets = finalists(problem, {"root": picks}, judges)
-            if judges is not None and problem.least_gain:
-                allowed = (
-                    candidates[np.flatnonzero(~np.signbit(weight))]
-                    if np.signbit(weight).any()
-                    else candidates
-                )
-                sets = with_relisted(problem, sets, allowed, Target(candidates.vectors, np.abs(weight)))
+            rows = candidates, np.abs(weight), ~np.signbit(weight)
+            sets = {"root": all_rows.picks(problem, *rows)}
+            if problem.least_gain:
+                sets = with_relisted(problem, sets, *all_rows.roles(*rows))
             return for_scoring(sets, self.candidates, 2)
         sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim)
         check_intake(self.intake, len(candidates), len(sample))

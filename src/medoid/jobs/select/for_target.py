@@ -67,7 +67,10 @@ class _Seen(Scan, frozen=True):
     points: int
     allowed: int
     """Rows that pass the filter for candidates, given or not."""
+    offered: int
+    """Those that are not given."""
     candidates: int
+    """The same, but without those that `avoid` bars if it sends the others."""
     open: int
     """Points that are not given."""
     sampled: int
@@ -266,7 +269,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         points=[each.open for each in seen],
         candidates=[each.candidates for each in seen],
         evidence=evidence,
-        round=Round(candidates=candidates, picks=0, points=points),
+        round=Round(candidates=sum(each.offered for each in seen), picks=0, points=points),
         kept_rows=Pull("target", (0, count), (3, 4), True, "kept") if must_keep_rows(job) else None,
         left_rows_stored=any(each.left_rows_stored for each in seen),
     )
@@ -316,8 +319,7 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
 
     sizes, stand_ins = flat_sizes(job, problem.k, sum(job.rows), max(job.rows)), stand_in_count(job)
     is_sent = len(rows) * leaves <= sizes.pool or sum(job.rows) <= sizes.pool
-    is_sent &= not avoid.is_dear(job, inputs, len(rows) * leaves)
-    places = np.arange(len(rows))[: None if is_sent else problem.k]
+    places = np.arange(len(rows))[: None if is_sent or job.request.min_gain else problem.k]
     screen = avoid.screen(job, inputs, allowed & ~given)
     places = screen.passing(places)
     first, is_first = rows[places[: problem.k]], np.zeros(len(share), bool)
@@ -350,6 +352,7 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
             inputs.scanned,
             int(counted.sum()),
             int(allowed.sum()),
+            len(rows),
             len(sent if is_sent else rows),
             len(whole),
             len(drawn),
@@ -374,16 +377,16 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None
     order, problem = msgspec.msgpack.decode(task.params, type=_LeafOrder), problem_of(job, inputs)
     keep = eligible.allowed(job, inputs) & ~eligible.given(inputs)
-    rows, screen = Candidates.of(eligible.points(inputs.share, keep)), avoid.screen(job, inputs, keep)
+    rows = Candidates.of(eligible.points(inputs.share, avoid.passing(job, inputs, keep)))
 
     def unserved() -> target.Unserved:
         parts = unpack(inputs.table(_SHARED.name))
         shared = Target(to_matrix(parts["target"][VECTOR]), parts["target"]["weight"].to_numpy())
         return target.Unserved(shared, to_matrix(parts["stand-ins"][VECTOR]))
 
-    wanted = order.picks, len(job.rows), problem.evidence(order.earned, order.given), screen
+    wanted = order.picks, len(job.rows), problem.evidence(order.earned, order.given)
     picks = target.leaf_picks(problem, rows.vectors, inputs.once("unserved", unserved), *wanted)
-    picks = np.union1d(picks, screen.passing(np.arange(min(stand_in_count(job), len(rows)))))
+    picks = np.union1d(picks, np.arange(min(stand_in_count(job), len(rows))))
     counts = eligible.weighty(job, inputs) & ~eligible.given(inputs) & bool(job.request.min_gain)
     points, weight = (
         Candidates.of(eligible.points(inputs.share, counts)),

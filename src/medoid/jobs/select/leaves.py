@@ -19,6 +19,7 @@ from medoid.jobs.select.common import (
     Scan,
     costs_of,
     evidence_of,
+    flat_sizes,
     frame_of,
     on_partitions,
     problem_of,
@@ -27,6 +28,7 @@ from medoid.jobs.select.common import (
 )
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import Codes, spread, total
+from medoid.kernels.objectives import FAINT, Rbf
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.placement import mix, partition_of
 from medoid.rows.schema import HASH
@@ -37,7 +39,6 @@ from medoid.tree.frame import Frame
 from medoid.tree.leaf import Coreset, LeafBudget, coreset
 from medoid.tree.problem import Problem
 from medoid.tree.regions import Router, Visits
-from medoid.tree.screen import Screen
 from medoid.tree.tuning import TUNING
 
 NAME, FULL, AGAIN, TRIAL = STAGES = "leaf", "leaf.full", "leaf.again", "trial"
@@ -51,6 +52,7 @@ PIECES = 8
 
 _NONE = np.empty(0, np.int64)
 _TRIAL_ROWS = 8192
+_FAR = 1e-3  # a mean score. Rows with less do not lie in the regions of their picks
 _MOST_VISITS = 16  # of a row, unless the regions are very many
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
 _SLACK = 4  # a leaf prepares for a route unless it has so many times its part of what the route takes
@@ -239,30 +241,27 @@ def stage(job: Job, name: str = NAME) -> Stage:
 def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None and task.partition is not None
     order = msgspec.msgpack.decode(task.params, type=LeafOrder)
-    rows, weights, screen, of_target = _eligible(job, inputs)
+    rows, weights, allowed, of_target = _eligible(job, inputs)
     weight = np.ones(len(rows)) if weights is None else weights
     leaves, is_bare = len(job.rows), not order.buckets or len(rows) < order.bare
     has_rows = is_bare or len(rows) * leaves <= 1.1 * order.whole + 100 * leaves
     report = LeafReport(task.partition, inputs.scanned, len(rows), has_rows, of_target=of_target)
-    keeps_rows, signed = must_keep_rows(job), np.abs(weight)  # a zero may have a sign
-    if has_rows and (job.request.avoid or of_target):
-        signed = np.copysign(weight, screen.passes(np.arange(len(rows))) - 0.5)
+    keeps_rows, signed = must_keep_rows(job), np.copysign(weight, allowed - 0.5)
     if is_bare:
         offsets = np.arange(Part.ROUTED + 2 * order.buckets + 1 if order.buckets else 2).clip(0, 1)
         return Output(wire.weighted(rows, signed), msgspec.msgpack.encode(report), offsets)
 
     share, problem = Candidates.of(rows), problem_of(job, inputs)
     frame, by_hash = frame_of(job, inputs), job.request.routing == "hash"
-    core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves, screen)
+    core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves, allowed)
     sampled, roles = len(core.sample), core.sample.rows["role"]
     heaviest = float(core.sample.rows["weight"].max(initial=0))
     has_coreset = by_hash or order.buckets < 2
     has_coreset |= (len(core.picks) + sampled) * leaves <= _SLACK * TUNING.flat_rows
-    heavy, times, in_few = heavy_rows(job, problem, core)
+    heavy, times, in_few = heavy_rows(job, problem, core, allowed)
     held = None if has_rows or keeps_rows else _NONE
     if keeps_rows and not has_rows:
-        drawn = kept.sample(problem, core.opening, screen, job.schema.dim, leaves, bool(of_target))
-        signed = np.copysign(weight, screen.is_open - 0.5)
+        drawn = kept.sample(problem, core.opening, allowed, job.schema.dim, leaves, bool(of_target))
         if drawn:
             held, signed = drawn[0], signed[drawn[0]] * drawn[1]
         elif stored.spares(job, task.partition, len(rows)):
@@ -291,9 +290,7 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         Part.ROWS: packer.bucket(held, signed[:kept_rows]),
         Part.FINALIST: packer.bucket(finalist),
         Part.HEAVY: packer.bucket(heavy, weight[heavy] * times),
-        Part.STAND_INS: packer.bucket(
-            screen.passing(np.arange(min(stand_in_count(job), len(share)) * is_uneven(job)))
-        ),
+        Part.STAND_INS: packer.bucket(np.flatnonzero(allowed[: stand_in_count(job) * is_uneven(job)])),
         Part.PICKS: packer.bucket(core.picks if has_coreset else _NONE),
         Part.SAMPLE: packer.bucket(_NONE, has_sample=has_coreset and visits is not None),
         Part.UNROUTED: packer.routed(_NONE, unrouted, roles[unrouted], pieces),
@@ -327,18 +324,19 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
     return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
 
 
-def _eligible(job: Job, inputs: Inputs) -> tuple[pa.Table, np.ndarray | None, Screen, tuple[int, ...]]:
-    """The rows that count or may be picked, their weights, and the report's `of_target`."""
+def _eligible(
+    job: Job, inputs: Inputs, barring: avoid.Barring = avoid.passing
+) -> tuple[pa.Table, np.ndarray | None, np.ndarray, tuple[int, ...]]:
+    """The rows that count or may be picked, their weights, a mark on the latter, and `of_target`."""
     share, counted, is_open = inputs.share, eligible.counted(job, inputs), ~eligible.given(inputs)
     assert share is not None
     weights = eligible.weights(job, share, keep := counted & is_open)
     if not has_target(job.request):
-        return eligible.points(share, keep), weights, avoid.screen(job, inputs, keep), ()
+        return eligible.points(share, keep), weights, barring(job, inputs, keep)[keep], ()
     allowed, weight = eligible.allowed(job, inputs) & is_open, keep.astype(np.float64)
     assert weights is None
-    screen = avoid.screen(job, inputs, keep := keep | allowed)
-    screen.is_open[~allowed[keep]] = screen.is_unchecked[~allowed[keep]] = False
-    return eligible.points(share, keep), weight[keep], screen, (int(counted.sum()), int(allowed.sum()))
+    may_pick = barring(job, inputs, allowed)[keep := keep | allowed]
+    return eligible.points(share, keep), weight[keep], may_pick, (int(counted.sum()), int(allowed.sum()))
 
 
 def with_stored_rows(job: Job, inputs: Inputs) -> Inputs:
@@ -350,8 +348,8 @@ def with_stored_rows(job: Job, inputs: Inputs) -> Inputs:
 
 
 def _all_rows(job: Job, inputs: Inputs) -> pa.Table:
-    rows, weights, screen, _ = _eligible(job, inputs)
-    return wire.weighted(rows, np.copysign(1.0 if weights is None else weights, screen.is_open - 0.5))
+    rows, weights, allowed, _ = _eligible(job, inputs, avoid.unlisted)
+    return wire.weighted(rows, np.copysign(1.0 if weights is None else weights, allowed - 0.5))
 
 
 def must_keep_rows(job: Job) -> bool:
@@ -363,14 +361,29 @@ def is_uneven(job: Job) -> bool:
     return job.request.weight is not None or bool(job.attachments.get("given"))
 
 
-def heavy_rows(job: Job, problem: Problem, core: Coreset) -> tuple[np.ndarray, np.ndarray, float]:
+def heavy_rows(
+    job: Job, problem: Problem, core: Coreset, allowed: np.ndarray
+) -> tuple[np.ndarray, np.ndarray, float]:
     """A small sample of the demand; how many each row stands for; and what the few heaviest have at stake."""
     if not is_uneven(job):
         return _NONE, _NONE, 0.0
     opening, leaves = core.opening, len(job.rows)
+    if _is_faint_target(core, allowed):
+        room = flat_sizes(job, problem.k, sum(job.rows), max(job.rows)).room
+        return *opening.urn.draw(room // leaves + 16, problem.salt(7)), opening.left * opening.unit
     few = 2 * min(HEAVY_ROWS // leaves, len(opening) // 128) + 4
     drawn = min(2 * HEAVY_ROWS, TUNING.whole_numbers // job.schema.dim) // leaves + 16
     return *opening.urn.draw(drawn, problem.salt(7)), total(np.sort(opening.at_stake)[-few:]) * opening.unit
+
+
+def _is_faint_target(core: Coreset, allowed: np.ndarray) -> bool:
+    """Whether all the demand lies in barred rows, whose scores only a target's search would tell apart.
+
+    All of it then counts as heavy.
+    """
+    rows = core.opening
+    is_far = isinstance(rows.objective, Rbf) and core.evidence.earned < _FAR
+    return is_far and total(rows.at_stake[allowed]) < FAINT * rows.left
 
 
 def lies_in_few(k: int, heavy: float, left: float) -> bool:
