@@ -51,6 +51,23 @@ async def seated(machines, store, without=()):
     return found
 
 
+async def test_a_member_that_started_before_there_was_a_spare_becomes_one(machines):
+    start_etcd(machines, 3)
+    async with machines.etcd() as store:
+        await seated(machines, store)
+        machines.members.append(3)
+        machines.start("etcd", 3, *SOON)
+        await until(lambda: SPARES.scan(store))
+        keeper = psutil.Process(machines.processes["etcd", 0].pid)
+        for process in (paused := [keeper, *keeper.children()]):
+            process.suspend()
+        await seated(machines, store, without=[0])
+        for process in paused:
+            process.resume()
+        eventually(lambda: "standing by" in machines.log("etcd", 0) or machines.processes["etcd", 0].poll())
+        assert machines.processes["etcd", 0].poll() is None
+
+
 def test_three_members_are_lost_for_good_one_after_another_under_load(machines):
     start_etcd(machines, 6)
     for i in range(3):

@@ -2,8 +2,11 @@
 
 import pytest
 
+from medoid.catalog.backups import RESTORE
+from medoid.coordinator.data.recovery import CHOSEN
 from medoid.coordinator.data.recovery_watch import _FAULTS
 from medoid.errors import Unavailable
+from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually, until
 
 
@@ -38,6 +41,16 @@ async def test_a_bare_mount_point_is_adopted_only_on_the_operators_word(cluster)
     cluster.run("catalog", "release")
     cluster.wait_healthy()
     assert len(list(cluster.home.recovery.glob("*/mark"))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/restore-adopts-unmounted-location.md")
+async def test_a_restore_leaves_no_moment_in_which_another_location_can_be_chosen(cluster, tmp_path):
+    cluster.client().create_collection("rows", 2).insert([0], [[1, 2]])
+    back_up(cluster, tmp_path / "backup.json")
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", tmp_path / "backup.json")
+    async with cluster.etcd() as store:
+        assert (await RESTORE.get(store, "")).revision in [each.revision for each in await CHOSEN.scan(store)]
 
 
 def test_one_that_refuses_writes_is_named_until_it_takes_them_again(cluster, tmp_path):

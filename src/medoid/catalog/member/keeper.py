@@ -122,6 +122,7 @@ class _Keeper:
         self._watch = LeaderWatch(config, self._seat, others, session)
         self._upkeep = Upkeep(config, others, self._seat, self._disk, self._watch)
         self._token = ""
+        self._has_served = False
         if self._seat.has_strange_disk:
             log.warning("%s is the folder of a cluster on other machines", config.data_dir)
         self._wait_with(self._read_disk())
@@ -179,7 +180,8 @@ class _Keeper:
     async def _stand_by(self) -> Way:
         """Call it only on a quorum's word that the seat is another's. Returns when this machine has one."""
         config = self._config
-        if len(config.members) == MEMBERS and not config.replaces:
+        # One that has just lost its seat may have started before the spare was added to the list.
+        if len(config.members) == MEMBERS and not (config.replaces or self._has_served):
             raise Conflict(
                 f"{config.address} is not one of etcd's members: to take the seat of one that is gone, "
                 "name it with --replaces; to be a spare, list it in --members after the three that are"
@@ -294,7 +296,7 @@ class _Keeper:
 
     async def _run_etcd(self, way: Way) -> int:
         """Returns etcd's exit code."""
-        self._replaces = None
+        self._replaces, self._has_served = None, True
         cluster = {name_of(member): raft_url(member) for member in {self._config.address, *self._seat.others}}
         # Look each time, since a package may have been upgraded, and before giving up the seat or the disk.
         program = await asyncio.to_thread(find_etcd)
