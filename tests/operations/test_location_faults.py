@@ -43,7 +43,6 @@ async def test_a_bare_mount_point_is_adopted_only_on_the_operators_word(cluster)
     assert len(list(cluster.home.recovery.glob("*/mark"))) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/restore-adopts-unmounted-location.md")
 async def test_a_restore_leaves_no_moment_in_which_another_location_can_be_chosen(cluster, tmp_path):
     cluster.client().create_collection("rows", 2).insert([0], [[1, 2]])
     back_up(cluster, tmp_path / "backup.json")

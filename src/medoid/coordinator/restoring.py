@@ -33,6 +33,7 @@ from medoid.coordinator.backups import files_of
 from medoid.coordinator.data.generations import CONFIRMED_FOR, confirm, take_over
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list
+from medoid.coordinator.data.recovery import CHOSEN, Chosen, folder_of
 from medoid.coordinator.data.whereabouts import Whereabouts, disk_of, whereabouts
 from medoid.coordinator.last_roll import STAND_INS, LastRoll
 from medoid.coordinator.leftovers import Leftovers
@@ -187,6 +188,9 @@ class _Restore:
             GAPS.put("", roll.gaps if is_last else [*roll.gaps, Gap(roll.at, now)]),
             RESTORE.put("", Progress(backup.id, request, done=done)),
         ]
+        if folder := await folder_of(self._data.context, backup.time.catalog):
+            # Or a coordinator that lacks the mount could choose its bare mount point first.
+            finish.append(CHOSEN.put(backup.time.catalog, Chosen(folder.mark, str(folder.files))))
         await confirm(self._data.context, backup.time.catalog)
         await self._etcd.txn([guard], finish)
 
