@@ -5,7 +5,7 @@
 - **Fix.** Each purge records 32 bits of a digest of its whole set of IDs, salted with the collection's uid. A list that names no row passes only if that digest is known.
   A team's last 4,096 are kept, and the roll carries them through a restore. If the dry run cannot be made just now, the purge is accepted and its count is checked afterwards.
 - **Tests.** `test_a_later_purge_that_names_no_row_passes_only_as_a_repeat` in `tests/client/test_lists_that_miss.py`, and `tests/data/test_purge_records.py`.
-- **Cost.** A part of an earlier list, or the repeat of a purge by 0.4.0, needs `--allow-unmatched`. And one who guesses a whole list can confirm that it was purged.
+- **Cost.** A part of an earlier list, or the repeat of a purge by 0.5.0 or earlier, needs `--allow-unmatched`. And one who guesses a whole list can confirm that it was purged.
 - **A folder that grows** was refused by that fix, as a model testing it found: its earlier lists name no row any more, and the whole had never been purged.
   Lists that name no row now also pass if they were purged together, or each by itself.
 

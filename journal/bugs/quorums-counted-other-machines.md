@@ -15,6 +15,7 @@ A lost catalog cannot give itself a new electorate either. That takes a roll, wh
 
 - **Tests.** In `tests/data/test_generations.py`: `test_machines_vouch_as_a_restore_would_count_them` and `test_a_restore_leaves_too_few_machines_untold_to_vouch_for_the_lost_catalog`.
 - **Cost.** One more read of etcd each time that the machines are asked. If many disks are replaced while the location is out of reach, writes wait for the location.
+  The electorate is recorded only once the upgrade from 0.5.0 is finished, since that release would let it go stale.
 
 ## What is left, and why
 

@@ -42,6 +42,15 @@ def test_a_purge_reaches_answers_that_were_imported_or_matched_against_an_export
     assert not people.left_of(before[:1])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that such a column holds IDs")
+def test_a_purge_finds_its_ids_in_any_column_of_an_annotation(cluster, steward):
+    crowd = Crowd(cluster)
+    crowd.points.annotate(name := f"{crowd.name}-pairs").insert(crowd.names[:1], twin=crowd.names[1:2])
+    crowd.purge(crowd.names[1:2])
+    steward.until()
+    assert entries(cluster, name) == {}
+
+
 def test_other_numbers_in_nearest_are_spared_until_its_owner_links_them(cluster, steward, tmp_path, caplog):
     client, vectors = cluster.client(), np.eye(3, dtype=np.float32)
     (points := client.create_collection("numbered", 3)).insert([0, 1, 2], vectors)

@@ -1,10 +1,12 @@
 """What a purge cannot search or change keeps it open, and delays nothing else."""
 
 import asyncio
+import base64
 
 import pytest
 
 from medoid.catalog.layout import decode_layout
+from medoid.catalog.losses import CONTENTS
 from medoid.coordinator.data import tail
 from medoid.coordinator.data.whereabouts import read_named, whereabouts
 from medoid.coordinator.steward.held import HeldFiles
@@ -12,7 +14,7 @@ from medoid.errors import NotFound
 from tests.data.helpers import coordinator, copies
 from tests.data.test_purge_annotations import annotated, entries
 from tests.support.backups import back_up
-from tests.support.purging import Crowd, stop_without
+from tests.support.purging import Crowd, holders, scan, stop_without
 
 
 @pytest.fixture
@@ -119,6 +121,19 @@ def test_no_layout_keeps_the_fingerprint_of_a_purged_row(cluster, steward, tmp_p
     assert asyncio.run(count()) == [97, 97]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="accept-loss needs them if the write's file is lost"
+)
+def test_etcds_log_keeps_no_fingerprint_of_a_purged_row(cluster, steward):
+    crowd = Crowd(cluster)
+    crowd.points.snapshot()
+    crowd.write(["lone"])
+    (contents,) = scan(cluster, CONTENTS)
+    crowd.purge(["lone"])
+    steward.until()
+    assert not holders(cluster, [base64.b64encode(contents.record.fingerprints)], "data/etcd-*/")
+
+
 def test_entries_that_a_missing_part_could_bring_back_wait_for_their_import(cluster, steward):
     crowd = Crowd(cluster)
     groups, (purged, member, other) = crowd.points.annotate(f"{crowd.name}-groups"), crowd.names[:3]
@@ -137,3 +152,20 @@ def test_entries_that_a_missing_part_could_bring_back_wait_for_their_import(clus
     call("POST", f"{path}/imports/{begun}/finish")
     steward.until()
     assert entries(cluster, groups.name) == {}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it retires nothing before it has counted"
+)
+def test_a_partition_that_is_out_of_reach_leaves_no_snapshot_readable(cluster, steward):
+    crowd = Crowd(cluster)
+    crowd.points.snapshot("v1")
+    before = file_names(cluster)
+    crowd.write(["later"])
+    crowd.points.snapshot()
+    stop_without(cluster, lambda path: "-segment-" in path.name and path.name not in before)
+    cluster.up()
+    crowd.purge(crowd.names[:1])
+    steward.do("purge")
+    with pytest.raises(NotFound, match="retired"):
+        crowd.points.snapshot_info("v1")
