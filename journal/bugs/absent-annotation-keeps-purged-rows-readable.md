@@ -8,4 +8,5 @@
 - **Test.** `tests/data/test_purge_waits.py`: `test_a_later_purge_goes_on_while_an_annotation_is_out_of_reach` and `test_a_kept_result_that_is_out_of_reach_leaves_no_snapshot_readable`.
 - **Cost.** Large purges of one collection share the disks, so the first ends later. A kept job by 0.5.0 has no epoch. It is erased if it picked a new row with a waiting purge's ID, and a later purge retires its snapshot.
 - **Not chosen.** Marking the first purge's own part as done, and keeping the turns. That covers the annotation and none of the other waits.
-- **Left.** A purge with IDs in a partition that is out of reach retires no snapshot until that is back, so its rows in the other partitions can still be downloaded.
+- **A partition out of reach** kept the purge's rows in all others readable too. The purge now retires what those show, and adds up its figures over the steps (`test_a_partition_that_is_out_of_reach_leaves_no_other_readable`).
+- **Left.** Its files and its annotations' entries still wait for that partition. A shared file cannot be written again, and a job could save new entries, while a snapshot with the rows may be left.

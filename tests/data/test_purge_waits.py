@@ -154,18 +154,16 @@ def test_entries_that_a_missing_part_could_bring_back_wait_for_their_import(clus
     assert entries(cluster, groups.name) == {}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it retires nothing before it has counted"
-)
-def test_a_partition_that_is_out_of_reach_leaves_no_snapshot_readable(cluster, steward):
-    crowd = Crowd(cluster)
+def test_a_partition_that_is_out_of_reach_leaves_no_other_readable(cluster, steward):
+    crowd = Crowd(cluster.up(nodes=4), partitions=16)
     crowd.points.snapshot("v1")
-    before = file_names(cluster)
-    crowd.write(["later"])
-    crowd.points.snapshot()
-    stop_without(cluster, lambda path: "-segment-" in path.name and path.name not in before)
+    hidden = min(path.name for path in copies(cluster, "segment"))
+    bring_back = stop_without(cluster, lambda path: path.name == hidden)
     cluster.up()
-    crowd.purge(crowd.names[:1])
-    steward.do("purge")
-    with pytest.raises(NotFound, match="retired"):
-        crowd.points.snapshot_info("v1")
+    state = crowd.purge(crowd.names)
+    steward.do("purge", "purge")
+    assert_retired(crowd, "v1")
+    bring_back()
+    cluster.up()
+    steward.until()
+    assert [state()[fact] for fact in ("matched", "snapshots", "named")] == [200, 1, ["v1"]]

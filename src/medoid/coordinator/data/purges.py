@@ -190,7 +190,9 @@ class Purges:
         name, formers = purge.info.collection, dict[str, Identity]()
         for label in await self.labels():
             formers |= label.namesakes(name, purge.owner, purge.uid)
-        if (present := await COLLECTIONS.get(self._etcd, name)) and present.record.uid != purge.uid:
+        present = await COLLECTIONS.get(self._etcd, name)
+        if present and present.record.owner == purge.owner and present.record.uid != purge.uid:
+            await upgrade.require_finished(self._context, "a purge of dropped collections alone")
             purge = replace(purge, successor=present.record.uid)
             formers.pop(purge.successor, None)
         formers = dict(list(formers.items())[-_MOST_FORMERS:])  # the oldest backups are released first

@@ -1,6 +1,7 @@
 """Finding the snapshots and segments that hold some IDs."""
 
 import asyncio
+import contextlib
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ from medoid.catalog.data import Collection, Head
 from medoid.catalog.layout import Layout, Segment, Tablet
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
+from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers
@@ -131,6 +133,19 @@ class Search:
         found.clean = {each.file.name for each in segments}.difference(found.files)
         clean |= found.clean
         return found
+
+    async def changes_in_reach(self, layout: Layout, wanted: pa.Table, through: int) -> Counter[int]:
+        """The `changes` of a trace, in the tablets that can be searched just now."""
+        changes, turns = Counter[int](), asyncio.Semaphore(_AT_ONCE)
+
+        async def add(tablet: Tablet, ids: pa.Table) -> None:
+            async with turns:
+                with contextlib.suppress(Unavailable):
+                    (answer,) = await self._ask([(tablet, ids)], TRACE, partial(Trace, through))
+                    changes.update(answer.changes)
+
+        await all_of(add(layout.tablets[at], wanted[ids]) for at, ids in _to_search(layout, wanted).items())
+        return changes
 
     async def naming(self, layout: Layout, columns: list[str], ids: pa.Table, most: int) -> list[pa.Table]:
         """`last_epochs` of the versions that have one of `ids` in those columns: all, or at least `most`."""

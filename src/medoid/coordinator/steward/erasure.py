@@ -62,10 +62,12 @@ class Erasure:
     async def step(self) -> bool:
         """Do some of what is left, and move the purge on once that is nothing. False if it must wait."""
         reach, purge, clock = self._reach, self._stored.record, self._data.clock
-        if purge.is_uncounted:
-            await self._note(info=reach.told(purge.info))
+        if purge.is_uncounted and (told := reach.told(purge.info)) != purge.info:
+            await self._note(info=told)
         await self._retire()
         await self._erase_results()
+        if reach.obstacle:
+            raise reach.obstacle
         async with clock.stamp() as stamp:
             rewritten = await self._rewrite(stamp)
             if reach.collection and rewritten.keys() & reach.segments.files:

@@ -95,6 +95,8 @@ class Purger:
         await self._data.import_order.check_purge(collection, wanted)
         (purge, _), holds = await self._data.purges.widened(purge), await self._held.read()
         reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, holds)
+        if reach.obstacle:
+            raise reach.obstacle
         await self._count_formers(reach, purge, wanted, holds)
         await add_orphans(reach, self._data, await self._stocktaker.take(), purge, wanted[ID], set())
         live = {stored.record.uid for stored in await COLLECTIONS.scan(self._etcd)}
@@ -155,6 +157,8 @@ class Purger:
         purge, wanted, holds = stored.record, await self._ids.get(stored.key, read), await self._held.read()
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
         reach = await look.take(self._stocktaker, holds)
+        if reach.obstacle:
+            return await Erasure(self._data, stored, reach).step()
         if purge.is_uncounted:
             await self._count_formers(reach, purge, wanted, holds)
         if not (purge.erased or reach.snapshots):

@@ -81,6 +81,8 @@ class Reach:
     unsearched: list[str] = field(default_factory=list)
     """Other backups that may hold the rows."""
     in_annotations: bool = False
+    obstacle: Unavailable | None = None
+    """Why some partition could not be searched. The snapshots and jobs are then those that others show."""
     unsearched_jobs: set[str] = field(default_factory=set)
 
     @contextlib.contextmanager
@@ -105,21 +107,22 @@ class Reach:
         return any([self.segments.files, self.snapshots, self.frames, self.in_annotations, *of_jobs])
 
     def told(self, info: PurgeInfo) -> PurgeInfo:
+        """Added to what `info` has from the steps that met an obstacle."""
         names = [each.record.name for each in self.snapshots]
         erased = [job for job, (_, rest) in self.kept.items() if rest is None]
         lists = {
-            "named": [name for name in names if not name.startswith(AUTOMATIC)],
-            "kept_erased": erased,
-            "kept_unrepeatable": self.kept.keys() - erased,
+            "named": {name for name in names if not name.startswith(AUTOMATIC)}.union(info.named),
+            "kept_erased": {*erased, *info.kept_erased},
+            "kept_unrepeatable": (self.kept.keys() - erased).union(info.kept_unrepeatable),
             "backups": {each.held.backup for each in self.backups if not each.is_clear} | self.formers_in,
             "waits_for_backups": set(self.unsearched),
             "waits_for_jobs": self.unsearched_jobs,
         }
         return replace(
             info,
-            matched=int(self.matched.sum()),
-            snapshots=len(names),
-            results=len(self.results) + len(erased),
+            matched=None if self.obstacle else int(self.matched.sum()),
+            snapshots=info.snapshots + len(names),
+            results=info.results + len(self.results) + len(erased),
             **{name: sorted(found)[:MOST_NAMED] for name, found in lists.items()},
         )
 
@@ -188,8 +191,14 @@ class Look:
             reach.collection = known.record
             head = await data.layouts.head(known.record)
             layout = await data.layouts.load(purge.uid, head.record)
-            reach.segments = await self._search(layout, purge.through)
-        await self._in_stock(await stocktaker.take())
+            try:
+                reach.segments = await self._search(layout, purge.through)
+            except Unavailable as error:
+                reach.obstacle, self._clean = error, set()  # no snapshot is sure to stay
+                changes = await data.search.changes_in_reach(layout, self._wanted, purge.through)
+                await self._in_stock(await stocktaker.take(), changes)
+                return reach
+        await self._in_stock(await stocktaker.take(), reach.segments.changes())
         reach.unsearched = [each.backup for each in holds if each.uid == UNKNOWN]
         if own := uncleared(purge, holds):
             places = await whereabouts(data.context)
@@ -221,10 +230,10 @@ class Look:
         self._reach.matched[found.matched] = True
         return found
 
-    async def _in_stock(self, stock: Stock) -> None:
+    async def _in_stock(self, stock: Stock, changes: Counter[int]) -> None:
         reach, uid = self._reach, self._purge.uid
         own = [each async for each in breathing(stock.snapshots) if each.key.startswith(uid)]
-        counts = live_at(reach.segments.changes(), [each.record.epoch for each in own])
+        counts = live_at(changes, [each.record.epoch for each in own])
         reach.snapshots = [own[at] for at in np.flatnonzero(counts)]
         # The stock has its jobs from after its snapshots. With these, no job's is missed for being new.
         going = {each.key for each in reach.snapshots}
