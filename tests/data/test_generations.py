@@ -320,6 +320,7 @@ async def test_abandoning_leaves_the_folder_of_another_cluster_alone(cluster, na
             its = replace(its, config=replace(its.config, security=Security("another")))
         folder = await own_folder(its, name)
         await folder.files.write("backups/1.json", b"")
-        await acting("abandoner", Backups(data).abandon(name))
+        done = await acting("abandoner", Backups(data).abandon(name))
+        assert done.left == (str(folder.files) if is_alive_elsewhere else None)
         left = await folder.files.names("backups"), await folder.files.names("generations")
     assert left == ((["1.json"], []) if is_alive_elsewhere else ([], ["1"]))

@@ -181,6 +181,11 @@ class Abandon(msgspec.Struct, forbid_unknown_fields=True):
     """The name that the status gives."""
 
 
+class Abandoned(msgspec.Struct, frozen=True):
+    left: str | None = None
+    """Its folder in the recovery location, if that was not found or may be another cluster's."""
+
+
 class RestoreOptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     with_tokens: bool = False
     """Bring back the tokens too, and so any that were revoked after the backup."""

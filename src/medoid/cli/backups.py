@@ -142,8 +142,13 @@ def release(automatic: bool) -> None:
 @click.argument("name")
 def abandon(name: str) -> None:
     """Delete the files of a lost catalog, which `status` names. Its backups become useless."""
-    connect().call("POST", "/v1/catalog/abandon", message={"catalog": name})
+    done = connect().call("POST", "/v1/catalog/abandon", message={"catalog": name})
     click.echo(f"The nodes will delete the files of catalog {name}")
+    if left := done and done["left"]:
+        click.echo(
+            f"Any automatic backups of it stay in {left}, which is not mounted, or was written with "
+            "other credentials. Delete them there, unless another cluster still runs that catalog"
+        )
     click.echo(_UNFENCED)
 
 

@@ -12,7 +12,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from medoid.api.operations import HeldBackup, HeldBackups, MakeBackup
+from medoid.api.operations import Abandoned, HeldBackup, HeldBackups, MakeBackup
 from medoid.catalog import backups, foreign
 from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, File
@@ -136,7 +136,7 @@ class Backups:
     async def release(self, through: str | None, only_automatic: bool = False) -> None:
         await self._holds.release(through, only_automatic)
 
-    async def abandon(self, catalog: str) -> None:
+    async def abandon(self, catalog: str) -> Abandoned:
         unrestored = await backups.no_restore(self._etcd)
         lost = await lost_catalogs(self._data)
         if owner := next((name for name in lost if catalog in lost[name] - {name}), None):
@@ -161,6 +161,8 @@ class Backups:
         if folder:
             await recovery.empty(folder)
         await asyncio.sleep(CONFIRMED_FOR)
+        location = context.config.recovery
+        return Abandoned(str(location.under(catalog)) if location and not folder else None)
 
     async def _hold(self, backup: Backup, entry: HeldBackup, files: dict[str, set[str]]) -> None:
         await self._holds.add(entry)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from medoid.api.operations import (
     Abandon,
+    Abandoned,
     HeldBackups,
     ListBackups,
     MakeBackup,
@@ -37,7 +38,7 @@ class BackupRoutes:
             Route("GET", path + "/{backup}", self._read, "admin"),
             Route("POST", path + "/{backup}/saved", self._saved, "admin", reply=HeldBackups),
             Route("DELETE", path, self._release, "admin", query=ReleaseQuery),
-            Route("POST", "/v1/catalog/abandon", self._abandon, "admin", body=Abandon),
+            Route("POST", "/v1/catalog/abandon", self._abandon, "admin", body=Abandon, reply=Abandoned),
             Route(
                 "POST",
                 "/v1/catalog/restore",
@@ -77,9 +78,9 @@ class BackupRoutes:
         if not call.query.automatic:
             await RecoveryWatch(self._data.context, self._data.clock).let_go()
 
-    async def _abandon(self, call: Call) -> None:
+    async def _abandon(self, call: Call) -> Abandoned:
         """Have the nodes delete the files of another, lost catalog."""
-        await self._backups.abandon(call.body.catalog)
+        return await self._backups.abandon(call.body.catalog)
 
     async def _restore(self, call: Call) -> Restored:
         """Fill a new catalog from a backup, sent exactly as it was received."""
