@@ -9,4 +9,5 @@
 - **Cost.** Large purges of one collection share the disks, so the first ends later. A kept job by 0.5.0 has no epoch. It is erased if it picked a new row with a waiting purge's ID, and a later purge retires its snapshot.
 - **Not chosen.** Marking the first purge's own part as done, and keeping the turns. That covers the annotation and none of the other waits.
 - **A partition out of reach** kept the purge's rows in all others readable too. The purge now retires what those show, and adds up its figures over the steps (`test_a_partition_that_is_out_of_reach_leaves_no_other_readable`).
+  The first attempt only caught a failed search. The test showed that the seal of the delete fails before that, so the purge now does this unsealed too, up to the last sealed epoch.
 - **Left.** Its files and its annotations' entries still wait for that partition. A shared file cannot be written again, and a job could save new entries, while a snapshot with the rows may be left.

@@ -160,8 +160,15 @@ def test_a_partition_that_is_out_of_reach_leaves_no_other_readable(cluster, stew
     hidden = min(path.name for path in copies(cluster, "segment"))
     bring_back = stop_without(cluster, lambda path: path.name == hidden)
     cluster.up()
-    state = crowd.purge(crowd.names)
-    steward.do("purge", "purge")
+
+    async def purge_unsealed():
+        async with steward.steward() as (_, acting):
+            state = crowd.purge(crowd.names)
+            for _ in range(2):
+                await acting._purge()
+            return state
+
+    state = asyncio.run(purge_unsealed())
     assert_retired(crowd, "v1")
     bring_back()
     cluster.up()

@@ -28,7 +28,7 @@ from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
-from medoid.errors import Error, NotFound
+from medoid.errors import Error, NotFound, Unavailable
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
 
@@ -141,20 +141,36 @@ class Purger:
             return stored
         known = await COLLECTIONS.get(self._etcd, purge.info.collection)
         if is_there := known is not None and known.record.uid == purge.uid:
-            await self._data.sealer.seal(known.record)
+            try:
+                await self._data.sealer.seal(known.record)
+            except Unavailable as error:
+                await self._retire_unsealed(stored.key, known.record, error)
+                raise
         if (now := await PURGES.get(self._etcd, stored.key)) is None:
             raise NotFound("another steward has finished it")
         if is_there or now.record.bounded:
             return now
         return replace(now, record=replace(now.record, through=EVERY_EPOCH))  # nothing followed the delete
 
-    async def _erase(self, stored: Stored[Purge]) -> bool:
+    async def _retire_unsealed(self, key: str, collection: Collection, obstacle: Unavailable) -> None:
+        head = (await self._data.layouts.head(collection)).record  # first, so an unbounded delete comes later
+        if head.layout and (stored := await PURGES.get(self._etcd, key)) and stored.record.reaches_live:
+            purge = stored.record if stored.record.bounded else replace(stored.record, through=head.epoch)
+            look = Look(self._data, purge, await self._wanted(stored), set(), stored.created)
+            layout = await self._data.layouts.load(collection.uid, head)
+            reach = await look.take_in_reach(self._stocktaker, layout, obstacle)
+            await Erasure(self._data, stored, reach).step()
+
+    async def _wanted(self, stored: Stored[Purge]) -> pa.Table:
         async def read() -> pa.Table:
             if (blob := await BLOBS.get(self._etcd, ids_name(stored.key))) is None:
                 raise NotFound("another steward has finished it")
             return decode_table(await self._data.replicas.read(blob.record))
 
-        purge, wanted, holds = stored.record, await self._ids.get(stored.key, read), await self._held.read()
+        return await self._ids.get(stored.key, read)
+
+    async def _erase(self, stored: Stored[Purge]) -> bool:
+        purge, wanted, holds = stored.record, await self._wanted(stored), await self._held.read()
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
         reach = await look.take(self._stocktaker, holds)
         if reach.obstacle:

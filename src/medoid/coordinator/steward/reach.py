@@ -194,10 +194,7 @@ class Look:
             try:
                 reach.segments = await self._search(layout, purge.through)
             except Unavailable as error:
-                reach.obstacle, self._clean = error, set()  # no snapshot is sure to stay
-                changes = await data.search.changes_in_reach(layout, self._wanted, purge.through)
-                await self._in_stock(await stocktaker.take(), changes)
-                return reach
+                return await self.take_in_reach(stocktaker, layout, error)
         await self._in_stock(await stocktaker.take(), reach.segments.changes())
         reach.unsearched = [each.backup for each in holds if each.uid == UNKNOWN]
         if own := uncleared(purge, holds):
@@ -209,6 +206,16 @@ class Look:
                     log.warning("backup %s cannot be searched for a purge: %s", each.backup, error)
                     reach.unsearched.append(each.backup)
         return reach
+
+    async def take_in_reach(self, stocktaker: Stocktaker, layout: Layout, obstacle: Unavailable) -> Reach:
+        """The snapshots and jobs that are sure to go, though some partition cannot be sealed or searched."""
+        self._reach.obstacle, self._clean = obstacle, set()  # no snapshot is sure to stay
+        through = self._purge.through
+        found = await self._data.search.changes_in_reach(layout, self._wanted, through)
+        changes = Counter({epoch: change for epoch, change in found.items() if epoch <= through})
+        changes[through + 1] = -changes.total()  # the delete, which this layout may lack
+        await self._in_stock(await stocktaker.take(), changes)
+        return self._reach
 
     async def in_saved(
         self, saved: Saved, places: Whereabouts
