@@ -283,13 +283,28 @@ def test_named_files_with_unlike_names_may_not_restart_their_ids():
         read(["books.parquet", "web.parquet"])
 
 
+def as_export(rows, vector_column="id"):
+    stamp = Stamp(
+        id_column="id", vector_column=vector_column, digest="", rows=12, partitions=1, placement_key=0
+    )
+    return rows.replace_schema_metadata({"medoid.export": msgspec.json.encode(stamp)})
+
+
+def test_vectors_that_were_added_to_an_export_are_not_passed_over():
+    rows = pa.table({"id": IDS, "vector": (-X).tolist(), "embedding": ROWS})
+    pq.write_table(as_export(rows, "vector"), "a.parquet")
+    with pytest.raises(BadRequest, match="could be in"):
+        read("a.parquet")
+    pq.write_table(as_export(rows.drop_columns("vector")), "a.parquet")
+    assert read("a.parquet")[VECTOR] == ROWS
+
+
 @pytest.mark.parametrize("is_export", [False, True])
 def test_a_table_in_another_order_is_not_taken_for_metadata(is_export):
     npy("d/emb.npy", X)
-    stamp = Stamp(id_column="id", vector_column="id", digest="", rows=12, partitions=1, placement_key=0)
     labels = pa.table({"id": IDS[::-1], "label": NUMBERS})
     if is_export:
-        labels = labels.replace_schema_metadata({"medoid.export": msgspec.json.encode(stamp)})
+        labels = as_export(labels)
     else:
         text("d/ids.txt", IDS)
         parquet("d/labels.parquet", id=IDS, label=NUMBERS)

@@ -55,7 +55,6 @@ class Reader(ABC):
         self.notes: dict[str, str] = {}  # what the user should know, by the column or topic that it is about
         self.versions: dict[str, set[str]] = {}  # the texts of a column of floats that may be such as 1.10
 
-    @property
     def names_vectors(self) -> bool:
         """Whether the file says that its numbers are vectors, as a bare matrix does not."""
         is_bare = self.is_text and self.vector in MATRIX_KEYS and {"index", "columns"}.issuperset(self.names)

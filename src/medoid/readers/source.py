@@ -164,7 +164,7 @@ class Source:
             id_column=self.id_column,
             id_from_path=options.id_from_path,
             skip_bad_rows=options.skip_bad_rows,
-            names_vectors=bool(options.vector_column) or files[0].vectors.names_vectors,
+            names_vectors=bool(options.vector_column) or files[0].vectors.names_vectors(),
             rows=self.expected_rows,
             batch_bytes=BATCH_BYTES,
         )

@@ -47,7 +47,7 @@ class _TypedReader(Reader):
         empty = self._whole(empty, 0)
         check_distinct(empty.column_names)
         if has_vectors and (self.rows or self.stamp):
-            self._find_vectors(empty, vector_column or (self.stamp.vector_column if self.stamp else None))
+            self._find_vectors(empty, vector_column or self._exported_vectors(empty.schema))
         for field in empty.schema:
             if self._vectors is None or field.name not in self._vectors.columns:
                 self.names.append(field.name)
@@ -96,6 +96,18 @@ class _TypedReader(Reader):
             numbers = pa.array(np.arange(part.start, part.stop, part.step))
             table = table.append_column(name, numbers) if table.num_columns else pa.table({name: numbers})
         return table
+
+    def _exported_vectors(self, columns: pa.Schema) -> str | None:
+        """Arrow hands an export's record on to a table with more columns, which may hold newer vectors."""
+        if self.stamp is None or self.stamp.vector_column == self.stamp.id_column:
+            return None
+        had = (
+            [each.name for each in columns if attribute_type(each.type)]
+            if self.exported is None
+            else self.exported
+        )
+        is_same = {self.stamp.id_column, self.stamp.vector_column, *had}.issuperset(columns.names)
+        return self.stamp.vector_column if is_same else None
 
     def _find_vectors(self, empty: pa.Table, named: str | None) -> None:
         # Columns of bytes may be whole images, and their values decide nothing.
