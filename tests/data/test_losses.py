@@ -11,14 +11,16 @@ from medoid.catalog.losses import CONTENTS
 from medoid.catalog.usage import LEDGER
 from medoid.coordinator.steward import compaction
 from medoid.errors import Conflict, Forbidden, NotFound, Unavailable, from_status
-from tests.data.helpers import Tracked, shares_files
+from tests.data.helpers import Tracked, copies, shares_files
 from tests.support.backups import lose_catalog
 from tests.support.cluster import eventually
 from tests.support.losses import (
     accept,
+    alike,
     blobs,
     check,
     forget,
+    forget_fingerprints,
     has_bytes,
     in_partition,
     layout_file,
@@ -29,6 +31,7 @@ from tests.support.losses import (
     start_purge,
     waiting,
 )
+from tests.support.purging import collect_garbage
 from tests.support.stepping import Stepper
 
 LARGE = 6000  # rows of two partitions, whose segments no small seal folds into its own
@@ -120,11 +123,14 @@ def test_a_repeated_write_is_not_acknowledged_from_a_receipt_that_is_older_than_
     check(tracked)
 
 
-def test_a_lost_segment_that_only_added_rows_takes_no_others(make):
+@pytest.mark.parametrize("noted", [False, True])
+def test_a_lost_segment_that_only_added_rows_takes_no_others(make, noted):
     tracked = make()
     new = in_partition(tracked, 0, range(LARGE, LARGE + 40))
     tracked.insert(new)
     tracked.snapshot("second")
+    if not noted:
+        forget_fingerprints(tracked)
     lose(tracked, tracked.layout().tablets[0].segments[1].file)
     went = accept(tracked)
     assert (went.rows, went.doubtful, went.snapshots) == (len(new), 0, ["second"])
@@ -133,13 +139,14 @@ def test_a_lost_segment_that_only_added_rows_takes_no_others(make):
 
 
 @pytest.mark.parametrize("change", ["delete", "insert"])
-def test_rows_under_a_lost_segment_that_outdated_some_are_dropped(make, steward, change, monkeypatch):
+def test_rows_under_a_lost_segment_that_outdated_unknown_ones_are_dropped(make, steward, change, monkeypatch):
     tracked = make()
     older = in_partition(tracked, 0, range(LARGE))
     getattr(tracked, change)(older[:1000])
     tracked.snapshot("second")
     tracked.insert(newer := older[990:1010])
     tracked.snapshot("third")
+    forget_fingerprints(tracked)
     _, middle, _ = tracked.layout().tablets[0].segments
     lose(tracked, middle.file)
     went = accept(tracked)
@@ -223,12 +230,30 @@ def test_a_lost_bulk_batch_that_a_node_prepared(make):
     check(tracked)
 
 
+@pytest.mark.parametrize("kind, count", [("insert", 40_000), ("delete", 300_000)])
+def test_a_large_lost_write_takes_the_rows_that_it_outdated(cluster, make, steward, kind, count):
+    tracked, ids = make(), range(LARGE - 100, LARGE + count)
+    getattr(tracked, kind)(list(ids))
+    lose(tracked, *waiting(tracked))
+    collect_garbage(steward)
+    gone = alike(tracked, range(LARGE), ids)
+    assert accept(tracked).writes[0].dropped == len(gone)
+    forget(tracked, [*ids, *gone])
+    check(tracked)
+    collect_garbage(steward)
+    assert not copies(cluster, "prints")
+
+
 def test_a_lost_write_of_unknown_ids_is_named_for_good(cluster, make):
     tracked = make()
     before = dict(tracked.rows)
     tracked.insert(range(40_000))
     lose(tracked, *waiting(tracked))
-    said = cluster.run("collection", "accept-loss", tracked.name).stdout
+    for path in copies(cluster, "prints"):
+        path.unlink()
+    with pytest.raises(Conflict, match="served again"):
+        accept(tracked)
+    said = cluster.run("collection", "accept-loss", tracked.name, "--keep-outdated").stdout
     assert "lost an insert of 40,000 rows, whose IDs are not known" in said
     assert any(tracked.name in note and "deleted or replaced" in note for note in cluster.status()["notes"])
     tracked.rows = before
@@ -248,6 +273,30 @@ def test_a_purge_goes_on_although_its_delete_is_lost(cluster, make, steward):
     assert not has_bytes(cluster, vector)
 
 
+def test_a_purge_whose_sealed_delete_is_lost_takes_no_other_row_and_leaves_nothing(cluster, make, steward):
+    tracked = make(seed=4)
+    vector = tracked.rows[purged := in_partition(tracked, 0, range(LARGE))[7]]
+    start_purge(tracked, [purged])
+    tracked.snapshot("second")
+    lose(tracked, tracked.layout().tablets[0].segments[1].file)
+    assert accept(tracked).rows == 0
+    steward.until("done")
+    forget(tracked, (), "first", "second")
+    check(tracked)
+    assert not has_bytes(cluster, vector)
+    assert not any(each.dead for each in tracked.layout().tablets)
+    assert not any(each.outdated for each, _ in tracked.layout().stored())
+
+
+def test_a_purge_takes_its_fingerprints_out_of_the_layout(make, steward):
+    tracked = make()
+    tracked.insert(range(100))
+    tracked.snapshot("second")
+    start_purge(tracked, [1, 2, 500])
+    steward.until("done")
+    assert sum(len(each.outdated) for each, _ in tracked.layout().stored()) == 4 * 98
+
+
 def test_a_purge_that_waited_for_a_lost_segment_leaves_nothing(cluster, make, steward):
     tracked = make(seed=2)
     zero, one = (in_partition(tracked, index, range(LARGE)) for index in (0, 1))
@@ -262,10 +311,12 @@ def test_a_purge_that_waited_for_a_lost_segment_leaves_nothing(cluster, make, st
         tracked.call("POST", "/snapshots", {}, patience=0)
     accept(tracked)
     steward.until("done")
-    forget(tracked, zero, "first", "second")
+    forget(tracked, (), "first", "second")
     check(tracked)
     assert not any(has_bytes(cluster, vector) for vector in vectors)
-    assert sum(each.dead for each in tracked.layout().tablets) == 0
+    assert (
+        sum(each.dead for each in tracked.layout().tablets) == 2 * 5
+    )  # the deleted rows and their tombstones
     with pytest.raises(NotFound, match="purge"):
         picked.wait()
 
@@ -474,6 +525,24 @@ def test_a_job_that_has_lost_its_result_says_so_and_one_that_has_lost_a_list_kee
     check(tracked)
 
 
+@pytest.mark.parametrize("made_again", [False, True])
+def test_a_lost_result_of_a_dropped_collection_is_named_and_given_up(cluster, steward, made_again):
+    tracked, client = Tracked(cluster, partitions=2), cluster.client()
+    tracked.insert(range(50))
+    (job := client.collection(tracked.name).submit(3)).wait()
+    tracked.call("DELETE")
+    if made_again:
+        client.create_collection(tracked.name, 8)
+    lose(tracked, *(each.record for each in scan(tracked, BLOBS, "jobs/") if job.id in each.key))
+    assert [(each.state, each.jobs) for each in losses(tracked)] == [("lost", [job.id])]
+    assert job.id in cluster.run("collection", "accept-loss", tracked.name).stdout
+    assert not losses(tracked)
+    with pytest.raises(NotFound, match="files were lost"):
+        client.job(job.id).wait()
+    with pytest.raises(NotFound, match="never-made"):
+        client.accept_loss("never-made")
+
+
 def test_a_late_request_does_not_accept_a_later_loss(cluster, make):
     tracked = make()
     now = tracked.http.request("GET", tracked.path).headers["Medoid-Now"]
@@ -547,17 +616,72 @@ def test_silent_nodes_keep_their_files_and_a_removed_disk_that_returns_changes_n
         tracked.export("first")
 
 
+def test_only_a_silent_node_that_may_have_a_copy_holds_up_the_acceptance(start_cluster):
+    cluster = start_cluster(nodes=6, machines=6)
+    steward = Stepper(cluster).take_over()
+    tracked = Tracked(cluster, partitions=1)
+    tracked.insert(range(100))
+    tracked.snapshot("first")
+
+    def file():
+        return tracked.layout().tablets[0].segments[0].file
+
+    cluster.kill(struck := file().holders[0])
+    steward.run_until(lambda: struck not in file().holders, within=300, what="the holder to be replaced")
+    others = {slot.name for slot in cluster.slots("node")} - {struck, *file().holders}
+    cluster.kill(unrelated := min(others), "coordinator")
+    cluster.start("coordinator")
+    lose(tracked, file())
+    assert losses(tracked)[0].silent == [struck]
+    with pytest.raises(Conflict, match=f"silent {struck} may"):
+        accept(tracked)
+    tracked.http.call("POST", "/v1/nodes/remove", message={"names": [struck]})
+    assert accept(tracked).rows == 100
+    cluster.start(unrelated)
+    forget(tracked, range(100), "first")
+    check(tracked)
+
+
+@pytest.mark.parametrize("written_since", [False, True])
+def test_a_lost_layout_is_found_beside_the_segments_that_a_restore_undid(
+    start_cluster, tmp_path, written_since
+):
+    cluster = start_cluster(nodes=3)
+    tracked = Tracked(cluster, partitions=1)
+    for name, ids in ("a", range(50_000)), ("b", range(48_000, 51_500)), ("c", range(-500, 500)):
+        tracked.insert(ids)
+        tracked.snapshot(name)
+        cluster.run("catalog", "backup", tmp_path / name)
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", tmp_path / "b")
+    tracked.rows = dict(tracked.snapshots["b"])
+    forget(tracked, (), "c")
+    if written_since:
+        tracked.insert(range(-20, 20))
+        tracked.snapshot("d")
+    lose_layout(tracked)
+    went = accept(tracked)
+    assert (went.rows, went.snapshots) == (0, [])
+    check(tracked)
+
+
 def test_a_backup_after_a_loss_restores_what_was_left(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3)
     tracked = Tracked(cluster, partitions=2)
+    tracked.send([0], vector := tracked.vectors(1), request_id="before")
     tracked.insert(range(LARGE))
     tracked.snapshot("first")
     lose(tracked, tracked.layout().tablets[0].segments[0].file)
     accept(tracked)
     forget(tracked, in_partition(tracked, 0, range(LARGE)), "first")
+    tracked.send([0], vector, request_id="after")
+    tracked.delete([0])
     cluster.run("catalog", "backup", tmp_path / "backup")
     lose_catalog(cluster)
     cluster.run("catalog", "restore", tmp_path / "backup")
+    with pytest.raises(Conflict, match="rows have been lost since"):
+        tracked.send([0], vector, request_id="before")
+    tracked.send([0], vector, request_id="after")  # a repeat, which stores nothing
     check(tracked)
     with pytest.raises(NotFound, match="lacks rows that were lost"):
         tracked.export("first")

@@ -4,11 +4,13 @@ import asyncio
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.catalog.data import BATCHES, BLOBS, HEADS
 from medoid.rows.placement import hash_ids, partition_of
-from tests.data.helpers import Tracked, copies
+from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.cluster import eventually
+from tests.support.leases import lease_held
 
 
 def scan(tracked, table, under=""):
@@ -61,6 +63,23 @@ def lose_layout(tracked, *others):
     tracked.cluster.up()
 
 
+def forget_fingerprints(tracked):
+    """Write the layout again as release 0.5.0 does, which knows only the tail's."""
+
+    def bare(head, layout):
+        tablets = (
+            replace(t, segments=tuple(s if s.is_tail else replace(s, outdated=None) for s in t.segments))
+            for t in layout.tablets
+        )
+        return head, replace(layout, tablets=tuple(tablets))
+
+    async def write():
+        async with coordinator(tracked.cluster) as data, lease_held(data), data.clock.stamp() as stamp:
+            assert await data.layouts.update((await data.collections.get(tracked.name)).record, bare, stamp)
+
+    asyncio.run(write())
+
+
 def accept(tracked):
     return tracked.cluster.client().collection(tracked.name).accept_loss()
 
@@ -68,6 +87,14 @@ def accept(tracked):
 def in_partition(tracked, index, ids, partitions=2):
     places = partition_of(hash_ids(pa.array(list(ids)), tracked.info["placement_key"]), partitions)
     return np.array(list(ids))[places == index].tolist()
+
+
+def alike(tracked, ids, others):
+    """Those of the IDs that have the fingerprint of one of the others."""
+    own, wanted = (
+        hash_ids(pa.array(each, pa.int64()), tracked.info["placement_key"]) >> 32 for each in (ids, others)
+    )
+    return np.array(ids)[np.isin(own, wanted)].tolist()
 
 
 def forget(tracked, ids, *snapshots):

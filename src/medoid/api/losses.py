@@ -26,6 +26,11 @@ class Loss(msgspec.Struct, kw_only=True):
     """The nodes that may yet have a copy."""
 
 
+class AcceptLoss(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    keep_outdated: bool = False
+    """Also give up a write whose IDs are not known. The rows that it deleted or replaced are then back."""
+
+
 class LostWrite(msgspec.Struct, frozen=True, kw_only=True):
     """An acknowledged write that was lost before it was sealed."""
 

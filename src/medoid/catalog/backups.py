@@ -38,6 +38,7 @@ from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, Identity, Label, Since, begun_at
 from medoid.catalog.jobs import JOBS, JobRecord, erased, erasing, job_blob, read_kept, storing, unrepeatable
 from medoid.catalog.layout import digest_of, manifest_name
+from medoid.catalog.losses import BEFORE_A_LOSS, ROWS_GONE
 from medoid.catalog.mends import MENDS, Mend
 from medoid.catalog.purges import PURGES, Moment, Purge, ids_name
 from medoid.catalog.rolls import ASK_AGAIN
@@ -247,8 +248,10 @@ async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
     for table, part in zip(tables, parts, strict=True):
         for its, stored in part:
             _save(its, table, stored)
+    lost_at = {each.key: each.revision for each in await ROWS_GONE.scan(store, revision=revision)}
     for its, stored in receipts:
-        its.receipts[stored.key] = stored.record
+        is_void = stored.created < lost_at.get(its.collection.uid + "/", 0)
+        its.receipts[stored.key] = replace(stored.record, body=BEFORE_A_LOSS) if is_void else stored.record
     for its, stored in purges:
         if stored.record.is_sealed_by(its.head.epoch):
             its.purges[stored.key] = stored.record
@@ -276,6 +279,7 @@ def mended(saved: Saved, mend: Mend) -> Saved:
             rows=head.rows - mend.removed_at(head.epoch),
             checksum=(head.checksum - mend.checksum) % MODULUS,
             range_checksums=b"",
+            grown_from={},
         )
         blobs[manifest_name(uid, head.epoch)] = mend.manifest
     snapshots = {key: each for key, each in saved.snapshots.items() if not mend.removed_at(each.epoch)}

@@ -14,13 +14,15 @@ from medoid.rows.annotating import NEAREST, REPRESENTATIVE
 from medoid.rows.schema import ID, Schema
 
 
-class File(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class File(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """An immutable file. Its name is never used for another."""
 
     name: str
     size: int
     digest: str
     holders: tuple[str, ...]
+    struck: tuple[str, ...] = ()
+    """Earlier holders that were silent when others took their place, and so may still have it."""
 
 
 class _Splittable(msgspec.Struct, frozen=True, kw_only=True):
@@ -109,6 +111,8 @@ class Head(_Splittable, frozen=True, kw_only=True):
     """For each unfinished import, its sealed rows whose ID was there already."""
     range_checksums: bytes = b""
     """Those of its layout. If that is lost, they tell which partitions have been found again."""
+    grown_from: dict[int, int] = {}
+    """For the same case, the `checksum` of some earlier epochs since which rows have only been added."""
 
     @property
     def least_format(self) -> int:
@@ -137,7 +141,7 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     repeated: int
     """Rows that a later row of the same write replaced."""
     body: str
-    """The digest of what was sent."""
+    """The digest of what was sent, or `BEFORE_A_LOSS`."""
 
 
 class SnapshotRecord(_Splittable, frozen=True, kw_only=True):

@@ -17,6 +17,7 @@ KINDS = (
     FileKind("blob", holds_rows=True),
     FileKind("layout", holds_rows=False),
     FileKind("manifest", holds_rows=False),
+    FileKind("prints", holds_rows=False),
     FileKind("roll", holds_rows=False),
     FileKind("mend", holds_rows=False),
 )

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from bisect import bisect_right
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cache
 from typing import Self
@@ -18,6 +19,7 @@ from medoid.rows.placement import Span
 
 _WITH_TABLETS = 5  # the format
 _MOST_RANGES = 1024
+_OUTDATED_BYTES = 2 << 20, 1 << 10  # of fingerprints in a layout, and more for each tablet
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -32,6 +34,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """About how much of it is the tablet's that lists it. Release 0.4.0 noted none."""
     is_tail: bool = False
     """Small epochs were sealed into it, for all the tablets that they touched."""
+    outdated: bytes | None = None
+    """The fingerprints of the rows that it replaced or deleted, in case it is lost. None if not known."""
 
     @property
     def own_size(self) -> int:
@@ -120,8 +124,27 @@ class Layout(msgspec.Struct, frozen=True):
     """Stands for the set of nodes over which the homes were dealt."""
     tail_from: int = 0
     """The tail's segments from this epoch on are open: only seals may touch them. 0 if none are."""
-    outdated: dict[int, bytes] = {}
-    """By each tail segment's first epoch, the fingerprints of the rows that it replaced or deleted."""
+
+    @property
+    def outdated(self) -> dict[int, bytes]:
+        """That of the tail, by first epoch. Where a purge has left two forms of a segment, the fuller one."""
+        in_tail = (segment for segment, _ in self.stored() if segment.is_tail)
+        return {each.first_epoch: each.outdated or b"" for each in sorted(in_tail, key=_outdated_size)}
+
+    @property
+    def most_outdated(self) -> int:
+        """The bytes of fingerprints that it has room for outside the tail. Every seal writes them again."""
+        return _OUTDATED_BYTES[0] + _OUTDATED_BYTES[1] * len(self.tablets)
+
+    def within_room(self) -> "Layout":
+        """Without the longest lists of fingerprints, as far as there is no room for them."""
+        noted = {s: None for tablet in self.tablets for s in tablet.segments if s.outdated and not s.is_tail}
+        by_size = sorted(noted, key=_outdated_size)
+        fitting = bisect_right(list(itertools.accumulate(map(_outdated_size, by_size))), self.most_outdated)
+        if not (bare := {each: replace(each, outdated=None) for each in by_size[fitting:]}):
+            return self
+        tablets = (replace(t, segments=tuple(bare.get(s, s) for s in t.segments)) for t in self.tablets)
+        return replace(self, tablets=tuple(tablets))
 
     @property
     def partitions(self) -> int:
@@ -184,6 +207,10 @@ class Layout(msgspec.Struct, frozen=True):
                     yield segment, ()
 
 
+def _outdated_size(segment: Segment) -> int:
+    return len(segment.outdated or b"")
+
+
 def ranges_of(partitions: int) -> np.ndarray:
     """The range that each partition is in. A head, which must stay small, has a checksum for each range."""
     return np.arange(partitions) * min(partitions, _MOST_RANGES) // partitions
@@ -212,6 +239,7 @@ class _Stored(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     placed_on: str = ""
     tail_from: int = 0
     outdated: dict[int, bytes] = {}
+    """The tail's is stored here, where release 0.5.0 reads it."""
 
 
 def encode_layout(layout: Layout) -> bytes:
@@ -227,13 +255,12 @@ def encode_layout(layout: Layout) -> bytes:
         )
         for tablet in layout.tablets
     )
-    in_tail = {segment.first_epoch for segment in places if segment.is_tail}
     stored = _Stored(
         tablets=tablets,
-        segments=tuple(places),
+        segments=tuple(replace(each, outdated=None) if each.is_tail else each for each in places),
         placed_on=layout.placed_on,
         tail_from=layout.tail_from,
-        outdated={epoch: prints for epoch, prints in layout.outdated.items() if epoch in in_tail},
+        outdated=layout.outdated,
     )
     return records.encode(stored, _WITH_TABLETS)
 
@@ -245,11 +272,13 @@ def decode_layout(content: bytes) -> Layout:
         Tablet(Span.of(at, count), (each.rows,), None, each.homes, each.segments, each.changed, each.pruned)
         for at, each in enumerate(stored.partitions)
     )
+    segments = [
+        replace(s, outdated=stored.outdated[s.first_epoch]) if s.is_tail else s for s in stored.segments
+    ]
     new = (
-        replace(tablet, segments=tuple(stored.segments[at] for at in places))
-        for tablet, places in stored.tablets
+        replace(tablet, segments=tuple(segments[at] for at in places)) for tablet, places in stored.tablets
     )
-    return Layout((*old, *new), stored.placed_on, stored.tail_from, stored.outdated)
+    return Layout((*old, *new), stored.placed_on, stored.tail_from)
 
 
 def mean_width(segments: Sequence[Segment]) -> float:

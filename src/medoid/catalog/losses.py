@@ -5,7 +5,12 @@ from typing import ClassVar
 import msgspec
 
 from medoid.api.losses import AcceptedLoss
+from medoid.catalog.data import File
 from medoid.catalog.tables import InBackup, Table
+
+PRINTS_KIND = "prints"
+BEFORE_A_LOSS = "before a loss"
+"""The body that a backup gives a receipt older than `RowsGone`, since a restore keeps no revision."""
 
 
 class Contents(msgspec.Struct, frozen=True, kw_only=True):
@@ -17,6 +22,8 @@ class Contents(msgspec.Struct, frozen=True, kw_only=True):
     deletes: bool
     fingerprints: bytes | None
     """Of its IDs, unless there are too many."""
+    kept_in: File | None = None
+    """Then they are here. It is not repaired, since it is needed only until the next seal."""
 
 
 class Blocked(msgspec.Struct, frozen=True):

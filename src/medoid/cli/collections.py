@@ -70,10 +70,11 @@ def link(annotation: str, name: str) -> None:
 
 @collection.command("accept-loss")
 @_COLLECTION
+@click.option("--keep-outdated", is_flag=True, help="Go on if rows that a lost write outdated must stay.")
 @options.as_json
-def accept_loss(name: str, as_json: bool) -> None:
+def accept_loss(name: str, keep_outdated: bool, as_json: bool) -> None:
     """Give up the files with no copy on any node that is not removed. For admins; it cannot be undone."""
-    went = Client().collection(name).accept_loss()
+    went = Client().accept_loss(name, keep_outdated=keep_outdated)
     if as_json:
         return print_json(went)
     click.echo("\n".join(loss_lines(went)))

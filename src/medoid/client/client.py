@@ -11,6 +11,7 @@ from medoid.api.export import Stamp
 from medoid.api.importing import NOTHING_WRITTEN, check_placing, new_placing
 from medoid.api.jobs import JobInfo
 from medoid.api.locations import Allow, LocationInfo, Revoke, folder_url, is_inside
+from medoid.api.losses import AcceptedLoss
 from medoid.api.operations import Status, some_of
 from medoid.api.transfers import TransferInfo, folder_taken
 from medoid.api.usage import DAYS, TeamUsage
@@ -113,6 +114,14 @@ class Client:
     def drop_collection(self, name: str) -> None:
         """Delete a collection with all its snapshots."""
         self.collection(name).drop()
+
+    def accept_loss(self, name: str, *, keep_outdated: bool = False) -> AcceptedLoss:
+        """As `Collection.accept_loss`, and also for the results of a collection that has been dropped."""
+        try:
+            collection = self.collection(name)
+        except NotFound:
+            return self._transport.call("POST", path_of("collections", name, "accept-loss"), AcceptedLoss)
+        return collection.accept_loss(keep_outdated=keep_outdated)
 
     def job(self, job_id: str) -> Job:
         return Job(self._transport, self._transport.call("GET", path_of("jobs", job_id), JobInfo, expect=2.0))

@@ -414,9 +414,10 @@ class Collection:
         """Delete the collection with all its snapshots."""
         self._call("DELETE", query={"uid": self.info.uid})
 
-    def accept_loss(self) -> AcceptedLoss:
+    def accept_loss(self, *, keep_outdated: bool = False) -> AcceptedLoss:
         """Give up the files with no copy on any node that is not removed, and say what went. For admins."""
-        return self._call("POST", "accept-loss", reply=AcceptedLoss)
+        query = {"keep_outdated": True} if keep_outdated else {}
+        return self._call("POST", "accept-loss", reply=AcceptedLoss, query=query)
 
     def select(
         self, k: int, *, progress: Callable[[JobInfo], None] | None = None, **options: Unpack[JobOptions]

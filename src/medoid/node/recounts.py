@@ -34,7 +34,8 @@ class Recounts:
 
     async def _live_ids(self, asked: LiveIds, _: memoryview) -> WithBulk[None]:
         def ids(keys: list[pa.Table]) -> pa.Buffer:
-            return encode_table(recounting.live_ids(segment.join(keys), asked.before, asked.fingerprints))
+            found = recounting.live_ids(segment.join(keys), asked.before, asked.fingerprints, asked.since)
+            return encode_table(found)
 
         return WithBulk(None, [await from_keys(self._shelf, asked.piece, ids)])
 

@@ -60,13 +60,13 @@ class Sealing:
         return versions and segment.with_vectors(versions, order.schema)
 
     def _count(self, more: writes.Applied) -> None:
-        old = self.counts
+        old, most = self.counts, self._order.most_outdated if self._order.known is None else None
         self.counts = replace(
             old,
             checksum=(old.checksum + more.checksum) % MODULUS,
             replaced=dict(Counter(old.replaced) + Counter(more.replaced)),
             by_partition=old.by_partition.plus(more.by_partition) if old.by_partition else more.by_partition,
-            outdated=b"" if self._order.known is None else old.outdated + more.outdated,
+            outdated=(old.outdated + more.outdated)[:most],
             **{name: getattr(old, name) + getattr(more, name) for name in _SUMMED},
         )
 

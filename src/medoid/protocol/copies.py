@@ -16,7 +16,7 @@ COPIES = 3
 QUORUM = 2
 MOST_COPIES = 5
 """Of the small files that a whole collection or snapshot hangs on."""
-_VITAL_KINDS = "layout", "manifest"
+_VITAL_KINDS = "layout", "manifest", "prints"
 _SMALL, _LARGE = 1 << 20, 4 << 20
 _SPARE_AFTER = 0.2  # seconds beyond a copy's usual time
 _HUNG_AFTER = 4  # times the patience, beyond the same

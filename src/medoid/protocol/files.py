@@ -240,6 +240,8 @@ class Seal(msgspec.Struct, frozen=True, kw_only=True):
     """The size of each table in the bulk."""
     known: int | None = None
     """For the tail, the size of one more table: the keys of the rows' versions that `segments` lack."""
+    most_outdated: int = 0
+    """The bytes of `Built.outdated` that are wanted. The tail gets all."""
     segments: list[FileRef]
     fold: int
     """How many of the newest segments the new one takes in."""
@@ -332,7 +334,11 @@ class Built(msgspec.Struct, frozen=True, kw_only=True):
     by_partition: Tally | None = None
     """Release 0.4.0 does not say, and only seals single partitions."""
     outdated: bytes = b""
-    """Only of the tail."""
+    """The fingerprints of the rows that `died`, or of the first of them."""
+
+    @property
+    def all_outdated(self) -> bytes | None:
+        return self.outdated if len(self.outdated) == 4 * self.died else None
 
     @property
     def change(self) -> Tally:

@@ -27,6 +27,8 @@ class LiveIds(msgspec.Struct, frozen=True):
     before: int
     fingerprints: bytes | None
     """Only rows with one of these."""
+    since: int = 0
+    """Only rows from this epoch on. Release 0.5.0 takes no notice of it."""
 
 
 class Extent(msgspec.Struct, frozen=True):

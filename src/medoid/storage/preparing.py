@@ -56,6 +56,8 @@ class Shape(msgspec.Struct, frozen=True):
     placement_key: int
     states_kind: bool = False
     """The upgrade from 0.4.0 is finished, which cannot read such a batch."""
+    all_fingerprints: bool = False
+    """Otherwise there are none if the catalog could not take them, where release 0.5.0 puts them."""
 
 
 class Prepared(msgspec.Struct, frozen=True, kw_only=True):
@@ -69,7 +71,7 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
     kind: BatchKind | None = None
     """What its file states."""
     fingerprints: bytes | None = None
-    """Of its IDs, unless there are too many for the catalog."""
+    """Of its IDs."""
 
 
 def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
@@ -85,6 +87,7 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
     partitions = shape.partitions << shape.splits
     arranged, offsets = arrange(rows.drop_columns(untyped), partitions, shape.placement_key)
+    with_prints = shape.all_fingerprints or len(arranged) <= _MOST_PRINTS[kind]
     prepared = Prepared(
         rows=rows.num_rows,
         repeated=rows.num_rows - arranged.num_rows,
@@ -94,7 +97,7 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         splits=shape.splits,
         adds_rows=kind == "rows",
         kind=kind if shape.states_kind else None,
-        fingerprints=fingerprints(arranged[HASH].to_numpy()) if len(arranged) <= _MOST_PRINTS[kind] else None,
+        fingerprints=fingerprints(arranged[HASH].to_numpy()) if with_prints else None,
     )
     if prepared.bulk and prepared.kind:
         return prepared, pack_ranged(arranged, prepared.kind)

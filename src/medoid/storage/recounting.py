@@ -22,6 +22,14 @@ def least_hashes(prints: bytes | memoryview) -> np.ndarray:
     return np.frombuffer(prints, _FINGERPRINT).astype(np.uint64) << np.uint64(32)
 
 
+def united(lists: Sequence[bytes | None], span: Span) -> bytes | None:
+    """Those of the fingerprints that are in the span, each once. None if a list is not known."""
+    if None in lists:
+        return None
+    least = np.unique(least_hashes(b"".join(filter(None, lists))))
+    return fingerprints(least[span.among(least)])
+
+
 def _tops(hashes: np.ndarray) -> np.ndarray:
     return (hashes >> np.uint64(32)).astype(_FINGERPRINT)
 
@@ -45,10 +53,11 @@ def totals(versions: pa.Table, epochs: Sequence[int]) -> list[list[int]]:
     return found
 
 
-def live_ids(versions: pa.Table, before: int, prints: bytes | None) -> pa.Table:
-    """The sorted IDs and hashes of the live rows from before that epoch, that have one of any `prints`."""
+def live_ids(versions: pa.Table, before: int, prints: bytes | None, since: int = 0) -> pa.Table:
+    """The sorted IDs and hashes of the live rows from those epochs, that have one of any `prints`."""
     order, followed = group_by_id(versions)
-    wanted = ~versions[DELETED].to_numpy() & (versions[EPOCH].to_numpy() < before)
+    epochs = versions[EPOCH].to_numpy()
+    wanted = ~versions[DELETED].to_numpy() & (since <= epochs) & (epochs < before)
     if prints is not None:
         wanted &= np.isin(_tops(versions[HASH].to_numpy()), np.frombuffer(prints, _FINGERPRINT))
     return versions.select([ID, HASH]).take(order[~followed & wanted[order]])

@@ -27,15 +27,19 @@ async def stand_ins(store: Etcd, name: str, labels: Iterable[Label]) -> list[Col
             if relative.name == name and relative.uid not in live:
                 id_types[relative.owner].update([known.id_type] * (column == ID))
     return [
-        Collection(
-            name=name,
-            uid=digest_of("dropped", name, owner)[:16],
-            owner=owner,
-            schema=Schema(dim=0, id_type="int64" if id_types[owner] == {"int64"} else "string"),
-            partitions=1,
-            placement_key=0,
-            created=0,
-            request_id="",
-        )
+        stand_in(name, digest_of("dropped", name, owner)[:16], owner, id_types[owner] == {"int64"})
         for owner in sorted(id_types)
     ]
+
+
+def stand_in(name: str, uid: str, owner: str = "", has_numbers: bool = False) -> Collection:
+    return Collection(
+        name=name,
+        uid=uid,
+        owner=owner,
+        schema=Schema(dim=0, id_type="int64" if has_numbers else "string"),
+        partitions=1,
+        placement_key=0,
+        created=0,
+        request_id="",
+    )

@@ -39,11 +39,14 @@ from medoid.rows.schema import HASH, Schema
 from medoid.storage import writes
 from medoid.storage.batch import read_piece
 from medoid.storage.container import Bytes
+from medoid.storage.recounting import united
 
 log = logging.getLogger(__name__)
 
 _LEAST_KEY_BYTES = 16  # of a row in a batch
+_MOST_GROWN_FROM = 32
 _RESTS = 1, 3  # seconds, before one of many tablets is tried again
+_UNEVEN = 8  # times its share of the room for fingerprints, which one tablet may take in a seal
 _WORTH_LOGGING = 1 << 30
 
 
@@ -121,6 +124,9 @@ class Epochs:
                     died=now.died + sum(item.died for item in sealed.built),
                     weights=_weights_after(now, layout, sealed.built),
                     replaced={number: count for number, count in replaced.items() if number in imports},
+                    grown_from=_grown_from(now, new, sealed.built)
+                    if is_known_finished(self._context)
+                    else {},
                 ), new
 
             files = [batch.record.file for batch in batches]
@@ -186,6 +192,7 @@ class Epochs:
                     rows=int(share * bulk_rows) + sum(map(len, rows)),
                     inline=[len(table) for table in tables],
                     known=None if known is None else len(known),
+                    most_outdated=int(layout.most_outdated * min(_UNEVEN * share, 1)),
                     segments=[ref(segment.file) for segment in tablet.segments],
                     fold=fold,
                     folded_size=sum(segment.own_size for segment in folded),
@@ -273,6 +280,15 @@ def _most_rows(batch: Batch, schema: Schema) -> int:
     return batch.file.size // (_LEAST_KEY_BYTES + vector)
 
 
+def _grown_from(head: Head, layout: Layout, sealed: Sequence[Built]) -> dict[int, int]:
+    """For the next head. A lost segment leaves the epoch before its first one whole, so only those count."""
+    if any(each.died for each in sealed):
+        return {}
+    starts = {segment.first_epoch for tablet in layout.tablets for segment in tablet.segments}
+    known = sorted((head.grown_from | {head.epoch: head.checksum}).items())
+    return dict([each for each in known if each[0] and each[0] + 1 in starts][-_MOST_GROWN_FROM:])
+
+
 def _weights_after(head: Head, layout: Layout, sealed: Sequence[Built]) -> Weights:
     """Rows from before they were noted count at the mean width."""
     before = head.weights or Weights(round(head.rows * mean_width([each for each, _ in layout.stored()])))
@@ -293,8 +309,9 @@ def _with_segments(sealed: dict[Span, _Sealed], epoch: int, layout: Layout) -> L
         if [s.file.name for s in old.segments[kept:]] != [s.file.name for s in folded]:
             return None
         first_epoch = folded[0].first_epoch if folded else epoch
-        segment = Segment(file, built.versions, first_epoch, tombstones=built.tombstones)
+        outdated = united([*(each.outdated for each in folded), built.all_outdated], span) if kept else b""
+        segment = Segment(file, built.versions, first_epoch, tombstones=built.tombstones, outdated=outdated)
         tablets[span] = replace(
             old.plus(built.change), segments=(*old.segments[:kept], segment), changed=epoch
         )
-    return replace(layout, tablets=tuple(tablets.values()), tail_from=0)
+    return replace(layout, tablets=tuple(tablets.values()), tail_from=0).within_room()

@@ -43,14 +43,17 @@ class Joiner(NamedTuple):
 
 
 def listing(
-    uid: str, file: File, prepared: Prepared, stamp: int, origin: int, prints: bytes | None
+    uid: str, file: File, prepared: Prepared, stamp: int, origin: int, prints: bytes | File | None
 ) -> list[Op]:
     """The records of a new batch."""
     key = f"{uid}/{file.name}"
     batch = Batch(
         file=file, bulk=prepared.bulk, splits=prepared.splits, origin=origin, stamp=stamp, kind=prepared.kind
     )
-    contents = Contents(rows=prepared.rows, deletes=not prepared.adds_rows, fingerprints=prints)
+    inline, kept_in = (None, prints) if isinstance(prints, File) else (prints, None)
+    contents = Contents(
+        rows=prepared.rows, deletes=not prepared.adds_rows, fingerprints=inline, kept_in=kept_in
+    )
     return [BATCHES.put(key, batch), *([CONTENTS.put(key, contents)] if prepared.kind else [])]
 
 

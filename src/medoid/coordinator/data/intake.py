@@ -25,7 +25,7 @@ from medoid.catalog.data import (
     Receipt,
 )
 from medoid.catalog.etcd import Compare, Op, conditions_of_this_task
-from medoid.catalog.losses import BLOCKED, ROWS_GONE
+from medoid.catalog.losses import BEFORE_A_LOSS, BLOCKED, PRINTS_KIND, ROWS_GONE
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog
@@ -53,6 +53,7 @@ _MOST_GROWTH = 4  # of such a body as it unfolds
 _SMALL = 256 << 10  # bytes of a body that may share a batch
 _LEASE_SHARED = 1 / 2000  # of the request window: receipts within that time of each other expire together
 _LONGEST_LEASE = 9_000_000_000  # seconds, in etcd
+_MOST_NOTED = 128 << 10  # bytes of a batch's fingerprints in the catalog
 _ATTEMPTS = 20
 _RECEIPT_BYTES = 256  # in the catalog
 _OF_IMPORTS = PARTS, IMPORT_DELETES
@@ -70,6 +71,11 @@ class _Once(NamedTuple):
     """Where a second receipt goes, which outlives the collection and so guards a later one of its name."""
     along: tuple[Sequence[Compare], Sequence[Op]] = (), ()
     is_admitted: bool = False
+
+    @property
+    def needs_fingerprints(self) -> bool:
+        """An import sends a lost part again. A purge lists its IDs itself, and must leave no other sign."""
+        return not (self.origin or self.along[1])
 
     @property
     def keys(self) -> list[str]:
@@ -197,6 +203,7 @@ class Intake:
         for attempt in range(_ATTEMPTS):
             collection = stored.record
             shape = await self._shape(collection, size)
+            shape = msgspec.structs.replace(shape, all_fingerprints=once.needs_fingerprints)
             async with self._clock.stamp() as stamp:
                 taken = None
                 if isinstance(check, ByNode):
@@ -313,7 +320,7 @@ class Intake:
             await let_purges_start(self._etcd, collection.uid)
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
-            prints = self._fingerprints(collection, once, prepared)
+            prints = await self._fingerprints(collection, once, prepared, stamp)
             ops += listing(collection.uid, file, prepared, stamp, once.origin, prints)
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
             schema = after_write(collection.schema, attributes, prepared.origins)
@@ -342,9 +349,12 @@ class Intake:
             return receipt, stored
         blocked, rows_gone, now, own, *by_name = outcome.reads
         why = cause.record.why if (cause := BLOCKED.one(blocked)) else ""
+        earlier = once.table.one(own)
         # An import learns of a loss when it ends.
-        if own and (
-            why or (rows_gone and own[0].created < rows_gone[0].revision and once.table not in _OF_IMPORTS)
+        if earlier and (
+            why
+            or earlier.record.body == BEFORE_A_LOSS
+            or (rows_gone and earlier.created < rows_gone[0].revision and once.table not in _OF_IMPORTS)
         ):
             raise Conflict(
                 "rows have been lost since an earlier attempt at this write, so it is no longer known "
@@ -357,13 +367,17 @@ class Intake:
                 f"this request ID was used on an earlier collection named {collection.name!r}, so this may "
                 "be a late copy of that write, and was not made: use a new ID"
             )
-        earlier = once.table.one(own)
         return earlier.record if earlier else None, COLLECTIONS.one(now)
 
-    def _fingerprints(self, collection: Collection, once: _Once, prepared: Prepared) -> bytes | None:
-        """An import sends a lost part again. A purge lists its IDs itself, and must leave no sign here."""
-        prints = None if once.origin or once.along[1] else prepared.fingerprints
-        return prints if prints and self._backlog.may_note(collection, len(prints)) else None
+    async def _fingerprints(
+        self, collection: Collection, once: _Once, prepared: Prepared, stamp: int
+    ) -> bytes | File | None:
+        """They tell which rows are outdated if the batch is lost. Many go to a file of their own."""
+        if not (once.needs_fingerprints and prepared.kind and (prints := prepared.fingerprints)):
+            return None
+        if len(prints) <= _MOST_NOTED and self._backlog.may_note(collection, len(prints)):
+            return prints
+        return await self._replicas.write(PRINTS_KIND, prints, stamp)
 
     async def _once(self, collection: Collection, write: Write, by_name: bool) -> _Once:
         uid, now = collection.uid, await self._clock.now()

@@ -48,10 +48,14 @@ class Recounter:
             return (0,) * tablet.span.width
         return tuple((await self._ask(piece := self._piece(tablet), COUNT, Count(piece, epoch)))[0])
 
-    async def live_ids(self, tablet: Tablet, before: int, fingerprints: bytes | None = None) -> pa.Table:
+    async def live_ids(
+        self, tablet: Tablet, before: int, fingerprints: bytes | None = None, since: int = 0
+    ) -> pa.Table:
         """Of a tablet that has segments."""
         piece = self._piece(tablet)
-        return decode_table((await self._ask(piece, LIVE_IDS, LiveIds(piece, before, fingerprints)))[1])
+        return decode_table(
+            (await self._ask(piece, LIVE_IDS, LiveIds(piece, before, fingerprints, since)))[1]
+        )
 
     async def _ask(self, piece: Piece, rpc: Rpc[M, R], message: M) -> tuple[R, memoryview]:
         async with self._turns:

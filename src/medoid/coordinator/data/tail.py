@@ -116,9 +116,13 @@ def with_sealed(
         built.change,
     )
 
+    outdated = b"".join(each.outdated or b"" for each in folded) + built.outdated
+
     @cache
     def listed(width: int) -> Segment:
-        return Segment(file, built.versions, first, True, built.tombstones, width / layout.partitions, True)
+        return Segment(
+            file, built.versions, first, True, built.tombstones, width / layout.partitions, True, outdated
+        )
 
     tablets = []
     for at, tablet in enumerate(layout.tablets):
@@ -129,12 +133,10 @@ def with_sealed(
             own = slice(tablet.span.first, tablet.span.stop)
             tablet = replace(tablet.plus(Tally(change.counts[own], change.checksums[own])), changed=epoch)
         tablets.append(tablet)
-    outdated = {each.first_epoch: layout.outdated[each.first_epoch] for each in layout.tail()}
-    outdated[first] = b"".join([outdated.pop(each.first_epoch) for each in folded]) + built.outdated
     stays_open = (
         len(kept) + 1 < _MOST_OPEN
         and file.size + sum(each.file.size for each in kept) <= _allowed(layout, _OPEN_BYTES)
-        and len(outdated[first]) + sum(len(outdated[each.first_epoch]) for each in kept) <= _MOST_OUTDATED
+        and len(outdated) + sum(len(each.outdated or b"") for each in kept) <= _MOST_OUTDATED
     )
     tail_from = (layout.tail_from or epoch) * stays_open
-    return replace(layout, tablets=tuple(tablets), tail_from=tail_from, outdated=outdated)
+    return replace(layout, tablets=tuple(tablets), tail_from=tail_from)

@@ -14,7 +14,7 @@ from xxhash import xxh3_64_hexdigest
 from medoid.api import collections as api
 from medoid.api.headers import ID_COLUMNS, SENT
 from medoid.api.jobs import ARROW
-from medoid.api.losses import AcceptedLoss
+from medoid.api.losses import AcceptedLoss, AcceptLoss
 from medoid.api.purges import PurgeInfo
 from medoid.api.results import as_json
 from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, Head, SnapshotRecord
@@ -51,7 +51,7 @@ _AUTOMATIC_NAMED = 100
 Prepare = Callable[[Snapshot], Awaitable[object]]
 """Does the work that all jobs on a new snapshot share."""
 DryRun = Callable[[Collection, pa.Array], Awaitable[PurgeInfo]]
-Accept = Callable[[Collection], Awaitable[AcceptedLoss]]
+Accept = Callable[[Collection | str, bool], Awaitable[AcceptedLoss]]
 
 
 def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Accept) -> list[Route]:
@@ -67,7 +67,7 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Acc
         Route("GET", one, on.get_collection, "read", query=api.Find, reply=api.CollectionInfo),
         Route("DELETE", one, on.drop_collection, "write", query=api.Drop),
         Route("POST", one + "/link", on.link_nearest, "write", body=api.Link),
-        Route("POST", one + "/accept-loss", on.accept_loss, "admin", reply=AcceptedLoss),
+        Route("POST", one + "/accept-loss", on.accept_loss, "admin", query=AcceptLoss, reply=AcceptedLoss),
         Route(
             "POST",
             one + "/rows",
@@ -150,7 +150,13 @@ class _Handlers:
     async def accept_loss(self, call: Call) -> AcceptedLoss:
         """Give up the collection's files with no copy on any node that is not removed, and say what went."""
         call.means(members.RECORDS)  # so that a late copy does not accept a later loss
-        return await self._accept(await self._find(call))
+        try:
+            collection = await self._find(call)
+        except NotFound:  # but the results of its jobs outlast it
+            if not call.uid and (went := await self._accept(call.path["collection"], False)).files:
+                return went
+            raise
+        return await self._accept(collection, call.query.keep_outdated)
 
     async def insert_rows(self, call: Call) -> api.Written:
         """Insert or replace rows, sent as JSON or as an Arrow stream. They are durable on return."""

@@ -28,6 +28,7 @@ from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
 from medoid.protocol.files import COMPACT_SPAN, Compact, Target
 from medoid.rows.placement import Span
+from medoid.storage.recounting import united
 
 log = logging.getLogger(__name__)
 
@@ -170,7 +171,10 @@ class Compaction:
             dropped = sum(segment.own_versions for segment in segments) - built.versions
             dead = max(dead_before(tablet, run.stop) - dropped, 0)
             pruned = Pruned(head.epoch, dead, bisect_left(epochs, head.epoch)) if prune else None
-            output = Segment(file, built.versions, segments[0].first_epoch, tombstones=built.tombstones)
+            outdated = united([each.outdated for each in segments], tablet.span) if run.start else b""
+            output = Segment(
+                file, built.versions, segments[0].first_epoch, tombstones=built.tombstones, outdated=outdated
+            )
             merged.append(Merged(inputs, (output,) if built.versions else (), pruned))
             self._rewritten.append((time.monotonic(), uid, 0 if run.start else size))
 

@@ -56,8 +56,6 @@ class Erasure:
         self._stored = stored
         self._reach = reach
         self._cramped: set[str] = set()
-        self._left_in_tail: dict[str, np.ndarray] = {}
-        """By the name of each new file of a tail, the hashes of its rows."""
 
     async def step(self) -> bool:
         """Do some of what is left, and move the purge on once that is nothing. False if it must wait."""
@@ -73,7 +71,7 @@ class Erasure:
             if reach.collection and rewritten.keys() & reach.segments.files:
                 await self._data.layouts.update(
                     reach.collection,
-                    lambda head, now: (head, self._unprinted(without(reach.segments, rewritten, now))),
+                    lambda head, now: (head, without(reach.segments, rewritten, now)),
                     stamp,
                 )
             mended = [await self._mend(each, rewritten, stamp) for each in reach.backups]
@@ -135,10 +133,12 @@ class Erasure:
 
             tablet, bulk = found.layout.tablets[index], [encode_table(found.files[old.file.name])]
             file, built = await builds.run(tablet, ERASE, order, old.file.size, bulk, old.file.holders)
-            if old.is_tail and built.versions:
+            outdated = old.outdated
+            if outdated and built.versions and _among(outdated, found.files[old.file.name][HASH].to_numpy()):
+                # A purged row's fingerprint would confirm a guessed ID. But another row may have the same.
                 (keys,) = await fetch(data.context.peers, data.replicas.ref(file), (KEYS_SECTION,))
-                self._left_in_tail[file.name] = decode_table(keys)[HASH].to_numpy()
-            new = Segment(file, built.versions, 0, tombstones=built.tombstones)
+                outdated = _among(outdated, decode_table(keys)[HASH].to_numpy())
+            new = Segment(file, built.versions, 0, tombstones=built.tombstones, outdated=outdated)
             rewritten[old.file.name] = new if built.versions else None
 
         async def rewrite_all(files: list[tuple[Findings, int, Segment]]) -> None:
@@ -182,7 +182,7 @@ class Erasure:
                     changes.update(traces.changes)
                     checksum = (checksum + traces.checksum) % MODULUS
         if tuple(tablets) != found.layout.tablets:
-            layout = self._unprinted(replace(found.layout, tablets=tuple(tablets), tail_from=0))
+            layout = replace(found.layout, tablets=tuple(tablets), tail_from=0)
             # A shared file is listed in both forms, until each of its parts has had its turn.
             listed = {each.file.name for each, _ in layout.stored()}
             files |= {
@@ -208,20 +208,6 @@ class Erasure:
             at=await self._data.clock.now(),
         )
         return True
-
-    def _unprinted(self, layout: Layout) -> Layout:
-        """Without the fingerprints of the rows that have left its tail, which would confirm a guessed ID."""
-        files = defaultdict[int, set[str]](set)
-        for segment in (each for each, _ in layout.stored() if each.is_tail):
-            files[segment.first_epoch].add(segment.file.name)
-        left = {
-            epoch: _among(
-                layout.outdated[epoch], np.concatenate([self._left_in_tail[name] for name in names])
-            )
-            for epoch, names in files.items()
-            if names <= self._left_in_tail.keys()
-        }
-        return replace(layout, outdated=layout.outdated | left)
 
     async def _note(
         self, when: Sequence[etcd.Compare] = (), also: Sequence[etcd.Op] = (), **facts: object
@@ -252,5 +238,13 @@ def _without(found: Findings, rewritten: Rewritten, tablet: Tablet) -> Tablet:
     while rest and (rest[0].file.name in rewritten or rest[0].file.name in found.clean):
         old = rest.pop(0)
         if new := rewritten.get(old.file.name, old):
-            segments.append(replace(old, file=new.file, versions=new.versions, tombstones=new.tombstones))
+            segments.append(
+                replace(
+                    old,
+                    file=new.file,
+                    versions=new.versions,
+                    tombstones=new.tombstones,
+                    outdated=new.outdated,
+                )
+            )
     return replace(tablet, segments=(*segments, *rest))

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Container
 
 from medoid.catalog.clock import Clock
+from medoid.catalog.losses import CONTENTS, PRINTS_KIND
 from medoid.catalog.rolls import PUBLISHED, is_roll
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.generations import names_lost
@@ -69,6 +70,9 @@ class Garbage:
                 due[node] = names
         if due and (held_files := await self._held_files()) is not None:
             spared = held_files - listed
+            if any(f"-{PRINTS_KIND}-" in name for names in due.values() for name in names):
+                unsealed = await CONTENTS.scan(self._context.etcd)
+                spared |= {each.record.kept_in.name for each in unsealed if each.record.kept_in}
             # Another catalog's clock says nothing about ours, so its stamps do not count.
             await asyncio.gather(
                 *(

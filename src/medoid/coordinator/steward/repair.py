@@ -241,7 +241,9 @@ class Repair:
             name for name, ok in zip(nodes, await asyncio.gather(*map(copy_to, nodes)), strict=True) if ok
         ]
         if asked.are_all and survey.domains.copies(done) >= COPIES and set(done) != set(file.holders):
-            return replace(file, holders=tuple(done))
+            former = dict.fromkeys(name for name in file.struck + file.holders if name in survey.holdings)
+            struck = tuple(name for name in former if not survey.holdings[name].answers)
+            return replace(file, holders=tuple(done), struck=struck)
         if all(name in file.holders and survey.has(name, file) for name in done):
             return None
         return replace(file, holders=tuple(dict.fromkeys([*file.holders, *done])))

@@ -5,8 +5,9 @@ request that is cut short, sent twice or late finds only what is left to do.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
-from typing import Any
+import contextlib
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -32,29 +33,29 @@ from medoid.catalog.data import (
     File,
     Head,
 )
-from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.jobs import JOBS, LOST, job_blob, job_of_blob, refusing, unrepeatable
 from medoid.catalog.layout import Layout
-from medoid.catalog.losses import ACCEPTED, CONTENTS, ROWS_GONE, Accepted, RowsGone
+from medoid.catalog.losses import ACCEPTED, CONTENTS, ROWS_GONE, Accepted, Contents, RowsGone
 from medoid.catalog.purges import PURGES, ids_name
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import KNOWN_FILES
 from medoid.catalog.turns import Turns
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter
+from medoid.coordinator.data.search import by_tablet
 from medoid.coordinator.steward.losses.finding import Missing
 from medoid.coordinator.steward.losses.relisting import relist
-from medoid.coordinator.steward.losses.segments import Doubt, remainder, without_doubtful
+from medoid.coordinator.steward.losses.segments import Salvage
 from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.survey import Listing, Survey
-from medoid.coordinator.upgrade import require_finished
+from medoid.coordinator.upgrade import is_finished, require_finished
 from medoid.errors import Conflict, Unavailable
 from medoid.net.loops import all_of
 from medoid.rows.ipc import decode_table
-from medoid.rows.placement import partition_of
 from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete, Shape, prepare
-from medoid.storage.recounting import least_hashes
+from medoid.storage.recounting import fingerprints, least_hashes
 from medoid.storage.writes import PART_BITS
 
 _ROUNDS = 30
@@ -73,26 +74,43 @@ class Acceptor:
         self._watch = LossWatch(data, survey)
         self._lock = Turns()
 
-    async def accept(self, collection: Collection) -> AcceptedLoss:
+    async def accept(self, collection: Collection | str, keep_outdated: bool = False) -> AcceptedLoss:
+        """It includes the dropped collections of the same name. A bare name means only those."""
         await require_finished(self._data.context, "accepting a loss", to=5)
         async with self._lock:
             for _ in range(_ROUNDS):
                 try:
-                    if done := await self._round(collection):
+                    if isinstance(collection, str):
+                        return await self._of_dropped(collection)
+                    if done := await self._round(collection, keep_outdated):
                         return done
                 except _Overtaken:
                     await self._data.clock.refresh()
-        raise Unavailable(f"the files of {collection.name!r} keep changing: try again")
+        raise Unavailable("the collection's files keep changing: try again")
 
-    async def _round(self, collection: Collection) -> AcceptedLoss | None:
+    async def _missing(self, listing: Listing, name: str, uid: str = "") -> list[Missing]:
+        found = await self._watch.look(listing)
+        own = [m for m in found if m.collection.uid == uid or (m.is_dropped and m.collection.name == name)]
+        _refuse_if_any(name, (node for each in own if each.files for node in each.silent))
+        if any(each.files for each in own) and not await is_finished(self._data.context):
+            _refuse_if_any(name, _silent(self._survey))  # release 0.5.0 does not note whom it strikes off
+        return own
+
+    async def _of_dropped(self, name: str) -> AcceptedLoss:
+        """No record is left to keep this report in."""
+        own = await self._missing(await self._survey.take(), name)
+        store, jobs = self._data.context.etcd, list[str]()
+        for blob in (blob for each in own for blob in each.job_files):
+            while step := await _without_job_file(store, blob):
+                if (await store.txn(step.when, step.ops)).succeeded:
+                    jobs.append(step.job)
+        uid = own[0].collection.uid if own else ""
+        return AcceptedLoss(collection=name, uid=uid, files=len(jobs), jobs=sorted(set(jobs))[:_MOST_NAMED])
+
+    async def _round(self, collection: Collection, keep_outdated: bool) -> AcceptedLoss | None:
         known = await ACCEPTED.get(self._data.context.etcd, collection.uid + "/")
         steps, listing = _Steps(self._data, collection, known), await self._survey.take()
-        own = [each for each in await self._watch.look(listing) if each.collection.uid == collection.uid]
-        if silent := sorted({name for each in own if each.files for name in each.silent}):
-            raise Conflict(
-                f"{collection.name!r} lacks files that the silent {some_of(silent)} may have, so they are "
-                "not given up. Start them or, if they are gone for good, run `medoid nodes remove NAME`"
-            )
+        own = await self._missing(listing, collection.name, collection.uid)
         await self._data.layouts.head(collection)  # refuses if it has been dropped
         if (missing := next((each for each in own if each.files), None)) is None:
             for each in own:
@@ -106,10 +124,41 @@ class Acceptor:
             for blob in missing.purge_lists:
                 await steps.purge_list(blob)
             for batch in sorted(missing.batches, key=lambda batch: batch.created):
-                await steps.batch(batch)
+                await steps.batch(batch, keep_outdated)
             for blob in missing.job_files:
                 await steps.job_file(blob)
         return None
+
+
+def _silent(survey: Survey) -> list[str]:
+    return [name for name, held in survey.holdings.items() if not held.answers]
+
+
+def _refuse_if_any(collection: str, silent: Iterable[str]) -> None:
+    if nodes := sorted(set(silent)):
+        raise Conflict(
+            f"{collection!r} lacks files that the silent {some_of(nodes)} may have, so they are "
+            "not given up. Start them or, if they are gone for good, run `medoid nodes remove NAME`"
+        )
+
+
+class _JobStep(NamedTuple):
+    job: str
+    when: list[Compare]
+    ops: list[Op]
+
+
+async def _without_job_file(store: Etcd, blob: Stored[File]) -> _JobStep | None:
+    """A job keeps its result if only another file is lost, unless that is a part of its verdicts."""
+    job, now = await JOBS.get(store, job_of_blob(blob.key) or ""), await BLOBS.get(store, blob.key)
+    if job is None or now is None or now.revision != blob.revision:
+        return None
+    record, ops = job.record, [BLOBS.delete(blob.key)]
+    if record.info.state == "running" or record.info.options or blob.key == job_blob(record.info, "result"):
+        ops = refusing(record, LOST)
+    elif record.info.state == "done":
+        ops.append(JOBS.put(job.key, unrepeatable(record)))
+    return _JobStep(job.key, [JOBS.unchanged(job), BLOBS.unchanged(blob)], ops)
 
 
 class _Steps:
@@ -130,6 +179,9 @@ class _Steps:
     async def layout(self, missing: Missing, survey: Survey, listing: Listing) -> None:
         data, collection, old = self._data, self._collection, missing.head
         found = await relist(data, survey, listing, collection, old.record)
+        snapshots = await data.snapshots.stored(collection.uid)
+        if found.unproven or any(each.record.epoch not in found.whole for each in snapshots):
+            _refuse_if_any(collection.name, _silent(survey))  # only the layout knew who has the segments
         if found.unproven:
             await asyncio.sleep(_LAYOUT_GRACE)
         for purge in (purges := await PURGES.scan(self._etcd, self._under)):
@@ -138,10 +190,7 @@ class _Steps:
         head, layout, whole = old.record, found.layout, found.whole
         async with data.clock.stamp() as stamp:
             if found.unproven:
-                doubts = dict.fromkeys(found.unproven, Doubt(head.epoch + 1))
-                left = await without_doubtful(
-                    data, collection, head, layout, list(layout.tablets), doubts, bool(purges), stamp
-                )
+                left = await Salvage(data, collection, head, stamp).proven(found, bool(purges))
                 head, layout, whole = left.head, left.layout, set(filter(left.is_whole, whole))
             await self._publish(
                 old, head, layout, whole.__contains__, stamp, files=1, partitions=found.unproven
@@ -150,11 +199,9 @@ class _Steps:
     async def segments(self, missing: Missing) -> None:
         data, collection, surveyed = self._data, self._collection, missing.layout
         assert surveyed
-        purging = bool(await PURGES.scan(self._etcd, self._under))
         async with data.clock.stamp() as stamp:
-            left = await remainder(
-                data, collection, missing.head.record, surveyed, missing.segments, purging, stamp
-            )
+            salvage = Salvage(data, collection, missing.head.record, stamp)
+            left = await salvage.without(surveyed, missing.segments)
             went = {"files": len(missing.segments), "partitions": left.partitions, "doubtful": left.doubtful}
             # Repair is busy after a loss, and changes the layout faster than a large one is counted again.
             for _ in range(_ROUNDS):
@@ -214,7 +261,7 @@ class _Steps:
             names = [each.record.name for each in named]
             await self._commit([same], ops, snapshots=names, automatic_snapshots=len(shown) - len(named))
 
-    async def batch(self, batch: Stored[Batch]) -> None:
+    async def batch(self, batch: Stored[Batch], keep_outdated: bool) -> None:
         """A delete of the rows that it touched takes its place in the order of commits."""
         data, collection = self._data, self._collection
         head = await data.sealer.seal_before(collection, batch.created)
@@ -222,8 +269,8 @@ class _Steps:
             raise _Overtaken
         contents = stored.record if (stored := await CONTENTS.get(self._etcd, batch.key)) else None
         ids = await self._purged_by(batch)
-        if ids is None and contents and contents.fingerprints is not None:
-            ids = await self._touched(head.record, contents.fingerprints)
+        if ids is None and contents and (prints := await self._fingerprints(contents)):
+            ids = await self._touched(head.record, prints)
         if (now := await data.layouts.head(collection)).record.epoch == head.record.epoch:
             head = now  # only repair has changed it
         when = [HEADS.unchanged(head), BATCHES.unchanged(batch)]
@@ -248,6 +295,12 @@ class _Steps:
                 return await self._commit(
                     when, ops + passed_over, files=1, writes=[write], imports=[_name(each)]
                 )
+        if ids is None and head.record.rows and not keep_outdated:
+            raise Conflict(
+                f"the IDs of a lost write to {collection.name!r} are not known, so rows that it deleted or "
+                "replaced would be served again. To go on, and then send that write again, add "
+                "--keep-outdated (keep_outdated in Python and over HTTP)"
+            )
         kind: Any = "unknown" if contents is None else "delete" if contents.deletes else "insert"
         write = LostWrite(kind=kind, rows=rows, dropped=None if ids is None else len(ids))
         if not ids:
@@ -277,18 +330,19 @@ class _Steps:
                 return decode_table(await self._data.replicas.read(blob.record))[ID]
         return None
 
-    async def _touched(self, head: Head, fingerprints: bytes) -> pa.ChunkedArray:
+    async def _fingerprints(self, contents: Contents) -> bytes | None:
+        if contents.kept_in:
+            with contextlib.suppress(Unavailable):
+                return bytes(await self._data.replicas.read(contents.kept_in))
+        return contents.fingerprints
+
+    async def _touched(self, head: Head, prints: bytes) -> pa.ChunkedArray:
         layout = await self._data.layouts.load(self._collection.uid, head, self._collection.partitions)
-        recounter, least = (
-            Recounter(self._data.context.peers, self._data.replicas),
-            least_hashes(fingerprints),
-        )
-        # A partition may end among the hashes that have one fingerprint.
-        ends = np.concatenate([least, least | np.uint64((1 << 32) - 1)])
-        indexes = np.unique(np.take(layout.by_partition(), partition_of(ends, layout.partitions))).tolist()
+        recounter = Recounter(self._data.context.peers, self._data.replicas)
+        least = np.sort(least_hashes(prints))
         found = await all_of(
-            recounter.live_ids(layout.tablets[at], head.epoch + 1, fingerprints)
-            for at in indexes
+            recounter.live_ids(layout.tablets[at], head.epoch + 1, fingerprints(least[own]))
+            for at, own in by_tablet(layout, least).items()
             if layout.tablets[at].segments
         )
         return pa.chunked_array(
@@ -303,20 +357,8 @@ class _Steps:
         await self._commit(when, ops, files=files, purges=[key.partition("/")[2]])
 
     async def job_file(self, blob: Stored[File]) -> None:
-        """A job keeps its result if only another file is lost, unless that is a part of its verdicts."""
-        job = await JOBS.get(self._etcd, job_of_blob(blob.key) or "")
-        if job is None or not await BLOBS.get(self._etcd, blob.key):
-            return
-        record, ops = job.record, [BLOBS.delete(blob.key)]
-        if (
-            record.info.state == "running"
-            or record.info.options
-            or blob.key == job_blob(record.info, "result")
-        ):
-            ops = refusing(record, LOST)
-        elif record.info.state == "done":
-            ops.append(JOBS.put(job.key, unrepeatable(record)))
-        await self._commit([JOBS.unchanged(job), BLOBS.unchanged(blob)], ops, files=1, jobs=[job.key])
+        if step := await _without_job_file(self._etcd, blob):
+            await self._commit(step.when, step.ops, files=1, jobs=[step.job])
 
     def _so_far(self) -> AcceptedLoss:
         if self._known and not self._known.record.finished:

@@ -12,6 +12,7 @@ from medoid.catalog.layout import Layout
 from medoid.catalog.losses import CONTENTS
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Stored
+from medoid.coordinator.data.dropped import stand_in
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
 from medoid.net.loops import breathing
 
@@ -27,6 +28,8 @@ class Missing:
     is_lost: bool
     silent: set[str] = field(default_factory=set)
     """The nodes that may yet have a copy."""
+    is_dropped: bool = False
+    """Only its jobs' files outlast a collection. `collection` and `head` then stand for an empty one."""
     has_layout_file: bool = False
     segments: set[str] = field(default_factory=set)
     batches: list[Stored[Batch]] = field(default_factory=list)
@@ -76,22 +79,35 @@ async def find_missing(store: Etcd, survey: Survey, listing: Listing) -> list[Mi
     silent = {name for name, held in survey.holdings.items() if not held.answers}
     layouts = {collection.uid: layout for collection, layout in listing.layouts}
     found: dict[tuple[str, bool], Missing] = {}
-    by_uid = await _by_collection(store, unseen)
-    for head in await HEADS.get_many(store, list(by_uid.keys() & listing.collections.keys())):
-        for listed in by_uid[uid := head.key]:
+    by_uid, names = await _by_collection(store, unseen)
+    heads = {each.key: each.record for each in await HEADS.get_many(store, list(by_uid))}
+    for uid, own in by_uid.items():
+        if uid in heads and uid in listing.collections:
+            collection, head = listing.collections[uid], listing.heads[uid]
+        elif uid in names and uid not in heads and uid not in listing.collections:
+            collection = stand_in(names[uid], uid)
+            head = Stored(uid, Head(schema=collection.schema), 0, 0)
+        else:
+            continue
+        for listed in own:
             match listed.record:
-                case Stored(record=Batch(), created=created) if created <= head.record.sealed_through:
+                case Stored(record=Batch(), created=created) if created <= heads[uid].sealed_through:
                     continue  # it was sealed, and its copies deleted, while the nodes were being asked
             awaited = silent.intersection(listed.file.holders)
-            new = Missing(listing.collections[uid], listing.heads[uid], layouts.get(uid), not awaited)
+            new = Missing(collection, head, layouts.get(uid), not awaited, is_dropped=uid not in heads)
             missing = found.setdefault((uid, not awaited), new)
-            # A node that was silent for long has been struck off as a holder, and still has its copies.
-            missing.silent |= awaited or silent
+            missing.silent |= awaited or {
+                name
+                for name in silent
+                if name in listed.file.struck or listed.file.name in survey.holdings[name].names
+            }
             _add(missing, listed)
     return sorted(found.values(), key=lambda each: (not each.is_lost, each.collection.name))
 
 
-async def _by_collection(store: Etcd, files: list[Listed]) -> dict[str, list[Listed]]:
+async def _by_collection(store: Etcd, files: list[Listed]) -> tuple[dict[str, list[Listed]], dict[str, str]]:
+    """The files by their collection's uid, and the names by which jobs know those collections."""
+    names = {}
     by_uid, by_job = defaultdict[str, list[Listed]](list), defaultdict[str, list[Listed]](list)
     asked_in = {each.key: each.record.part_of for each in await PURGES.scan(store) if each.record.part_of}
     for listed in files:
@@ -107,7 +123,8 @@ async def _by_collection(store: Etcd, files: list[Listed]) -> dict[str, list[Lis
                 by_uid[asked_in.get(key, key).partition("/")[0]].append(listed)
     for outline in await OUTLINES.get_many(store, list(by_job)) if by_job else ():
         by_uid[outline.record.collection_uid] += by_job[outline.key]
-    return by_uid
+        names[outline.record.collection_uid] = outline.record.info.collection
+    return by_uid, names
 
 
 def _add(missing: Missing, listed: Listed) -> None:

@@ -31,6 +31,7 @@ from medoid.rows.digest import MODULUS, rows_digest
 from medoid.rows.placement import Span
 
 _AT_ONCE = 64
+_MOST_UNLIKELY = 256  # guesses for one partition, each of which reads its keys
 
 
 class _Found(NamedTuple):
@@ -47,6 +48,8 @@ class Relisted(NamedTuple):
     """The epochs at which it has exactly the rows of the head, or of a snapshot."""
     unproven: list[int]
     """The partitions whose rows may not be the head's."""
+    grown_from: int = 0
+    """In those too, the rows up to this epoch are proven, and none of them has been outdated since."""
 
 
 async def relist(
@@ -74,7 +77,7 @@ async def relist(
 
     guesses = await all_of(map(best_guess, range(count)))
     snapshots = {each.record.epoch: each.record for each in await data.snapshots.stored(collection.uid)}
-    epochs = sorted({*snapshots, head.epoch})
+    epochs = sorted({*snapshots, *head.grown_from, head.epoch})
     totals, now = [each for (each,) in await recounter.recount(guesses, epochs)], epochs.index(head.epoch)
     found = {
         epoch: (sum(each.rows[at] for each in totals), sum(each.checksums[at] for each in totals) % MODULUS)
@@ -94,7 +97,11 @@ async def relist(
     if len(proofs):
         differs = range_checksums([each.checksums[now] for each in totals]) != proofs
         unproven = np.flatnonzero(differs[ranges]).tolist()
-    return Relisted(layout, whole, unproven or list(range(count)))
+    proven = whole | {epoch for epoch, checksum in head.grown_from.items() if found[epoch][1] == checksum}
+    grown_from = max(
+        (each for each in proven if each >= min(head.grown_from, default=head.epoch + 1)), default=0
+    )
+    return Relisted(layout, whole, unproven or list(range(count)), grown_from)
 
 
 async def _extents(
@@ -102,7 +109,7 @@ async def _extents(
 ) -> dict[File, dict[int, Extent]]:
     listed, holders = {each.file.name for each in listing.files}, defaultdict(list)
     for node, held in survey.holdings.items():
-        for name in held.names - listed:
+        for name in held.names - listed if held.answers else ():
             if collection.name in listing.may_have_missed(name):
                 holders[name].append(node)
         await asyncio.sleep(0)
@@ -146,15 +153,16 @@ def _by_partition(extents: dict[File, dict[int, Extent]], partitions: int) -> li
 def _chains(files: list[_Found], epoch: int) -> Iterator[list[Segment]]:
     """What a partition's segments may be, each list from the newest back, and the likeliest list first.
 
-    Only the oldest segment is ever pruned, so only that may not show which files it has replaced.
+    That one always takes the newest file that can come next. The others make ever more detours. One is needed
+    for the oldest segment if it was pruned, and one past the files of each history that a restore has undone.
     """
 
-    def older_than(newer: list[Segment]) -> list[Segment]:
-        return [f.segment for f in files if f.last_epoch < (newer[-1].first_epoch if newer else epoch + 1)]
+    def lists(newer: list[Segment], detours: int, may_end: bool = False) -> Iterator[list[Segment]]:
+        older = [f.segment for f in files if f.last_epoch < (newer[-1].first_epoch if newer else epoch + 1)]
+        if detours == (0 if may_end or not older else 1):
+            yield newer
+        for place, segment in enumerate(older if detours else older[:1]):
+            yield from lists([*newer, segment], detours - bool(place), may_end=bool(place))
 
-    longest: list[Segment] = []
-    while older := older_than(longest):
-        longest.append(older[0])
-    for length in range(len(longest), -1, -1):
-        yield (newer := longest[:length])
-        yield from ([*newer, oldest] for oldest in older_than(newer)[1:])
+    unlikely = itertools.chain.from_iterable(lists([], detours) for detours in (2, 3, 4))
+    return itertools.chain(lists([], 0), lists([], 1), itertools.islice(unlikely, _MOST_UNLIKELY))

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -12,21 +13,17 @@ from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter, tally_at
+from medoid.coordinator.steward.losses.relisting import Relisted
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import lay_out
-from medoid.protocol.files import SEAL_SPAN, Built, Seal, Target
+from medoid.protocol.files import SEAL_SPAN, Seal, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
+from medoid.rows.schema import HASH
 from medoid.storage import writes
+from medoid.storage.recounting import fingerprints
 
 _DROPPED_AT_ONCE = 4  # tablets, whose IDs pass through this process
-
-
-class Doubt(NamedTuple):
-    """A tablet's live rows from before an epoch may be outdated: all, or those with these fingerprints."""
-
-    before: int
-    fingerprints: bytes | None = None
 
 
 class Remainder(NamedTuple):
@@ -62,107 +59,93 @@ class Remainder(NamedTuple):
         return replace(later, tablets=tuple(tablets), tail_from=0)
 
 
-async def remainder(
-    data: Data, collection: Collection, head: Head, layout: Layout, lost: set[str], purging: bool, stamp: int
-) -> Remainder:
-    old = layout.tablets
-    left = [replace(t, segments=tuple(s for s in t.segments if s.file.name not in lost)) for t in old]
-    harmed = [at for at, tablet in enumerate(old) if tablet != left[at]]
-    totals = await Recounter(data.context.peers, data.replicas).recount(
-        [left[at] for at in harmed], [head.epoch]
-    )
-    found = {at: sum(tally_at(own).counts) for at, own in zip(harmed, totals, strict=True)}
-    rest = await without_doubtful(
-        data, collection, head, layout, left, _doubts(layout, lost, found), purging, stamp
-    )
-    return rest._replace(doubtful=sum(rows - rest.layout.tablets[at].rows for at, rows in found.items()))
+class Salvage:
+    """Works out one `Remainder`."""
 
+    def __init__(self, data: Data, collection: Collection, head: Head, stamp: int) -> None:
+        self._replicas = data.replicas
+        self._head = head
+        self._stamp = stamp
+        self._recounter = Recounter(data.context.peers, data.replicas)
+        self._builds = Builds(data.context.peers, data.clock, data.replicas, collection.uid)
+        self._turns = asyncio.Semaphore(_DROPPED_AT_ONCE)
+        self._tombstone_bytes = 0
 
-async def without_doubtful(
-    data: Data,
-    collection: Collection,
-    head: Head,
-    layout: Layout,
-    left: list[Tablet],
-    doubts: dict[int, Doubt],
-    purging: bool,
-    stamp: int,
-) -> Remainder:
-    """What is `left` of the layout's tablets, less the rows that are in doubt.
+    async def without(self, layout: Layout, lost: set[str]) -> Remainder:
+        """Each lost segment gives its place and its epoch to tombstones for the rows that it had outdated.
 
-    Those get tombstones, so that the snapshots from before the loss keep them. While the collection is
-    `purging`, their segments go instead: a tombstone could keep a purged ID. That cannot happen under
-    the tail, which has no purge's tombstone.
-    """
-    epoch, old = head.epoch + 1, layout.tablets
-    unlisted = {at: each.before for at, each in doubts.items() if purging and each.fingerprints is None}
-    for index, before in unlisted.items():
-        newer = tuple(each for each in left[index].segments if each.first_epoch > before)
-        left[index] = replace(left[index], segments=newer)
-    counted = await Recounter(data.context.peers, data.replicas).recount(left, [head.epoch])
-    totals = [each for own in counted for each in own]
-    gone = {at: set(old[at].segments).difference(left[at].segments) for at in range(len(old))}
-    touched = [at for at in gone if gone[at] or at in doubts]
-    for at in touched:
-        left[at] = replace(left[at].with_tally(tally_at(counted[at])), changed=epoch, pruned=Pruned())
-    doubts = {at: each for at, each in doubts.items() if at not in unlisted}
-    dropped = await _drop(data, collection, head, left, doubts, stamp)
-    rows = sum(each.rows for each in left)
-    width = sum(each.widths[0] for each in totals) - sum(each.died_bytes for each in dropped)
-    weights = head.weights or Weights(width)
-    new = replace(
-        head,
-        epoch=epoch,
-        rows=rows,
-        checksum=(sum(each.checksums[0] for each in totals) + sum(each.checksum for each in dropped))
-        % MODULUS,
-        died=head.died + max(head.rows - rows, 0),
-        weights=Weights(
-            width,
-            weights.died + max(weights.live - width, 0),
-            weights.tombstones + sum(each.tombstone_bytes for each in dropped),
-        ),
-    )
-    whole_before = min((each.first_epoch for at in touched for each in gone[at]), default=math.inf)
-    return Remainder(new, replace(layout, tablets=tuple(left), tail_from=0), touched, whole_before)
+        So earlier snapshots keep those rows, later writes still win, and a purge that would have reached the
+        segment reaches the tombstones.
+        """
+        old = layout.tablets
+        sound = [replace(t, segments=tuple(s for s in t.segments if s.file.name not in lost)) for t in old]
+        harmed = [at for at, tablet in enumerate(old) if tablet != sound[at]]
+        totals = await self._recounter.recount([sound[at] for at in harmed], [self._head.epoch])
+        found = {at: sum(tally_at(own).counts) for at, own in zip(harmed, totals, strict=True)}
+        harmless = _only_added(layout, lost, found)
 
+        async def mend(at: int) -> tuple[int, Tablet]:
+            tablet = replace(old[at], segments=())
+            for each in old[at].segments:
+                if each.file.name not in lost:
+                    tablet = replace(tablet, segments=(*tablet.segments, each))
+                elif each.file.name not in harmless and each.outdated != b"":
+                    tablet = await self._deleting(tablet, each.first_epoch, each.outdated)
+            return at, tablet
 
-def _doubts(layout: Layout, lost: set[str], found: dict[int, int]) -> dict[int, Doubt]:
-    """For each tablet that may have outdated rows. `found` are the live rows that each is left with.
+        rest = await self._next_epoch(layout, dict(await all_of(map(mend, harmed))))
+        return rest._replace(doubtful=sum(rows - rest.layout.tablets[at].rows for at, rows in found.items()))
 
-    A lost version accounts for at most one of the rows that are missing, and for none if it deleted or
-    replaced a row that survives. So if there are as many missing rows as lost versions, none is outdated.
-    """
-    tablets, sharing = layout.tablets, defaultdict[tuple[Segment, ...], list[int]](list)
-    for index, tablet in enumerate(tablets):
-        if own := tuple(replace(each, share=1.0) for each in tablet.segments if each.file.name in lost):
-            sharing[own].append(index)
-    doubts = {}
-    for own, indexes in sharing.items():
-        prints = None
-        if all(each.is_tail for each in own):
-            prints = b"".join(layout.outdated[each.first_epoch] for each in own)
-        elif sum(tablets[at].rows - found[at] for at in indexes) == sum(each.versions for each in own):
-            continue
-        for at in indexes if prints != b"" else ():
-            names = [each.file.name for each in tablets[at].segments]
-            if not lost.issuperset(names[: names.index(own[-1].file.name)]):
-                doubts[at] = Doubt(own[-1].first_epoch, prints)
-    return doubts
+    async def proven(self, found: Relisted, purging: bool) -> Remainder:
+        """Of a layout that was found again, the rows that a checksum vouches for.
 
+        The others get tombstones, so that earlier snapshots keep them. While the collection is `purging`,
+        their segments go instead, unless they follow every delete: a tombstone could keep a purged ID.
+        """
 
-async def _drop(
-    data: Data, collection: Collection, head: Head, left: list[Tablet], doubts: dict[int, Doubt], stamp: int
-) -> list[Built]:
-    """Seal a delete of the doubtful rows into each of those tablets, in `left`."""
-    recounter, turns = Recounter(data.context.peers, data.replicas), asyncio.Semaphore(_DROPPED_AT_ONCE)
-    builds = Builds(data.context.peers, data.clock, data.replicas, collection.uid)
+        async def mend(at: int) -> tuple[int, Tablet]:
+            tablet = found.layout.tablets[at]
+            if found.grown_from or purging:
+                early = (each for each in tablet.segments if each.first_epoch <= found.grown_from)
+                tablet = replace(tablet, segments=tuple(early))
+            return at, await self._deleting(tablet, self._head.epoch + 1, None, since=found.grown_from + 1)
 
-    async def drop(index: int, doubt: Doubt) -> Built:
-        tablet = left[index]
-        async with turns:
-            if not tablet.rows or not (ids := await recounter.live_ids(tablet, *doubt)):
-                return Built(versions=0)
+        return await self._next_epoch(found.layout, dict(await all_of(map(mend, found.unproven))))
+
+    async def _next_epoch(self, layout: Layout, mended: dict[int, Tablet]) -> Remainder:
+        head, epoch = self._head, self._head.epoch + 1
+        left = [mended.get(at, tablet) for at, tablet in enumerate(layout.tablets)]
+        counted = await self._recounter.recount(left, [epoch])
+        for at in mended:
+            left[at] = replace(left[at].with_tally(tally_at(counted[at])), changed=epoch, pruned=Pruned())
+        totals = [each for own in counted for each in own]
+        rows, width = sum(each.rows for each in left), sum(each.widths[0] for each in totals)
+        weights = head.weights or Weights(width)
+        new = replace(
+            head,
+            epoch=epoch,
+            rows=rows,
+            checksum=sum(each.checksums[0] for each in totals) % MODULUS,
+            died=head.died + max(head.rows - rows, 0),
+            weights=Weights(
+                width, weights.died + max(weights.live - width, 0), weights.tombstones + self._tombstone_bytes
+            ),
+            grown_from={},
+        )
+        gone = (
+            each for at in mended for each in layout.tablets[at].segments if each not in left[at].segments
+        )
+        whole_before = min((each.first_epoch for each in gone), default=math.inf)
+        rest = replace(layout, tablets=tuple(left), tail_from=0).within_room()
+        return Remainder(new, rest, list(mended), whole_before)
+
+    async def _deleting(self, tablet: Tablet, epoch: int, prints: bytes | None, since: int = 0) -> Tablet:
+        """With a segment of that epoch, which deletes its rows: all, or those with these fingerprints."""
+        async with self._turns:
+            if not tablet.segments or not (
+                ids := await self._recounter.live_ids(tablet, epoch, prints, since)
+            ):
+                return tablet
             (deletes,) = writes.label([(ids, 0, 0)])
             table = encode_table(deletes.folded())
 
@@ -170,23 +153,42 @@ async def _drop(
                 return Seal(
                     partition=tablet.span.first,
                     span=tablet.span,
-                    epoch=head.epoch + 1,
-                    schema=head.schema,
+                    epoch=epoch,
+                    schema=self._head.schema,
                     batches=[],
                     size=0,
                     rows=len(ids),
                     inline=[len(table)],
-                    segments=[data.replicas.ref(each.file) for each in tablet.segments],
+                    segments=[self._replicas.ref(each.file) for each in tablet.segments],
                     fold=0,
                     name=name,
-                    stamp=stamp,
+                    stamp=self._stamp,
                     targets=targets,
                     ragged=True,
                 )
 
-            file, built = await builds.run(tablet, SEAL_SPAN, order, len(table), lay_out([table]))
-        segment = Segment(file, built.versions, head.epoch + 1, tombstones=built.tombstones)
-        left[index] = replace(tablet.plus(built.change), segments=(*tablet.segments, segment))
-        return built
+            file, built = await self._builds.run(tablet, SEAL_SPAN, order, len(table), lay_out([table]))
+        self._tombstone_bytes += built.tombstone_bytes
+        outdated = prints and fingerprints(ids[HASH].to_numpy())  # those of all rows could fill the memory
+        segment = Segment(file, built.versions, epoch, tombstones=built.tombstones, outdated=outdated)
+        return replace(tablet, segments=(*tablet.segments, segment))
 
-    return await all_of(drop(index, doubt) for index, doubt in doubts.items())
+
+def _only_added(layout: Layout, lost: set[str], found: dict[int, int]) -> set[str]:
+    """The lost files that the counts clear. `found` are the live rows that each harmed tablet is left with.
+
+    A lost version accounts for at most one of the rows that are missing, and for none if it deleted or
+    replaced a row that survives. So if some tablets miss as many rows as their lost files had versions,
+    none of their rows is outdated.
+    """
+    own = {at: [each for each in layout.tablets[at].segments if each.file.name in lost] for at in found}
+
+    def adds_up(tablets: Sequence[int]) -> bool:
+        versions = {each.file.name: each.versions for at in tablets for each in own[at]}
+        return sum(layout.tablets[at].rows - found[at] for at in tablets) == sum(versions.values())
+
+    sharing = defaultdict[str, list[int]](list)
+    for at, segments in own.items():
+        for each in segments:
+            sharing[each.file.name].append(at)
+    return lost if adds_up(list(found)) else {name for name, tablets in sharing.items() if adds_up(tablets)}
