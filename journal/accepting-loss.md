@@ -12,6 +12,9 @@ replaced row has its old vector, and nothing looks wrong.
 
 No option below was built twice; the numbers for those that were not chosen are worked out, not measured.
 
+This is the design of 0.5.0. Release 0.6.0 revised it for [segments](bugs/lost-segment-takes-sound-rows.md), [large writes](bugs/lost-large-write-serves-replaced-rows.md),
+[silent nodes](bugs/silent-node-refuses-accept-loss.md), [layouts](bugs/lost-layout-after-restore-drops-all.md) and [receipts](bugs/lost-write-acknowledged-after-restore.md).
+
 ## When a file counts as lost
 
 | Option | Why not, or why |

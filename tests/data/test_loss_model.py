@@ -91,7 +91,7 @@ def test_a_segment_of_release_5_that_is_lost_with_the_tail_takes_no_other_rows(p
 
 
 def test_rows_between_two_lost_segments_of_the_tail_stay(points):
-    for name, ids in ("a", range(9000)), ("b", range(9000, 10_000)), ("c", range(8000)), ("d", range(-99, 0)):
+    for name, ids in ("a", range(12_500)), ("b", range(7600)), ("c", range(-200, 0)):  # too unequal to fold
         points.insert(ids)
         points.snapshot(name)
     oldest, _, newest = points.layout().tail()
@@ -118,14 +118,26 @@ def test_a_layout_that_is_lost_with_a_tail_of_new_rows_takes_only_those(points):
 def test_a_layout_that_is_lost_with_a_tail_that_replaced_rows(points, wanted):
     points.insert(range(200))
     points.snapshot("second")
-    points.insert([-1])
-    points.snapshot("third")
     lose_layout(points, points.layout().tail()[0].file)
     accept(points)
     left = set(points.export(points.call("POST", "/snapshots", {})["name"])["$id"].to_pylist())
     assert left.isdisjoint(range(200))
+    forget(points, points.rows.keys() - left, "second")
+    check(points)
     if wanted == "every sound row":
         assert len(left) == ROWS - 200
+
+
+@pytest.mark.xfail(strict=True, reason="the older rows of its tablet go too")
+def test_a_lost_segment_whose_fingerprints_found_no_room_takes_no_other_rows(points, steward, monkeypatch):
+    async def seal():
+        async with steward.steward() as (data, _):
+            await data.sealer.seal((await data.collections.get(points.name)).record)
+
+    monkeypatch.setattr(layouts, "_OUTDATED_BYTES", (400, 0))
+    points.insert(range(LARGE))
+    asyncio.run(seal())
+    lose_and_check(points, points.layout().tablets[0].segments[1].file)
 
 
 def test_a_layout_forgets_the_longest_lists_that_it_has_no_room_for(monkeypatch):
