@@ -74,7 +74,7 @@ def plan_import(
     schema = source.schema
     source.keep_only(list(compress(shards, ~is_passed)))
     made_ids = source.made_ids(replace)
-    if not any(shard.rows for shard in source.files) and not (made_ids and made_ids.files):
+    if passed and not any(shard.rows for shard in source.files) and not (made_ids and made_ids.files):
         raise AllKnown(len(passed))
     if not plan:
         refuse_types_of_bad_rows(source.files, source.recipe, earlier.schema, pool)
