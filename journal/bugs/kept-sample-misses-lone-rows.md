@@ -14,4 +14,7 @@
   | long tail | 0.31; 0.01 | 0.42; 0.02 | 0.96; 0.45 | 1; 0.97 |
   | even blobs | 0.26; 0 | 1; 0.32 | 1; 1 | 1; 1 |
 
-- **What it assumes.** The bound is on the pairs' mean, and the rule takes it for their median. Spokes that are built to lie at the very threshold, with nearly all pairs just under t², could still pass for lone rows.
+- **Second fix.** The bound is on the pairs' mean, and that rule took it for their median. Spokes at the corners of a simplex have all their pairs just under t², and still passed for lone rows.
+  A leaf now looks 1.5 times as far, in squared distance. By Markov's inequality a third of the pairs lie within that, whatever the shape. `test_spokes_at_the_very_threshold_do_not_pass_for_lone_rows` failed before.
+  By arithmetic the job above now needs 0.33 of the rows alone, where it needed 0.23, so more jobs keep all their rows. We did not time that. With 1.25 times and a fifth, jobs with plenty of lone rows lost their sample.
+- **What it still assumes.** The third is an average over a pick's rows, and the rule takes it for each.

@@ -8,4 +8,4 @@
 - **The two downloads of `test_purge_reach.py`** (found by reading, never seen to fail). A download rests for up to a second between looks, and the test's steward
   can purge sooner than that, as no real one can. They now outlast that rest.
 - **Not changed.** `test_renamings.py` failed once on a machine with several times more work than cores: a part of `status` timed out for 300 s.
-- **Seen with another seed, not fixed.** With one partition of 9 rows, k = 1 and `--merge-capacity 8` by region, the plan gives a merger 9 picks: one leaf's bucket is not split.
+- **Seen with another seed, and fixed before 0.5.0.** With one partition of 9 rows, k = 1 and `--merge-capacity 8` by region, the plan gave a merger 9 picks, as one leaf's bucket was not split. It is now an example of `test_a_capacity_is_kept_or_refused_with_one_that_works`.

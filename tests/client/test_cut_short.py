@@ -54,6 +54,16 @@ def test_one_group_that_k_cut_is_told_under_any_objective(objective, options):
     assert (is_cut(short), is_cut(whole)) == (True, False)
 
 
+@pytest.mark.parametrize("objective", [{}, {"objective": "rbf", "gamma": 0.02}])
+@pytest.mark.parametrize("options", [{}, {"balance": "side"}, {"given": [0]}, {"weight": "w"}], ids=str)
+def test_a_k_that_is_just_enough_cuts_nothing_though_much_is_left(objective, options):
+    topic = np.arange(480) % 12
+    vectors = DISTINCT[topic] + 0.3 * np.random.default_rng(1).standard_normal((480, 64))
+    points, k = medoid.Points(vectors, attributes={"side": topic % 2, "w": 2}), 12 - ("given" in options)
+    short, whole = (points.select(each, min_gain=8, **objective, **options) for each in (k - 1, k))
+    assert (len(whole.ids), is_cut(short), is_cut(whole)) == (k, True, False)
+
+
 @pytest.mark.parametrize("k", [12, 100])
 def test_a_group_that_took_every_candidate_but_those_to_avoid_is_not_cut(k):
     vectors = np.r_[DISTINCT[:4], np.repeat(DISTINCT[4:6], 10, axis=0)]

@@ -17,6 +17,7 @@ import medoid
 from medoid.api.jobs import RESULT_KEY
 from medoid.api.results import picks_alone
 from medoid.coordinator.jobs.requests import set_aside
+from medoid.jobs import group_spacing
 from medoid.jobs.request import Request
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain
@@ -189,3 +190,10 @@ def test_a_record_can_be_read_whichever_field_is_set_aside():
     for outline, _ in map(set_aside, requests):
         assert len(stored := msgspec.json.encode(outline)) < 300
         assert msgspec.json.decode(stored, type=Request) == outline
+
+
+def test_groups_that_the_jobs_number_suits_do_not_use_up_the_limit(monkeypatch):
+    monkeypatch.setattr(group_spacing, "MAX_GROUPS", 2)
+    vectors, group, _ = groups_of([1, 1, 1, 1, 0.05], [500, 500, 500, 500, 300])
+    result = points_of(group, vectors).select(100, stratify="g", **RBF)
+    assert [name for name, _ in result.request.group_parameters] == ["4"]

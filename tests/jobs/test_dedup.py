@@ -71,7 +71,9 @@ def test_a_threshold_that_reaches_across_many_regions_still_covers_every_row():
     assert len(assert_covers(medoid.dedup(vectors, 0.4).to_arrow(), vectors, 0.4)) < ROWS / 20
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no region sees the whole gain of a pick: journal/dedup.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no region sees the whole gain of a pick: journal/dedup.md"
+)
 def test_such_a_threshold_keeps_nearly_as_few_as_greedy():
     vectors, _ = with_copies(ROWS)
     assert medoid.dedup(vectors, 0.4).kept <= 1.2 * greedy_cover_size(vectors, 0.4)

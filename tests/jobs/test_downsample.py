@@ -70,6 +70,18 @@ def test_in_one_region_each_row_has_its_nearest_kept_row(monkeypatch):
     assert (found.value_estimate, found.value_error) == (pytest.approx(found.assigned_value, rel=1e-12), 0)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no region sees a pick's whole gain: journal/downsample.md"
+)
+def test_it_closes_half_of_the_gap_on_noise_with_as_many_regions_as_picks(monkeypatch):
+    monkeypatch.setattr(linking, "ONE_DISTRICT", 0)
+    vectors, keep = rows_of("noise"), 40
+    scores = (unit(vectors) @ unit(vectors).T).clip(0)
+    kept = assert_assigns(medoid.downsample(vectors, keep).to_arrow(), vectors)
+    random, best, value = (scores[each].max(0).sum() for each in (range(keep), greedy(scores, keep), kept))
+    assert value - random >= 0.5 * (best - random)
+
+
 @pytest.mark.parametrize("keep", ["1%", "100%", 10 * ROWS])
 def test_rows_that_are_all_alike_are_kept_in_the_number_asked_for(keep):
     found = medoid.downsample(vectors := np.ones((ROWS, 5), np.float32), keep)

@@ -9,6 +9,7 @@ from medoid.greedy.urn import Urn
 from medoid.jobs import avoid
 from medoid.jobs.request import Request
 from medoid.kernels.codes import Space
+from medoid.kernels.exact import cosines
 from medoid.kernels.objectives import Cosine
 from medoid.tree import sieve
 from medoid.tree.coreset import ROW, Sample
@@ -27,6 +28,27 @@ def test_a_threshold_of_one_tells_copies_from_rows_that_differ_in_their_last_bit
     noisy = normal(1, 10, 64).repeat(100, axis=0) * (1 + noise * normal(2, 1000, 64))
     vectors = np.vstack([normal(0, 10, 64).repeat(20, axis=0), noisy]).astype(np.float32)
     assert medoid.select(vectors, 10, objective="coverage", threshold=1.0).value >= 200
+
+
+@pytest.mark.parametrize("more", [{}, {"balance": "one"}, {"candidates": "true"}], ids=str)
+def test_a_threshold_of_one_is_searched_as_it_is_scored_among_rows_that_point_the_same_way(more):
+    """In three dimensions, rounding decides which pairs have a cosine of 1."""
+    random, row = np.random.default_rng(0), np.arange(300)
+    vectors = (normal(1, 3, 3)[row % 3] * random.uniform(0.5, 4, (300, 1))).astype(np.float32)
+    near = cosines(vectors, row.repeat(300), vectors, np.tile(row, 300)).reshape(300, 300) >= 1
+    left = (weight := random.pareto(1.5, 300)).copy()
+    for _ in range(3):
+        left[near[(near @ left).argmax()]] = 0
+    points = medoid.Points(vectors, attributes={"w": weight, "one": 1})
+    result = points.select(3, weight="w", objective="coverage", threshold=1.0, **more)
+    assert result.value >= 0.999 * (weight - left).sum()
+
+
+@pytest.mark.parametrize("more", [{}, {"routing": "hash"}, {"balance": "one"}], ids=str)
+def test_a_threshold_of_one_finds_the_largest_piles_from_the_leaves_samples(more):
+    vectors = normal(0, 60, 64).repeat(np.arange(1, 61), axis=0).astype(np.float32)
+    points = medoid.Points(vectors, attributes={"one": 1}, partitions=3)
+    assert points.select(3, objective="coverage", threshold=1.0, merge_capacity=200, **more).value == 177
 
 
 @pytest.mark.parametrize("more", [{}, {"merge_capacity": 500}, {"balance": "one"}], ids=str)
@@ -65,6 +87,18 @@ def test_rbf_at_an_extreme_scale_has_the_stored_rows_values_on_every_route(scale
     same = {name: options[name] for name in options.keys() & {"objective", "given", "represent"}}
     assert 550 < result.value == points.score(result.ids, gamma=result.request.gamma, **same).value
     assert np.array_equal(result.columns["vector"], vectors[result.ids]) and result.rounds <= 3
+
+
+@pytest.mark.parametrize("more", [{}, {"merge_capacity": 100, "given": [0], "min_gain": 5}], ids=str)
+@pytest.mark.parametrize("scales", [(1, 1e-25), (1, 1e25), (1e-25, 1e25), (1e25, 1)], ids=str)
+def test_each_group_is_searched_at_the_scale_of_its_own_gamma(scales, more):
+    vectors = np.concatenate([groups_among_lone_rows(scale) for scale in scales])
+    points = medoid.Points(vectors, attributes={"g": np.arange(2).repeat(len(vectors) // 2)}, partitions=4)
+    gammas = {"gamma": float(scales[0] ** -2), "group_parameters": [("1", float(scales[1] ** -2))]}
+    options = {"objective": "rbf", "balance": "g"} | gammas
+    result = points.select(60, columns=["vector"], **options, **more)
+    assert 1100 < result.value == points.score(result.ids, given=more.get("given"), **options).value
+    assert np.array_equal(result.columns["vector"], vectors[result.ids])
 
 
 @pytest.mark.parametrize("gamma", [1e-60, 1e60])

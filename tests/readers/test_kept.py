@@ -309,6 +309,20 @@ def test_a_result_whose_idle_picks_were_removed_or_moved_is_refused(edit):
         medoid.Result.read("a.parquet")
 
 
+_NO_COUNT = pytest.mark.xfail(strict=True, reason="such a file does not say how many candidates there were")
+
+
+@pytest.mark.parametrize("options", [{"given": [0]}, pytest.param({"candidates": "true"}, marks=_NO_COUNT)])
+def test_a_result_with_no_digest_that_lost_its_last_idle_picks_is_refused(options):
+    table = medoid.select(np.ones((500, 4)), 400, **options).to_arrow()
+    table = table.replace_schema_metadata({b"medoid.result": table.schema.metadata[b"medoid.result"]})
+    pq.write_table(table, "a.parquet")
+    assert len(medoid.Result.read("a.parquet").ids) == 400
+    pq.write_table(table[:350], "a.parquet")
+    with pytest.raises(BadRequest, match="was changed after medoid wrote it"):
+        medoid.Result.read("a.parquet")
+
+
 @pytest.mark.parametrize("layout", [{}, {"row_group_size": 2, "write_page_index": True}])
 @pytest.mark.parametrize("kept", [1.0, 0.5])
 def test_appended_parquet_files_are_refused_however_well_they_compress(layout, kept):

@@ -14,7 +14,7 @@ from medoid.jobs import idle_picks, plan
 from medoid.jobs.select import folded, leaves, route, stored
 from medoid.jobs.select.common import problem_of, sizes_of
 from medoid.jobs.tasks import Inputs
-from medoid.tree import idle, merge
+from medoid.tree import idle, kept, merge
 from medoid.tree.coreset import Candidates, Role
 from medoid.tree.costs import Costs
 from medoid.tree.sizes import Sizes
@@ -133,6 +133,20 @@ def test_an_ample_k_covers_lone_rows_beside_rows_that_only_hubs_cover(read, opti
     with tuned(TUNING, rows=(2000, 2000), small_rows=2000, least_candidates=256, candidates_per_pick=(4, 4)):
         result = points.select(300, merge_capacity=3000, objective="coverage", threshold=threshold, **options)
     assert result.value == (39_999 if "weight" in options else 20_000)
+
+
+def test_spokes_at_the_very_threshold_do_not_pass_for_lone_rows():
+    """Each hub has the corners of a simplex, so all their pairs are just under the threshold's square."""
+    corners = np.c_[np.full(16, 0.9001), (1 - 0.9001**2) ** 0.5 * unit(np.eye(16) - 1 / 16)]
+    spokes = np.vstack([corners @ np.linalg.qr(normal(hub, 64))[0][:17] for hub in range(50)])
+    problem = problem_of(job_of((800,) * 8, 64, k=60, **COVERAGE), Inputs(None, {}, {}))
+
+    def keeps_all(vectors):
+        rows = problem.fitted_opening(vectors.astype(np.float32), None, None)[0]
+        with tuned(TUNING, kept_numbers=0, kept_per_pick=8):
+            return kept.sample(problem, rows, np.ones(800, bool), 64, 8) is None
+
+    assert keeps_all(spokes) and not keeps_all(normal(0, 800))
 
 
 def test_a_sample_for_a_least_gain_has_the_picks_of_a_far_shorter_list(read):

@@ -11,7 +11,7 @@ import pyarrow as pa
 import xxhash
 
 from medoid.api import jobs
-from medoid.api.results import json_values, read_result, reissued, to_json
+from medoid.api.results import json_values, list_size, read_result, reissued, to_json
 from medoid.client.pages import write_page
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import BadRequest
@@ -26,13 +26,15 @@ _log = logging.getLogger(__name__)
 
 def _adds_up(result: jobs.Result) -> bool:
     """Whether the picks fit the figures. A file of release 0.3.0 or earlier has no digest of them."""
-    request, picks, has_given = result.request, len(result.ids), "given" in result.lists
-    limited = request.min_gain or request.avoid or allotted_by(request) or has_target(request) or has_given
+    request, picks = result.request, len(result.ids)
+    given = list_size(result.lists["given"]) if "given" in result.lists else 0
+    limited = request.min_gain or request.avoid or allotted_by(request) or has_target(request)
     counts = [sum(group.picks for group in groups) for groups in result.groups.values()]
-    counts += [result.k] if not request.k else [] if limited else [min(result.k, result.points)]
+    least = result.k if not request.k else 0 if limited else min(result.k, result.points - given)
     return (
         math.isclose(result.value, math.fsum([result.given_value, *result.gains]), rel_tol=1e-12)
         and set(counts) <= {picks}
+        and least <= picks <= result.k
         and len(result.map.picks) in (0, min(picks, MAP_PICKS))
     )
 

@@ -9,6 +9,8 @@ from medoid.greedy.demand import Demand
 from medoid.kernels import reference_search, search, sketches
 from medoid.kernels._native import loops
 from medoid.kernels.codes import Codes, Traced, total
+from medoid.kernels.exact import cosines
+from medoid.kernels.objectives import FLOAT_ERROR, Coverage, Objective
 from medoid.kernels.threads import map_in_threads
 
 _CHUNK = 1 << 16  # so that an objective's passes over the edges stay in cache
@@ -56,6 +58,7 @@ class Graph:
         error = np.float32(
             max(each.error(objective.reach) for each in (codes, demand.codes)) if is_sharp else 0
         )
+        error += np.float32(FLOAT_ERROR * (is_sharp and objective.is_finer_than_floats))
         limit = np.where(limit > 0, limit + error, 0) if is_sharp else limit
         own_row, owned = np.full(len(candidates), -1, np.int32), np.flatnonzero(demand.own >= 0)
         own_row[demand.own[owned]] = owned
@@ -76,9 +79,7 @@ class Graph:
             if is_sharp:
                 assert isinstance(codes, Traced) and isinstance(demand.codes, Traced)
                 for some in np.array_split(np.flatnonzero(distance > objective.reach - error), 16):
-                    distance[some] = search.row_distances(
-                        demand.codes.exact(row[some]), codes.exact(site[part][some])
-                    )
+                    distance[some] = _measured(objective, demand.codes, row[some], codes, site[part][some])
             loss = objective.loss(distance)
             distance[:] = loss if demand.floor is None else np.maximum(loss, demand.floor.take(row))
 
@@ -130,3 +131,13 @@ class Graph:
             self.begin, self.end, self.row, self.loss, weight, loss, picks, passes, threads
         )
         return picks
+
+
+def _measured(
+    objective: Objective, rows: Traced, row: np.ndarray, sites: Traced, site: np.ndarray
+) -> np.ndarray:
+    """Squared distances that put those pairs on the right side of the threshold."""
+    if isinstance(objective, Coverage) and objective.is_finer_than_floats:
+        found = cosines(rows.vectors, rows.origin[row], sites.vectors, sites.origin[site])
+        return np.where(found >= objective.threshold, 0, np.inf)
+    return search.row_distances(rows.exact(row), sites.exact(site))

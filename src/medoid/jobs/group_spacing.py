@@ -67,7 +67,7 @@ def memory(job: Job) -> int:
 
 
 def own_numbers(request: Request, k: int, usual: float, sample: Parts, inputs: Inputs) -> GroupParameters:
-    """For the groups that the `usual` distance does not suit. Those with the most picks are measured."""
+    """For the groups that the `usual` distance does not suit. If too many, those with the most picks."""
     points, candidates = (sample[f"groups.{name}"].combine_chunks() for name in ("points", "candidates"))
     values = pa.chunked_array([points[strata.GROUP].unique()])
     pool = candidates if has_target(request) else points
@@ -87,8 +87,10 @@ def own_numbers(request: Request, k: int, usual: float, sample: Parts, inputs: I
         group_objectives.names(values),
     )
 
-    found = []
-    for group in np.argsort(-allotments, kind="stable")[:MAX_GROUPS].tolist():
+    found: list[tuple[str | None, float]] = []
+    for group in np.argsort(-allotments, kind="stable").tolist():
+        if len(found) == MAX_GROUPS:
+            break
         rows, offered, picks = members[0][group], members[1][group], int(allotments[group])
         if len(rows) < _LEAST_ROWS or not room[group]:
             continue

@@ -2,7 +2,7 @@
 
 It runs on the vectors times a power of two, with gamma divided by the square. A first sweep finds a power
 that changes no bit but the exponents, so all scores stay the same. The snapshot's frame does not suit such
-rows, and the job fits its own.
+rows, and the job fits its own. A group with its own gamma may need its own power, as it meets no other.
 """
 
 import math
@@ -14,23 +14,28 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.errors import BadRequest
-from medoid.jobs import framing
-from medoid.jobs.parts import Parts
+from medoid.jobs import framing, group_objectives, lookup, strata
+from medoid.jobs.parts import Parts, unpack
 from medoid.jobs.request import objective_of
 from medoid.jobs.sweep import Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.objectives import Rbf
-from medoid.rows.schema import VECTOR, from_matrix, to_matrix
+from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix
 
 _USUAL_GAMMA, _MOST_GAMMA = 2.0**64, 1e32
 _HIGHEST, _LOWEST = 40, -125  # exponents: sums of squares have room, and float32 keeps all its bits
+_LARGEST = float(np.finfo(np.float32).max)
 _FRAME = Pull("frame", (0, 1), name="frame")
 
 
 def is_due(job: Job) -> bool:
-    gamma = job.request.gamma
-    is_extreme = isinstance(gamma, float | int) and not 1 / _USUAL_GAMMA <= gamma <= _USUAL_GAMMA
-    return is_extreme and job.schema.vector_type == "float32"
+    if not isinstance(job.request.gamma, float | int) or job.schema.vector_type != "float32":
+        return False
+    return not all(map(_is_usual, _gammas(job)))
+
+
+def _is_usual(gamma: float) -> bool:
+    return 1 / _USUAL_GAMMA <= gamma <= _USUAL_GAMMA
 
 
 def next_stage(usual: Callable[[Job, Reports], Stage | None], job: Job, reports: Reports) -> Stage | None:
@@ -64,20 +69,22 @@ def run_task(
 ) -> Output:
     if OUTPUT.name not in inputs.pulled:
         return usual(job, stage_name, task, inputs)
-    power = inputs.table(OUTPUT.name)["power"][0].as_py()
+    powers = inputs.table(OUTPUT.name)["power"].to_numpy()
     frame = {"frame": inputs.table(_FRAME.name)} if _FRAME.name in inputs.pulled else {}
-    share = inputs.share if inputs.share is None else _scaled(inputs.share, VECTOR, power)
+    if (share := inputs.share) is not None:
+        labelled = strata.labelled(job.request, inputs).share if job.request.group_parameters else share
+        share = _scaled(share, VECTOR, powers[group_objectives.places(job.request, labelled)])
     inputs = replace(inputs, share=share, attachments={**inputs.attachments, **frame})
     if stage_name.partition(".")[0] in framing.STAGES:
         return framing.run_task(job, stage_name, task, inputs)
-    own = tuple((name, math.ldexp(gamma, -2 * power)) for name, gamma in job.request.group_parameters or ())
-    request = msgspec.structs.replace(
-        job.request, gamma=math.ldexp(_gamma(job), -2 * power), group_parameters=own
-    )
+    *own, gamma = map(math.ldexp, _gammas(job), (-2 * powers).tolist())
+    named = tuple(zip(dict(job.request.group_parameters or ()), own, strict=True))
+    request = msgspec.structs.replace(job.request, gamma=gamma, group_parameters=named)
     output = usual(msgspec.structs.replace(job, request=request), stage_name, task, inputs)
     for column in request.columns if stage_name.endswith("score.end") else ():
         if column not in job.schema.attributes and column in output.table.column_names:
-            output = replace(output, table=_scaled(output.table, column, -power))
+            of_picks = powers[_places_of_picks(job, inputs, output.table)]
+            output = replace(output, table=_scaled(output.table, column, -of_picks))
     return output
 
 
@@ -98,33 +105,57 @@ def check_range(job: Job, sample: np.ndarray) -> None:
         )
 
 
-def _gamma(job: Job) -> float:
+def _gammas(job: Job) -> list[float]:
+    """In the order of `group_objectives.listed`."""
     assert isinstance(job.request.gamma, float | int)
-    return job.request.gamma
+    return [*(gamma for _, gamma in job.request.group_parameters or ()), job.request.gamma]
 
 
-def _scaled(table: pa.Table, column: str, power: int) -> pa.Table:
-    if not power or column not in table.column_names:
+def _places_of_picks(job: Job, inputs: Inputs, result: pa.Table) -> np.ndarray:
+    if job.request.group_parameters:
+        parts = (part for table in inputs.tables("finalists") for part in unpack(table).values())
+        picks = pa.concat_tables(strata.columns(part, ID) for part in parts)
+        result = picks.take(lookup.positions(result.column(0), picks))
+    return group_objectives.places(job.request, result)
+
+
+def _scaled(table: pa.Table, column: str, powers: np.ndarray) -> pa.Table:
+    if not powers.any() or column not in table.column_names:
         return table
-    vectors = from_matrix(np.ldexp(to_matrix(table[column]), power))
+    vectors = from_matrix(np.ldexp(to_matrix(table[column]), powers[:, None].astype(np.int32)))
     return table.set_column(table.column_names.index(column), column, vectors)
 
 
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     assert inputs.share is not None
     sizes = np.abs(to_matrix(inputs.share[VECTOR]))
-    least, most = sizes.min(initial=np.finfo(np.float32).max, where=sizes > 0), sizes.max(initial=0)
-    return {"sizes": pa.table({"least": [float(least)], "most": [float(most)]})}
+    least, most = sizes.min(axis=1, initial=_LARGEST, where=sizes > 0), sizes.max(axis=1)
+    places = group_objectives.places(job.request, inputs.share)
+    return {"sizes.": _ranges(pa.table({"place": places, "least": least, "most": most}))}
+
+
+def _ranges(sizes: pa.Table) -> pa.Table:
+    found = sizes.group_by("place", use_threads=False).aggregate([("least", "min"), ("most", "max")])
+    return found.rename_columns({"least_min": "least", "most_max": "most"})
 
 
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
-    """As far toward a gamma of 1 as the numbers allow, and downward only as far as they need."""
-    least, most = (column.to_pylist() for column in replies["sizes"].columns)
-    wanted, fitting = math.frexp(_gamma(job))[1] // 2, _HIGHEST - math.frexp(max(most))[1]
-    lowest = min(_LOWEST - math.frexp(min(least))[1], 0)
-    power = max(min(fitting, max(wanted, 0)), min(wanted, 0), lowest)
-    return Output(pa.table({"power": [power]}))
+    """One power for all if that will do, since the result's map shows the groups together."""
+    gammas, sizes = _gammas(job), replies["sizes."]
+    places, least, most = (sizes[name].to_pylist() for name in ("place", "least", "most"))
+    shared = _power(gammas[-1], min(least, default=_LARGEST), max(most, default=0))
+    powers = [0] * (len(gammas) - 1) + [shared]
+    for place, *bounds in zip(places, least, most, strict=True):
+        powers[place] = shared if _is_usual(gammas[place] * 4.0**-shared) else _power(gammas[place], *bounds)
+    return Output(pa.table({"power": powers}))
 
 
-SWEEP = Sweep("range", _scan, _finish)
+def _power(gamma: float, least: float, most: float) -> int:
+    """As far toward a gamma of 1 as such numbers allow, and downward only as far as they need."""
+    wanted, fitting = math.frexp(gamma)[1] // 2, _HIGHEST - math.frexp(most)[1]
+    lowest = min(_LOWEST - math.frexp(least)[1], 0)
+    return max(min(fitting, max(wanted, 0)), min(wanted, 0), lowest)
+
+
+SWEEP = Sweep("range", _scan, _finish, reducers={"sizes.": lambda tables: _ranges(pa.concat_tables(tables))})
 OUTPUT = Pull(SWEEP.end, (0, 1), name="power")

@@ -314,6 +314,9 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     labels = {c: table[c] if c in request.columns else picks[strata.GROUP] for c in _grouped(job)}
     shown = replies[f"examples.{winner}"]
     copies = replies.get(f"sums.$copies.{winner}")
+    is_cut = bool(request.min_gain) and cut_short.is_cut(job, replies[f"left.{winner}"])
+    if is_cut and not has_target(request) and len(drawn.vectors) == drawn.candidates <= 2 * estimates.PROBES:
+        is_cut = cut_short.may_gain_enough(job, replies["sample"], _after(given, picks), inputs.threads)
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
@@ -321,7 +324,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         matched={name: rows for name, rows in matched.items() if name in job.attachments},
         groups_left_out=round.left_out,
         crowded=parameter.is_crowded(request, pick_vectors, examples.worst_closeness(shown)),
-        cut_short=bool(request.min_gain) and cut_short.is_cut(job, replies[f"left.{winner}"]),
+        cut_short=is_cut,
         near_copies=None if copies is None else int(np.count_nonzero(copies["shares"])),
         value=value,
         given_value=given_value,

@@ -92,7 +92,7 @@ class Sketch:
 
 @dataclass(frozen=True)
 class Traced(Codes):
-    """Int8 codes that know the vectors that they were rounded from."""
+    """Codes that know the vectors that they were rounded from."""
 
     vectors: np.ndarray
     unit: bool
@@ -129,11 +129,8 @@ class Space:
         """Codes of stored vectors, float16 or float32."""
         return self._encode(vectors, self.unit, threads)
 
-    def traced(self, vectors: np.ndarray, threads: int = 1) -> Codes:
-        codes = self.encode(vectors, threads)
-        return (
-            codes if self.centre is None else Traced(*codes.arrays, vectors, self.unit, np.arange(len(codes)))
-        )
+    def traced(self, vectors: np.ndarray, threads: int = 1) -> Traced:
+        return Traced(*self.encode(vectors, threads).arrays, vectors, self.unit, np.arange(len(vectors)))
 
     def encode_means(self, means: np.ndarray, threads: int = 1) -> Codes:
         """Codes of means of embedded vectors, which are not normalised again."""

@@ -13,6 +13,8 @@ import numpy as np
 
 FAINT = 1e-5
 """Of what is left to gain: so little may be a guess, as a loss in float32 shows no score under 6e-8."""
+FLOAT_ERROR = 1e-12
+"""More than float32 adds to the squared distance between unit vectors that point the same way."""
 
 
 class Objective(ABC):
@@ -25,6 +27,11 @@ class Objective(ABC):
     @abstractmethod
     def reach(self) -> float:
         """The squared distance from which a pick is worth nothing."""
+
+    @property
+    def is_finer_than_floats(self) -> bool:
+        """Whether float32's rounding of a unit vector can carry a pair across its threshold."""
+        return not self.smooth and self.reach < FLOAT_ERROR
 
     @abstractmethod
     def loss(self, distance: np.ndarray) -> np.ndarray:

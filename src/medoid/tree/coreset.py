@@ -91,7 +91,8 @@ class Sample:
         """
         demand = Demand.of(problem.objective, self.codes, self.rows["weight"], self.rows["opening"])
         space = self.space
-        if space.centre is None and len(self):
+        # These rows have been scaled in float32, so the finest thresholds cannot take them for stored ones.
+        if space.centre is None and len(self) and not problem.objective.is_finer_than_floats:
             vectors = self.codes.values
             space = Space.around(vectors[spread(demand.urn.draw(TRIAL_ROWS)[0], TRIAL_ROWS)], space.unit)
             demand, space = problem.refitted(

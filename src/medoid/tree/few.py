@@ -15,7 +15,7 @@ import numpy as np
 from medoid.kernels import grouped
 from medoid.kernels.codes import Codes, Space, group_sums
 from medoid.kernels.grouped import Runs
-from medoid.kernels.objectives import FAINT, Objective, Rbf
+from medoid.kernels.objectives import FAINT, FLOAT_ERROR, Objective, Rbf
 from medoid.kernels.search import sort_by_cell
 from medoid.tree.problem import Problem
 
@@ -72,6 +72,8 @@ def picks(problem: Problem, groups: Groups, has_target: bool) -> np.ndarray:
     """Each group's k rows in turn, best first. They are all -1 if the group needs a search of its own."""
     objective, sizes = problem.objective, groups.sizes
     found, is_open = np.full(groups.k.sum(), -1), suits(objective, sizes, groups.k, has_target)
+    if objective.is_finer_than_floats:
+        is_open &= ~_has_doubtful_pairs(groups, problem.threads)
     if not objective.unit:
         is_open &= ~_overflows(groups)
     if (marks := is_open & is_rough(objective, sizes, groups.vectors.shape[1])).any():
@@ -89,6 +91,18 @@ def _overflows(groups: Groups) -> np.ndarray:
     largest = np.maximum(vectors.max(axis=1), -vectors.min(axis=1)).astype(np.float64)
     is_far = 16 * vectors.shape[1] * largest * largest > np.finfo(np.float32).max
     return Runs(groups.order, groups.sizes).sums(is_far[groups.order]) > 0
+
+
+def _has_doubtful_pairs(groups: Groups, threads: int) -> np.ndarray:
+    """Marks those with unequal rows that point the same way, as far as float32 can tell."""
+    rows = Runs(groups.order, groups.sizes)
+    keyed = np.c_[rows.group.astype(np.float32), groups.vectors[rows.rows]]
+    rows = rows.at(
+        np.sort(np.unique(keyed.view(f"V{keyed.shape[1] * keyed.itemsize}"), return_index=True)[1])
+    )
+    rows = rows.at(np.flatnonzero((groups.sizes <= 2 * _TINY_ROWS).repeat(rows.sizes)))
+    codes = Space(True, None).encode(groups.vectors, threads)
+    return rows.sums(grouped.top(codes, rows, codes, rows, 2, threads)[1][:, 1] < 4 * FLOAT_ERROR) > 0
 
 
 def _tiny(objective: Objective) -> int:

@@ -19,6 +19,7 @@ from medoid.tree.tuning import TUNING
 _SHORTER = 16  # times, from one length that a leaf picks for to the next
 _SEEN = 8  # rows of a sample, which it lacks about once in 3,000 times
 _TRIAL_ERROR = 0.05
+_WIDER = 1.5
 
 
 def sample(
@@ -56,15 +57,16 @@ def _sample_size(k: int, dim: int, leaves: int) -> int:
 def _outnumber_picks(problem: Problem, rows: Demand, allowed: np.ndarray) -> bool:
     """Whether more rows are alone in the share than k picks could cover.
 
-    The rows of one pick need not cover each other, but about half of their pairs have the square of the
-    threshold. Of m rows, a pick with a share p has p exp(-p m / 2) with no such pair, at most 2 / (e m).
+    The rows of one pick need not cover each other, but their pairs have on average the square of the
+    threshold. So a share q of them lie within `_WIDER` times that squared distance, by Markov's inequality.
+    Of m rows, a pick with a share p has p exp(-p m q) with no such pair, at most 1 / (e m q).
     """
     tried, times = rows.urn.draw(TUNING.trial_rows, problem.salt(12))
     trial = rows.take(tried, times)
     to_another = search.top(trial.codes, rows.codes, 2, problem.threads)[1][:, 1]
-    wider = np.float32(max(2 - problem.objective.reach / 2, 1))  # one plus the threshold
+    wider = np.float32(_WIDER * max(2 - problem.objective.reach / 2, 1))  # times one plus the threshold
     alone = total(trial.capped(to_another / wider).at_stake * allowed[tried]) / trial.left
-    return alone > 2 * problem.k / (math.e * rows.effective_rows) + _TRIAL_ERROR
+    return alone > problem.k / (math.e * rows.effective_rows * (1 - 1 / _WIDER)) + _TRIAL_ERROR
 
 
 def _for_shorter_lists(

@@ -54,7 +54,10 @@ class Problem:
 
     def encode(self, space: Space, vectors: np.ndarray) -> Codes:
         """Rounding can carry a pair across a threshold, so there the codes keep their vectors."""
-        return (space.encode if self.objective.smooth else space.traced)(vectors, self.threads)
+        is_rounded = space.centre is not None or self.objective.is_finer_than_floats
+        return (space.traced if is_rounded and not self.objective.smooth else space.encode)(
+            vectors, self.threads
+        )
 
     def opening(self, vectors: np.ndarray, weight: np.ndarray | None, space: Space) -> Demand:
         """Rows with the loss that the given points leave them."""

@@ -1,0 +1,11 @@
+# At a threshold of 1, the search and the scoring disagreed on rows that point the same way
+
+- **Found by** a tester (a model), once, as 0.445 of greedy's value with groups and weights.
+- **Showed** for us as 0.55 to 0.98 on multiples of a few vectors, in 3 dimensions and float32, with or without groups. Exact multiples, float16 and 64 dimensions had 1.00.
+- **Cause.** Such rows differ only by their rounding, which decides whether float64 gives their cosine as 1. The search scaled them in float32, and so rounded them again.
+- **Fix.** Under so fine a threshold, codes keep their stored vectors, and plain greedy and the search for hubs measure each near pair as the scoring does. A small group with such pairs leaves the one call.
+  Jobs that one task holds now have 0.95 to 1.00.
+- **A failed fix.** The first form also measured the leaves' samples so. Those rows are already scaled, so even exact copies failed, and jobs with mergers fell to 0.03. Samples are now compared as they are.
+- **Left.** Jobs that go through such samples still had as little as 0.55 on those rows, with a merge capacity of 50. The manual already says that another program may round these pairs either way.
+- **Test.** `test_a_threshold_of_one_is_searched_as_it_is_scored_among_rows_that_point_the_same_way` in `tests/jobs/test_extremes.py`, and the test after it for the failed fix.
+- **Cost.** One exact cosine for each near pair, only at thresholds within 5e-13 of 1. We did not time it.
