@@ -16,6 +16,7 @@ import pytest
 from aiohttp.test_utils import make_mocked_request
 
 from medoid.catalog.clock import Time
+from medoid.catalog.data import BLOBS, File
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.rolls import ELECTORATE, Electorate
 from medoid.coordinator.backups import Backups
@@ -272,6 +273,51 @@ async def test_machines_may_fail_during_a_restore_while_too_few_are_untold_to_vo
         members.nodes = {label: msgspec.structs.replace(node, name=label, machine=label) for label in labels}
         with contextlib.nullcontext() if goes_on else pytest.raises(Unavailable, match="stopped answering"):
             await take_over(data.context, [name])
+
+
+async def test_of_two_restores_that_both_win_the_create_only_one_is_current(cluster, name, monkeypatch):
+    """As over SFTP: the second has found the place free, and writes a lower number once the first is done."""
+
+    async def create_late(files, path, content):
+        monkeypatch.setattr(Location, "create", create)
+        monkeypatch.setattr(generations, "time", clock)
+        await acting("first", take_over(data.context, [name]))
+        await files.write(path, content)
+
+    create, clock = Location.create, generations.time
+    async with reaching(cluster, []) as data:
+        await own_folder(data.context, name)
+        monkeypatch.setattr(Location, "create", create_late)
+        monkeypatch.setattr(generations, "time", Mock(time_ns=lambda: 0))
+        await acting("second", take_over(data.context, [name]))
+        said = [await acting(each, answers(data, name, CHANGES[0])) for each in ("first", "second")]
+    assert said == [["given up"], ["served"]]
+
+
+async def test_a_restore_that_went_without_the_location_tells_it_later(cluster, name):
+    async with reaching(cluster, []) as data, reaching(cluster, [], recovery=None) as without:
+        await own_folder(data.context, name)
+        await acting("new", take_over(without.context, [name]))
+        assert await acting("new", answers(data, name, CHANGES[0])) == ["served"]
+        assert await answers(data, name, CHANGES[0]) == ["given up"]
+
+
+async def test_a_location_that_has_never_had_the_roll_vouches_for_nothing(start_cluster, name):
+    """The restore of this catalog's backups goes by the nodes alone."""
+    cluster = start_cluster(nodes=3, coordinators=1)
+    cluster.kill("coordinator")
+    async with reaching(cluster, []) as data:
+        assert await answers(data, name, CHANGES[0]) == ["served"]
+        await data.context.etcd.txn((), [BLOBS.put("roll/digest", File("roll", 1, "", ()))])
+        assert await answers(data, name, CHANGES[0]) == ["in doubt"]
+
+
+@pytest.mark.xfail(strict=True, reason="to the lost catalog this looks just like an outage")
+async def test_a_lost_catalog_stops_though_a_forced_restore_has_told_none_of_its_witnesses(cluster, name):
+    async with reaching(cluster, [0, 1], recovery=None) as new:
+        await acting("new", take_over(new.context, [name]))
+    async with reaching(cluster, [2, 3], recovery=None) as lost:
+        assert await answers(lost, name, *WRITES) != ["served"] * 2
 
 
 async def test_a_restore_that_was_cut_short_keeps_its_generation(cluster, name):

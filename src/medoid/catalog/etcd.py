@@ -144,13 +144,13 @@ class Fence:
 
 
 _FENCE: ContextVar[tuple[object, Fence | None]] = ContextVar("fence", default=(None, None))
-_PERMIT: ContextVar[tuple[object, Entry | None]] = ContextVar("permit", default=(None, None))
+_PERMIT: ContextVar[tuple[object, list[Entry] | None]] = ContextVar("permit", default=(None, None))
 
 
 @contextlib.contextmanager
-def permitted_by(token: Entry | None) -> Iterator[None]:
-    """This task writes only while that record is unchanged. Tasks that it starts are not bound."""
-    earlier = _PERMIT.set((asyncio.current_task(), token))
+def permitted_by(*permits: Entry | None) -> Iterator[None]:
+    """This task writes only while those records are unchanged. Tasks that it starts are not bound."""
+    earlier = _PERMIT.set((asyncio.current_task(), [each for each in permits if each]))
     try:
         yield
     finally:
@@ -159,9 +159,9 @@ def permitted_by(token: Entry | None) -> Iterator[None]:
 
 def conditions_of_this_task() -> list[Compare]:
     """Those of its fence and its permit, for another task that writes on its behalf."""
-    fence, permit = _of_this_task(_FENCE), _of_this_task(_PERMIT)
+    fence, permits = _of_this_task(_FENCE), _of_this_task(_PERMIT)
     assert not (fence and fence.also), "only a write with its own receipt can be left to another task"
-    return [*(fence.conditions() if fence else ()), *([holds(permit.key, permit.value)] if permit else ())]
+    return [*(fence.conditions() if fence else ()), *map(unchanged, permits or ())]
 
 
 def _of_this_task(variable: ContextVar[tuple[object, T | None]]) -> T | None:
@@ -190,6 +190,10 @@ def _span(key: str, prefix: bool) -> dict[str, str]:
 def at_revision(key: str, revision: int) -> Compare:
     """The key was last written at `revision`; 0 means that it does not exist."""
     return {"key": _key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+
+
+def unchanged(entry: Entry) -> Compare:
+    return at_revision(entry.key, entry.revision)
 
 
 def exists(key: str) -> Compare:
@@ -409,9 +413,9 @@ class Etcd:
 
     async def _alone(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op]) -> Outcome:
         writes = any("request_range" not in op for op in then)
-        fence, permit = (_of_this_task(_FENCE), _of_this_task(_PERMIT)) if writes else (None, None)
-        if permit:
-            when, otherwise = [*when, holds(permit.key, permit.value)], [*otherwise, read(permit.key)]
+        fence, permits = (_of_this_task(_FENCE), _of_this_task(_PERMIT) or []) if writes else (None, [])
+        for permit in permits:
+            when, otherwise = [*when, unchanged(permit)], [*otherwise, read(permit.key)]
         if fence:
             # etcd's quota overlooks nested puts, but counts the note in the branch that is seldom taken.
             then, otherwise = [fence.around([*then, _note()], [_note()])], [*otherwise, _note()]
@@ -426,8 +430,9 @@ class Etcd:
                 raise Fenced("the request has been answered, or has come too late")
             fence.last_write = revision
         reads = [_entries(found) for found in _ranges(reply)][:-1]
-        if permit and not succeeded and [entry.value for entry in reads.pop()] != [permit.value]:
-            raise Unauthorized("the token has been revoked")
+        for permit in () if succeeded else reversed(permits):
+            if sum(entry.revision for entry in reads.pop()) != permit.revision:
+                raise Unauthorized("the token has been revoked")
         return Outcome(succeeded, revision, reads)
 
     async def _commit(

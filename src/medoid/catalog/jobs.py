@@ -69,6 +69,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     sources: tuple[Source, ...] | msgspec.UnsetType = msgspec.UNSET
     epoch: int = 0
     """Of its snapshot, which may be gone. Release 0.5.0 records none."""
+    token: str = ""
+    """While it runs: the digest of the one that submitted it."""
 
     @property
     def least_format(self) -> int:

@@ -12,6 +12,7 @@ import msgspec
 from medoid.api.operations import HeldBackup
 from medoid.catalog.data import File
 from medoid.catalog.purges import Moment, Purge
+from medoid.catalog.revocations import Rights
 from medoid.catalog.tables import InBackup, Table
 from medoid.protocol.nodes import NodeInfo
 
@@ -51,6 +52,8 @@ class Roll(msgspec.Struct, frozen=True, kw_only=True):
     ask_again: list[str] = []
     purged_lists: list[str] = []
     """The keys of `PURGED_LISTS`, oldest first."""
+    rights: Rights | None = None
+    """Release 0.5.0 did not say."""
     moved_to: str = ""
     """In a roll on the nodes, the recovery location that has it and the later ones."""
 

@@ -8,12 +8,14 @@ from medoid.api.operations import TokenInfo
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Entry, Etcd
 from medoid.catalog.tables import InBackup, Table
-from medoid.errors import NotFound
+from medoid.errors import NotFound, Unauthorized
 
-_TOKENS = Table("tokens/", TokenInfo, InBackup.SAVED_APART).prefix
+TOKENS = Table("tokens/", TokenInfo, InBackup.SAVED_APART)
+_TOKENS = TOKENS.prefix
 # Written with every change, so that a refresh is one small read.
 _CHANGED = Table("tokens-changed", bytes, InBackup.REBUILT).prefix
-
+# Written when a token is revoked or a location changes, so that a new roll is published.
+RIGHTS_CHANGED = Table("rights-changed", bool, InBackup.REBUILT)
 
 PREFIX = "medoid_"
 
@@ -24,6 +26,15 @@ def id_of(token: str) -> str:
 
 def digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+async def permit_of(store: Etcd, hashed: str) -> Entry | None:
+    """For the writes of work that outlives its request. The cluster's secret needs none."""
+    if not hashed:
+        return None
+    if (entry := await store.get(_TOKENS + hashed)) is None or TOKENS.decode(entry).record.revoked:
+        raise Unauthorized("the token that started it has been revoked")
+    return entry
 
 
 class Tokens:
@@ -51,12 +62,20 @@ class Tokens:
         key = _TOKENS + hashed
         await self._etcd.txn([etcd.at_revision(key, 0), *when], self._write(key, info))
 
+    async def put(self, hashed: str, info: TokenInfo, *when: etcd.Compare) -> None:
+        await self._etcd.txn(when, [*self._write(_TOKENS + hashed, info), RIGHTS_CHANGED.put("", True)])
+
+    async def take_back(self, hashed: str, info: TokenInfo, *when: etcd.Compare) -> None:
+        """Undo `add`."""
+        as_added = etcd.holds(_TOKENS + hashed, records.encode(info))
+        await self._etcd.txn([as_added, *when], [TOKENS.delete(hashed), etcd.put(_CHANGED, b"")])
+
     async def revoke(self, token_id: str) -> TokenInfo:
         await self.refresh()
         for hashed, info in self.by_digest.items():
             if info.id == token_id:
                 revoked = msgspec.structs.replace(info, revoked=True)
-                await self._etcd.txn([etcd.exists(_TOKENS + hashed)], self._write(_TOKENS + hashed, revoked))
+                await self.put(hashed, revoked)
                 return revoked
         raise NotFound("there is no token with that ID: `medoid token list` shows them")
 

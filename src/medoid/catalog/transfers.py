@@ -9,8 +9,26 @@ from medoid.api.transfers import TransferInfo
 from medoid.catalog.tables import InBackup, Table
 
 
-class Location(LocationInfo, frozen=True, kw_only=True):
+class Grant(msgspec.Struct, frozen=True, array_like=True):
+    """What may change of a location. Each roll has all of them."""
+
+    write: bool
+    leads_to: tuple[str, ...]
+
+
+class Location(LocationInfo, frozen=True, kw_only=True, omit_defaults=True):
     least_format: ClassVar[int] = 5
+
+    leads_to: tuple[str, ...] = ()
+    """A folder's real paths on the machines, as they were when it was allowed."""
+
+    @property
+    def info(self) -> LocationInfo:
+        return LocationInfo(url=self.url, team=self.team, write=self.write)
+
+    @property
+    def grant(self) -> Grant:
+        return Grant(self.write, self.leads_to)
 
 
 class Transfer(TransferInfo, kw_only=True):
@@ -43,7 +61,11 @@ class Exporting(msgspec.Struct, frozen=True):
 
 
 LOCATIONS = Table("locations/", Location, InBackup.SAVED)  # team/digest of the URL
-# team/; its revision stops a late "allow"
+# The same keys: those that were revoked, so that a revocation which was cut short can be run again
+FORMER = Table("former-locations/", Location, InBackup.DROPPED)
+# and those that only a later backup than the restored one has, in case one starts over with that
+UNRESTORED = Table("unrestored-locations/", Grant, InBackup.REBUILT)
+# team/; written whenever it loses a right. Its revision fences transfers, and stops a late "allow"
 REVOCATIONS = Table("revoked-locations/", bool, InBackup.DROPPED)
 TRANSFERS = Table("transfers/", Transfer, InBackup.DROPPED)  # transfer; leased once it has ended
 # transfer; its team. Each write of its driver requires this record.

@@ -57,7 +57,7 @@ def list_tokens(as_json: bool) -> None:
 @token.command()
 @click.argument("which", metavar="ID_OR_TOKEN")
 def revoke(which: str) -> None:
-    """Revoke a token. Once this returns, no coordinator accepts it."""
+    """Revoke a token. Once this returns, no coordinator accepts it, and its jobs and transfers stop."""
     token_id = id_of(which) if which.startswith(PREFIX) else which
     info = connect().call("DELETE", path_of("tokens", token_id), TokenInfo)
     click.echo(f"Revoked {info.id}, a {info.role} token of {info.team}")

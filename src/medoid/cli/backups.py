@@ -87,12 +87,12 @@ def list_backups(as_json: bool) -> None:
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path), required=False)
 @click.option("--latest", is_flag=True, help="In place of FILE, the lost catalog's last automatic backup.")
 @click.option("--id", "backup_id", metavar="BACKUP", help="Or another, as `medoid catalog list` shows it.")
-@click.option("--with-tokens", is_flag=True, help="Restore the tokens too, even those revoked since.")
+@click.option("--with-tokens", is_flag=True, help="Restore the tokens too. Revoked ones stay revoked.")
 @click.option(
     "--skip-lost",
     is_flag=True,
-    help="Go on without lost files and absent machines. Purged rows may then be back, and the lost catalog "
-    "may take writes until you stop it.",
+    help="Go on without lost files and absent machines. Purged rows and revoked rights may then be back, "
+    "and the lost catalog may take writes until you stop it.",
 )
 def restore(
     file: Path | None, latest: bool, backup_id: str | None, with_tokens: bool, skip_lost: bool

@@ -17,6 +17,7 @@ from medoid.catalog.backups import Backup
 from medoid.catalog.foreign import writer
 from medoid.catalog.holds import latest
 from medoid.catalog.purges import RECORD_KEY, ids_name
+from medoid.catalog.revocations import Rights
 from medoid.catalog.rolls import ROLL_KIND, Roll
 from medoid.coordinator.data.generations import vouching
 from medoid.coordinator.data.plane import Data
@@ -84,6 +85,12 @@ class LastRoll:
     @property
     def latest_clock(self) -> float:
         return max(each.at[0] for each in (self.roll, *self._seen))
+
+    @property
+    def rights(self) -> Rights | None:
+        """The latest since the backup. Beside an old copy of the location, those are on the nodes."""
+        rolls = (each for each in (self.roll, *self._seen) if each.rights and each.at >= self._backup.begun)
+        return max(rolls, key=lambda each: each.at, default=self.roll).rights
 
     async def check_unchanged(self) -> None:
         """Call it once the lost catalog has been fenced. Until then it may have taken a purge."""

@@ -25,8 +25,9 @@ from medoid.catalog.jobs import job_blob, snapshot_keys
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
 from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGED_LISTS, PURGES, Moment, Purge, Scope, ids_name
+from medoid.catalog.revocations import narrow_locations, restore_tokens
 from medoid.catalog.rolls import ASK_AGAIN, GAPS, ROLL_KIND, Gap, Roll
-from medoid.catalog.tokens import Tokens
+from medoid.catalog.transfers import LOCATIONS
 from medoid.catalog.used_names import add_marks
 from medoid.coordinator import upgrade
 from medoid.coordinator.backups import files_of
@@ -164,8 +165,6 @@ class _Restore:
         await self._etcd.in_batches(starmap(ERASED_BY.put, roll.erased_by.items()), [guard])
         await self._etcd.in_batches((PURGED_LISTS.put(key, True) for key in roll.purged_lists), [guard])
         await self._etcd.in_batches((ASK_AGAIN.put(uid, True) for uid in left.lost_purges), [guard])
-        for hashed, info in backup.tokens.items() if options.with_tokens else ():
-            await Tokens(self._etcd).add(hashed, info, guard)
         # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
         # What this restore and earlier ones wrote is named after an empty catalog. Those files stay
         # while they are listed, and the floor keeps more from being listed.
@@ -174,6 +173,9 @@ class _Restore:
         if (unfenced := last.may_run_on(missing, told)) and not options.skip_lost:
             raise Unavailable(*unfenced)
         await last.check_unchanged()
+        if last.rights:
+            await narrow_locations(self._etcd, [*backup.tables.get(LOCATIONS.prefix, ())], last.rights, guard)
+        await restore_tokens(self._etcd, backup.tokens, last.rights, options.with_tokens, guard)
         await self._etcd.in_batches((ABANDONED.put(name, True) for name in stand_ins), [guard])
         asked = set(again) if is_last else found.keys() - lost
         done = Done(

@@ -5,8 +5,13 @@ from typing import Self
 
 import msgspec
 
+from medoid.net.wire import Rpc
 from medoid.protocol.files import Target
 from medoid.storage.preparing import Shape
+
+RESOLVE = Rpc("transfer.resolve", list[str], list[str])
+"""The real path of each folder's URL."""
+RESOLVES_FROM = 6  # the first release whose nodes answer it
 
 
 class Reach(msgspec.Struct, frozen=True):
@@ -16,6 +21,8 @@ class Reach(msgspec.Struct, frozen=True):
     allowed: list[str]
     barred: list[str]
     """The cluster's own, even if they lie in an allowed one."""
+    folders: list[str] | None = None
+    """Where the allowed folders led when they were allowed. A coordinator of 0.5.0 does not say."""
 
     def at(self, origins: Iterable[str]) -> Self:
         """Only on these hosts, since a team may have a location on each of a thousand."""

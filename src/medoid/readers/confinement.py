@@ -50,7 +50,8 @@ class Confinement:
                 allowed, barred = (_at(origin, urls) for urls in (self._reach.allowed, self._reach.barred))
                 if not allowed:
                     raise not_allowed(origin)
-                self._filesystems[origin] = filesystem = _confined(origin, allowed, barred)
+                filesystem = _confined(origin, allowed, barred, self._reach.folders)
+                self._filesystems[origin] = filesystem
                 filesystem.origin, filesystem.most_read = origin, self._most_read
                 filesystem.above = partial(_above, origin)
             return self._filesystems[origin]
@@ -60,9 +61,17 @@ def _at(origin: str, urls: Iterable[str]) -> frozenset[str]:
     return frozenset(url for url in urls if url.startswith(origin + "/"))
 
 
-def _confined(origin: str, allowed: frozenset[str], barred: frozenset[str]) -> Any:
+def real_paths(urls: Iterable[str]) -> list[str]:
+    return [os.path.realpath(url.removeprefix(LOCAL)) for url in urls]
+
+
+def _confined(origin: str, allowed: frozenset[str], barred: frozenset[str], folders: list[str] | None) -> Any:
     if origin == LOCAL:
-        return _Folders(allowed, barred)
+        # Not resolved again, since the team may have put a link in a folder's place.
+        as_granted = [url.removeprefix(LOCAL) for url in allowed]
+        return _Folders(
+            as_granted + (real_paths(allowed) if folders is None else folders), real_paths(barred)
+        )
     if origin.startswith(WebFileSystem.protocol):
         return WebFileSystem(check=partial(_check, allowed, barred))
     return _store(origin.partition("://")[0], allowed, barred)
@@ -105,11 +114,9 @@ def _store(scheme: str, allowed: frozenset[str], barred: frozenset[str]) -> Any:
 class _Folders(LocalFileSystem):  # type: ignore[misc]
     cachable = False
 
-    def __init__(self, allowed: frozenset[str], barred: frozenset[str]) -> None:
+    def __init__(self, allowed: list[str], barred: list[str]) -> None:
         super().__init__()
-        self._allowed, self._barred = (
-            {Path(os.path.realpath(url.removeprefix(LOCAL))) for url in urls} for urls in (allowed, barred)
-        )
+        self._allowed, self._barred = set(map(Path, allowed)), set(map(Path, barred))
         self._is_private = cache(self._is_the_clusters)
 
     def check(self, path: str, leads_to: str | None = None) -> None:

@@ -48,6 +48,7 @@ _FEW_VOUCH = 8  # machines
 _ASK_REST_AFTER = 1.0  # seconds
 _asking: set[asyncio.Task[None]] = set()  # the event loop holds tasks only weakly
 _FOLDER = recovery.GENERATIONS
+_CLAIMS = "claims"
 
 
 class _Taken(msgspec.Struct, frozen=True):
@@ -123,14 +124,32 @@ def _after(known: Iterable[Generation]) -> int:
 
 async def _create(folder: Folder, wanted: Generation) -> Generation:
     """Of two catalogs that have read the same generations, only one gets the next."""
-    earlier = await _read_all(folder)
-    if (last := max(earlier, default=0)) and earlier[last].holder == wanted.holder:
-        return earlier[last]  # of an attempt that was cut short
-    wanted = replace(wanted, number=_after([*earlier.values(), wanted]))
-    await folder.files.create(f"{_FOLDER}/{last + 1}", records.encode(_Taken(wanted)))
-    if (created := (await _read_all(folder)).get(last + 1, Generation())).holder != wanted.holder:
-        raise _overtaken()
-    return created
+    while True:
+        known = await _read_all(folder)
+        # The last may be that of an attempt which was cut short.
+        if known.get(place := max(known, default=0), Generation()).holder != wanted.holder or not place:
+            await _append(folder, known, replace(wanted, number=_after([*known.values(), wanted])))
+            known, place = await _read_all(folder), place + 1
+        if (own := known.get(place, Generation())).holder != wanted.holder:
+            raise _overtaken()
+        if not (rivals := await _rivals(folder, place, own)):
+            return own
+        await _append(folder, known, replace(own, number=_after([*known.values(), *rivals])))
+
+
+async def _append(folder: Folder, known: dict[int, Generation], new: Generation) -> None:
+    await folder.files.create(f"{_FOLDER}/{max(known, default=0) + 1}", records.encode(_Taken(new)))
+
+
+async def _rivals(folder: Folder, place: int, own: Generation) -> list[Generation]:
+    """Others that won the same place, in a store whose create is a check and then a write, as over SFTP.
+
+    Each writes under a name of its own before it lists, so of two at least one sees the other.
+    """
+    await folder.files.write(f"{_CLAIMS}/{place}-{own.number}", b"")
+    claims = (name.partition("-") for name in await folder.files.names(_CLAIMS))
+    numbers = {int(number) for at, _, number in claims if at == str(place) and number.isdecimal()}
+    return list(map(Generation, numbers - {own.number}))
 
 
 def _overtaken() -> Conflict:
@@ -166,7 +185,11 @@ async def _is_outdated(context: Context, held: Held, catalog: str, folder: Folde
 
 
 async def is_current_in(folder: Folder, held: Held, catalog: str) -> bool:
-    return not any(held.is_outdated(catalog, {catalog: each}) for each in (await _read_all(folder)).values())
+    """If it was restored without the location, that is now told, or it would vouch for the lost catalog."""
+    known, own = await _read_all(folder), held.generations.get(catalog, Generation())
+    if own.holder == held.founding and own.number > max((each.number for each in known.values()), default=0):
+        await _append(folder, known, own)
+    return not any(held.is_outdated(catalog, {catalog: each}) for each in known.values())
 
 
 def vouching(machines: int, has_location: bool) -> int:

@@ -17,6 +17,7 @@ from medoid.catalog.holds import HOLDS, LEDGER
 from medoid.catalog.layout import digest_of
 from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import ERASED_BY, PURGED_LISTS, PURGES, ids_name
+from medoid.catalog.revocations import Rights
 from medoid.catalog.rolls import (
     ASK_AGAIN,
     ELECTORATE,
@@ -29,6 +30,7 @@ from medoid.catalog.rolls import (
     Roll,
 )
 from medoid.catalog.tables import Stored, Table
+from medoid.catalog.tokens import RIGHTS_CHANGED
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.generations import confirm, vouching
@@ -53,7 +55,7 @@ _MOVED = _ON_NODES + "moved/{:016}"  # or by the revision of one in the location
 
 class _Draft(NamedTuple):
     roll: Roll
-    """As yet without its nodes and its purged lists, which are many."""
+    """As yet without its nodes, its rights and its purged lists, which are many."""
     digest: str
     files: dict[str, File]
     """By the blob's name, all that it names."""
@@ -61,8 +63,8 @@ class _Draft(NamedTuple):
     on_nodes: Stored[File] | None
     is_lost: bool
     """No node has shown that file, so the roll is published anew."""
-    last_purge: int
-    """The revision at which the latest unfinished one began."""
+    last_news: int
+    """The revision at which the latest unfinished purge began, or the rights changed."""
     is_seated: bool
     """It is committed with its electorate. Release 0.5.0 would not keep that up to date."""
 
@@ -92,6 +94,12 @@ async def _write_checked(location: Location, name: str, content: bytes | memoryv
 
 async def _rolls_in(location: Location) -> list[str]:
     return list(filter(_ROLL_NAME.fullmatch, await location.names(ROLLS)))
+
+
+async def is_only_on_nodes(store: etcd.Etcd) -> bool:
+    """Whether there is a roll, and a restore would follow it with no look at a recovery location."""
+    on_nodes, published = (await store.txn((), [BLOBS.read_under(_ON_NODES), PUBLISHED.read("")])).reads
+    return bool(on_nodes) and not published
 
 
 class Rolls:
@@ -126,6 +134,17 @@ class Rolls:
         """The same, on the catalog's word for what the location has."""
         if (draft := await self._draft()) and not (draft.published and _is_out(draft, draft.published)):
             await self._publish("")
+
+    async def publish_revocation(self, revision: int) -> None:
+        """Afterwards no restore undoes what was revoked up to that revision."""
+        draft = await self._draft()
+        if draft and not (draft.published and draft.published.record.revision >= revision):
+            try:
+                await self.publish()
+            except Unavailable as error:
+                raise Unavailable(
+                    f"it is revoked, but a restore would bring it back until that is recorded: {error}"
+                ) from None
 
     async def _publish(self, purge: str) -> None:
         location = await self.location()
@@ -162,8 +181,8 @@ class Rolls:
                 PUBLISHED.put("", Published(name, draft.digest, roll.at[1])),
                 *_seating(draft, roll, True),
             ]
-            # The nodes hear of each purge too, so that an old copy of the location cannot pass for it.
-            have_heard = draft.on_nodes and draft.on_nodes.key >= _MOVED.format(draft.last_purge)
+            # The nodes hear of each purge and revocation too, so no old copy of the location can pass for it.
+            have_heard = draft.on_nodes and draft.on_nodes.key >= _MOVED.format(draft.last_news)
             if published and have_heard and not draft.is_lost:
                 await self._etcd.txn([same], notes)
             else:
@@ -216,8 +235,8 @@ class Rolls:
         """None while there is nothing to tell, or the catalog is half restored."""
         single = TIME, RESTORE, PUBLISHED, LEDGER, GAPS
         asked = [*(table.read("") for table in single), BLOBS.read_under(_ON_NODES), etcd.read(CHANGED)]
-        found = await self._etcd.txn((), asked)
-        time, restore, published, ledger, gaps, on_nodes, changed = found.reads
+        found = await self._etcd.txn((), [*asked, RIGHTS_CHANGED.read("")])
+        time, restore, published, ledger, gaps, on_nodes, changed, rights = found.reads
         now, progress = TIME.one(time), RESTORE.one(restore)
         if now is None or (progress and progress.record.finished_by is None):
             return None
@@ -242,18 +261,25 @@ class Rolls:
             ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
         )
         is_seated = await upgrade.is_finished(self._context)
-        digest = digest_of(replace(roll, at=(0, 0)), [entry.revision for entry in changed], is_seated)
-        last_purge = max((each.created for each in purges), default=0)
+        digest = digest_of(
+            replace(roll, at=(0, 0)), [entry.revision for entry in changed + rights], is_seated
+        )
+        last_news = max([0, *(each.created for each in purges), *(each.revision for each in rights)])
         last = BLOBS.one(on_nodes)
         is_lost = bool(last and last.record.name == self._lost)
         return _Draft(
-            roll, digest, blobs | mends, PUBLISHED.one(published), last, is_lost, last_purge, is_seated
+            roll, digest, blobs | mends, PUBLISHED.one(published), last, is_lost, last_news, is_seated
         )
 
     async def _completed(self, roll: Roll) -> Roll:
         nodes = await NODES.scan(self._etcd, revision=roll.at[1])
         lists = sorted(await PURGED_LISTS.scan(self._etcd, revision=roll.at[1]), key=lambda it: it.revision)
-        return replace(roll, nodes=[each.record for each in nodes], purged_lists=[each.key for each in lists])
+        return replace(
+            roll,
+            nodes=[each.record for each in nodes],
+            purged_lists=[each.key for each in lists],
+            rights=await Rights.at(self._etcd, roll.at[1]),
+        )
 
 
 def _seating(draft: _Draft, roll: Roll, has_location: bool) -> list[etcd.Op]:

@@ -10,9 +10,10 @@ import msgspec
 from aiohttp import web
 
 from medoid.api.operations import CreateToken, NewToken, Role, TokenInfo
-from medoid.catalog.tokens import PREFIX, Tokens, digest, id_of
+from medoid.catalog.tokens import PREFIX, RIGHTS_CHANGED, Tokens, digest, id_of
 from medoid.catalog.turns import Turns
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.roll import Rolls
 from medoid.coordinator.http.routes import Call, Caller, Route
 from medoid.errors import Forbidden, Unauthorized
 
@@ -22,8 +23,9 @@ _TRUSTED_FOR = 1.0  # seconds for which a coordinator goes by its copy of the to
 
 
 class Access:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, rolls: Rolls | None = None) -> None:
         self._security = context.config.security
+        self._etcd, self._rolls = context.etcd, rolls
         self._tokens = Tokens(context.etcd)
         self._read_at = float("-inf")
         self._reading = Turns()
@@ -83,7 +85,9 @@ class Access:
         return sorted(self._tokens.by_digest.values(), key=lambda info: (info.team, info.created))
 
     async def _revoke(self, call: Call) -> TokenInfo:
-        """Revoke a token. Once this returns, it is refused, and no request under way with it writes."""
+        """Revoke a token for good. Once this returns, it is refused, and none of its work writes."""
         info = await self._tokens.revoke(call.path["id"])
         await asyncio.sleep(_TRUSTED_FOR)
+        if self._rolls and (changed := await RIGHTS_CHANGED.get(self._etcd, "")):
+            await self._rolls.publish_revocation(changed.revision)
         return info

@@ -24,6 +24,7 @@ from medoid.rows.selection import Selection
 async def chosen(
     data: Data, call: Call, name: str | None, asked: Selecting, partial: bool = False
 ) -> tuple[Snapshot, Selection]:
+    await call.confirm_if_fresh(name, listed(asked.with_) or [])
     team = call.caller.team
     snapshot = await data.snapshots.take(call.path["collection"], name, partial, call.uid, team)
     if asked.where is None and asked.columns is None and not asked.with_:

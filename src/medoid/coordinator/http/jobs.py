@@ -75,6 +75,13 @@ class Reporting(msgspec.Struct, forbid_unknown_fields=True):
     """Show the shares of this column's values."""
 
 
+async def _told(call: Call, info: JobInfo) -> JobInfo:
+    """This is what acknowledges its annotation."""
+    if info.save_as and info.state == "done":
+        await call.confirm()
+    return info
+
+
 class JobRoutes:
     def __init__(self, data: Data, executor: Executor, jobs: Jobs) -> None:
         self._data = data
@@ -109,26 +116,26 @@ class JobRoutes:
         against = asked.against if isinstance(asked, SubmitMatch) else None
         may_be_fresh = not asked.snapshot or asked.with_ or (against and "@" not in against)
         call.request[NOTHING_TO_LOSE] = not (may_be_fresh or asked.save_as)
-        return await self._jobs.submit(asked, call.caller.team, uid)
+        return await self._jobs.submit(asked, call.caller.team, uid, call.caller.digest)
 
     async def _list(self, call: Call) -> list[JobInfo]:
         """List the team's jobs, newest first. An admin sees every team's."""
         team = None if call.caller.role == "admin" else call.caller.team
         records = await self._jobs.catalog.newest(call.query.limit, team, call.query.kept)
         infos = await all_of(map(self._jobs.requests.shown, await self._jobs.as_of_now(records)))
-        return await all_of(map(self._with_reason, infos))
+        return [await _told(call, each) for each in await all_of(map(self._with_reason, infos))]
 
     async def _show(self, call: Call) -> JobInfo:
         """Show a job. Wait up to `wait` seconds for it to end, or for its step to differ from `after`."""
         record = await self._own(call)
         info = await self._jobs.watch(record.info.job, call.query.after, call.query.wait)
-        return await self._with_reason(await self._jobs.shown(record, info))
+        return await _told(call, await self._with_reason(await self._jobs.shown(record, info)))
 
     async def _cancel(self, call: Call) -> JobInfo:
         """Cancel a job. One that has ended stays as it is."""
         call.request[NOTHING_TO_LOSE] = True
         call.means(OUTLINES.prefix + call.path["job"])
-        return await self._jobs.cancel(await self._own(call))
+        return await _told(call, await self._jobs.cancel(await self._own(call)))
 
     async def _keep(self, call: Call) -> JobInfo:
         """Keep a finished job's result and its snapshot, in backups too, until the job is deleted."""
@@ -189,10 +196,11 @@ class JobRoutes:
 
     async def _describe(self, call: Call) -> Description:
         """A snapshot's rows, attribute types, nulls and common values."""
+        names = list(filter(None, call.query.with_.split(",")))
+        await call.confirm_if_fresh(call.query.snapshot, names)
         snapshot = await self._data.snapshots.take(
             call.path["collection"], call.query.snapshot, call.query.partial, call.uid, call.caller.team
         )
-        names = list(filter(None, call.query.with_.split(",")))
         snapshot = await self._data.snapshots.annotated(snapshot, names, call.query.partial, call.caller.team)
         return await self._executor.describe(call.caller.team, snapshot)
 
@@ -211,6 +219,7 @@ class JobRoutes:
             raise Forbidden(f"the job {record.info.job!r} belongs to another team")
         if needs_picks and record.info.options:
             raise BadRequest(f"a {record.info.kind} job has only its rows: no report, assignments or columns")
+        await _told(call, record.info)
         return record
 
     @contextlib.asynccontextmanager

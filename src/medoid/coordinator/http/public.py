@@ -52,7 +52,7 @@ class PublicApi:
         self._checks = [quick_copies, *checks]
         self._quiet_checks = [last_copies, *checks]
         self._prober = Prober(context)
-        access = Access(context)
+        access = Access(context, data.rolls)
         self._router = Router(
             app, access.authorize, Once(context, data.clock), data.quota.note_freed, data.usage.add
         )

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,12 +14,14 @@ from aiohttp import web
 from medoid.api import headers
 from medoid.api.operations import Role
 from medoid.catalog.etcd import Entry, Fence, permitted_by
+from medoid.catalog.tokens import TOKENS
 from medoid.coordinator.http.admission import RETRY_AFTER, Admission, Overloaded
 from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.bodies import Bodies
 from medoid.coordinator.http.messages import read_json, read_query, refuse_body
 from medoid.coordinator.http.metrics import REQUESTS, SECONDS
 from medoid.coordinator.http.once import Once
+from medoid.coordinator.http.standing import CONFIRM
 from medoid.coordinator.http.teams import COLLECTION, note_request
 from medoid.errors import BadRequest, Error, Unauthorized
 from medoid.net.wire import UNREADABLE
@@ -38,6 +40,11 @@ class Caller:
     token: Entry | None = None
     """Its record in the catalog. The cluster's secret has none."""
 
+    @property
+    def digest(self) -> str:
+        """Of its token, for the record of work that outlives the request."""
+        return self.token.key.removeprefix(TOKENS.prefix) if self.token else ""
+
 
 @dataclass(frozen=True)
 class Call:
@@ -55,6 +62,15 @@ class Call:
     def uid(self) -> str | None:
         """Of the collection that the caller means, if it says."""
         return self.request.headers.get(headers.COLLECTION)
+
+    async def confirm(self) -> None:
+        """Before a read says that work is stored, or that it has every write. A lost catalog must not."""
+        if confirm := self.request.get(CONFIRM):
+            await confirm()
+
+    async def confirm_if_fresh(self, snapshot: str | None, annotations: Iterable[str]) -> None:
+        if snapshot is None or not all("@" in each for each in annotations):
+            await self.confirm()
 
     def means(self, prefix: str) -> None:
         """Change nothing if a record under `prefix` is newer than the request, which may then be late."""

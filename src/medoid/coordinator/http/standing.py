@@ -17,6 +17,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data import generations
 from medoid.coordinator.data.generations import CONFIRMED_FOR, PATIENCE, Held
 from medoid.coordinator.data.recovery import own_folder
+from medoid.coordinator.data.roll import is_only_on_nodes
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
@@ -41,6 +42,8 @@ _A_CALL = 0.0005  # seconds more for each node, which is what asking it costs
 _WRITES = re.compile(r"/v1/collections/[^/]+/(rows|deletes)|/v1/jobs(/[^/]+)?")
 NOTHING_TO_LOSE = web.RequestKey("nothing to lose", bool)
 """A handler's word that its answer is right whichever catalog is current."""
+CONFIRM = web.RequestKey[Callable[[], Awaitable[None]]]("confirm")
+"""It raises unless the catalog is current."""
 _REMOVE = "/v1/nodes/remove"  # which is how a cluster gets its witnesses back
 _RESTORE = "/v1/catalog/restore"  # which ends as another catalog, and confirms that itself
 _IN_DOUBT = (
@@ -107,6 +110,7 @@ class Standing:
             await self._location_word(_LOCATION_STALE)
         if self._outdated.is_set():
             raise Unavailable(GIVEN_UP)
+        request[CONFIRM] = self._confirm
         if request.method == "GET" or not request.path.startswith("/v1/") or request.path == _REMOVE:
             return await handler(request)
         if not self._either.has_agreed(CONFIRMED_FOR / 2):
@@ -180,7 +184,9 @@ class Standing:
             async with asyncio.timeout(PATIENCE):
                 if context.config.recovery and (folder := await own_folder(context, catalog)):
                     held = await generations.read_held(context)
-                    return await generations.is_current_in(folder, held, catalog)
+                    if not await generations.is_current_in(folder, held, catalog):
+                        return False
+                    return None if await is_only_on_nodes(context.etcd) else True
         return None
 
     async def _tell_rest(self) -> None:

@@ -49,17 +49,17 @@ class TransferRoutes:
     async def allow_locations(self, call: Call) -> list[LocationInfo]:
         """Let the nodes read, or also write, under these URLs for a team."""
         call.means(f"{REVOCATIONS.prefix}{call.body.team}/")
-        return await self._locations.allow(call.body)
+        return await self._locations.allow(call.body, self._data.rolls)
 
     async def list_locations(self, call: Call) -> list[LocationInfo]:
         """List the team's locations, or for an admin every team's."""
         sees_all = call.caller.role == "admin" and not call.query.own
-        return await self._locations.of(None if sees_all else call.caller.team)
+        return [each.info for each in await self._locations.of(None if sees_all else call.caller.team)]
 
     async def revoke_locations(self, call: Call) -> list[LocationInfo]:
         """Take locations from a team. Its transfers that need them fail."""
         call.means(f"{LOCATIONS.prefix}{call.body.team}/")
-        return await self._locations.revoke(call.body)
+        return await self._locations.revoke(call.body, self._data.rolls)
 
     async def import_files(self, call: Call) -> api.TransferInfo:
         """Have the nodes import files from the team's locations. The reply comes at once."""
@@ -73,7 +73,7 @@ class TransferRoutes:
                 raise
             uid = None
             call.means(f"{DROPPED.prefix}{name}/")
-        request = ImportRequest(call.body, uid, call.caller.role == "admin")
+        request = ImportRequest(call.body, uid, call.caller.role == "admin", token=call.caller.digest)
         return await self._transfers.submit_import(_name(call), call.caller.team, name, request)
 
     async def export_rows(self, call: Call) -> api.TransferInfo:
@@ -81,16 +81,18 @@ class TransferRoutes:
         (asked := call.body).check()
         refuse_unwritable(asked.folder)
         take = partial(chosen, self._data, call, asked.snapshot, asked, asked.partial)
-        return await self._transfers.submit_export(_name(call), call.caller.team, asked.folder, take)
+        return await self._transfers.submit_export(
+            _name(call), call.caller.team, asked.folder, take, call.caller.digest
+        )
 
-    async def list_transfers(self, call: Call) -> list[Transfer]:
+    async def list_transfers(self, call: Call) -> list[api.TransferInfo]:
         """List the team's transfers that run, or have ended in the last day; for an admin, every team's."""
-        return [each for each in await self._transfers.all() if _may_see(call, each)]
+        return [await _told(call, each) for each in await self._transfers.all() if _may_see(call, each)]
 
     async def get_transfer(self, call: Call) -> api.TransferInfo:
         """Show how far a transfer is."""
-        info = await self._own(call)
-        return await self._transfers.with_report(await self._transfers.get(info.transfer, call.query.wait))
+        info = await self._transfers.get((await self._own(call)).transfer, call.query.wait)
+        return await _told(call, await self._transfers.with_report(info))
 
     async def cancel_transfer(self, call: Call) -> api.TransferInfo:
         """Stop a transfer. What it has written stays, and the same request resumes it."""
@@ -102,6 +104,7 @@ class TransferRoutes:
     async def list_known_files(self, call: Call) -> api.KnownFiles:
         """Give the marks of the files that finished imports have brought."""
         stored = owned(await self._data.collections.get(call.path["collection"], call.uid), call)
+        await call.confirm()  # a client that knows all its files sends nothing, and says that they are there
         return api.KnownFiles(await self._data.known_files.of(stored.record))
 
     async def note_files(self, call: Call) -> None:
@@ -116,6 +119,13 @@ class TransferRoutes:
         if not _may_see(call, info := await self._transfers.get(call.path["transfer"])):
             raise Forbidden(f"only team {info.team!r} or an admin may see or cancel this transfer")
         return info
+
+
+async def _told(call: Call, info: api.TransferInfo) -> api.TransferInfo:
+    """This is what acknowledges an import."""
+    if (info.kind, info.state) == ("import", "done"):
+        await call.confirm()
+    return info
 
 
 def _name(call: Call) -> str:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from medoid.api.jobs import Failure, JobInfo, StageTrace
 from medoid.api.results import outline_of, reissued, rescored, result_table
 from medoid.catalog.data import BLOBS
-from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.etcd import Compare, Op, permitted_by
 from medoid.catalog.jobs import (
     REASON,
     ROWS,
@@ -26,6 +26,7 @@ from medoid.catalog.jobs import (
     unpinning,
 )
 from medoid.catalog.layout import digest_of
+from medoid.catalog.tokens import permit_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs import adopting
@@ -34,12 +35,22 @@ from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REFUSED, Requests
 from medoid.coordinator.jobs.saving import last_step, save
-from medoid.errors import BadRequest, Cancelled, Conflict, Error, NotFound, Unavailable, is_shortage
+from medoid.errors import (
+    BadRequest,
+    Cancelled,
+    Conflict,
+    Error,
+    NotFound,
+    Unauthorized,
+    Unavailable,
+    is_shortage,
+)
 from medoid.jobs import parameter
 from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.match.against import AGAINST
 from medoid.jobs.summary import Summary
 from medoid.jobs.tasks import NO_FRAME, Job, Output
+from medoid.net.loops import running
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
 
@@ -47,6 +58,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 _CLOCK_LAG = 5.0  # seconds by which a coordinator's copy of the cluster's clock may trail
 _PICKS = "picks"  # among a job's files, while it saves
+_LOOK_AT_TOKEN_EVERY = 0.5
 _LONGEST_FAILURE = 1000  # characters in a job's record
 
 
@@ -76,7 +88,7 @@ async def end_job(
     if info.options:
         useless += [BLOBS.delete_under(job_blob(info, start)) for start in [AGAINST, *[ROWS] * bool(error)]]
     async with data.blobs.staged(files) as (in_time, named):
-        ended = replace(record, info=info, paces={})
+        ended = replace(record, info=info, paces={}, token="")
         if await catalog.end(ended, [*in_time, *when], [*unpin, *useless, *named, *also]):
             data.usage.add(info.team, jobs=1, failed_jobs=int(info.state == "refused"))
 
@@ -149,7 +161,7 @@ class Run:
         when = []
         limit = record.timeout and record.timeout - age(record, self._data.clock.time.now, self._sealing)
         try:
-            async with asyncio.timeout(limit):
+            async with asyncio.timeout(limit), running(self._watch_token()):
                 result = encode_table(await self._answer())
                 await self._patiently(lambda: self._data.quota.reserve(record.info.team, jobs=len(result)))
                 await self._patiently(lambda: self._end(result))
@@ -157,6 +169,8 @@ class Run:
             stage = self.info.trace[-1]
             reason = self.info.waiting_for or f"{stage.done} of {stage.tasks} {stage.name} tasks were done"
             error = Unavailable(f"the job was not finished within {record.timeout:g} s: {reason}")
+        except Unauthorized:
+            error = Cancelled("the job was cancelled, since the token that submitted it has been revoked")
         except Error as refusal:
             error = refusal
             if isinstance(refusal, Unavailable):  # perhaps only from here, while another drives the job
@@ -171,11 +185,19 @@ class Run:
             with contextlib.suppress(Unavailable):  # the record then says "running", and the job runs again
                 await end_job(self._catalog, self._data, record, error, when)
 
+    async def _watch_token(self) -> None:
+        """It only saves work, since the commits compare the token themselves."""
+        while True:
+            await asyncio.sleep(_LOOK_AT_TOKEN_EVERY)
+            with contextlib.suppress(Unavailable, OSError):
+                await permit_of(self._data.context.etcd, self._record.token)
+
     async def _end(self, result: pa.Buffer) -> None:
         record, data = self._record, self._data
-        if not record.info.save_as:
-            return await end_job(self._catalog, data, record, result)
-        await end_job(self._catalog, data, record, result, *await last_step(data, record.info))
+        with permitted_by(await permit_of(data.context.etcd, record.token)):
+            if not record.info.save_as:
+                return await end_job(self._catalog, data, record, result)
+            await end_job(self._catalog, data, record, result, *await last_step(data, record.info))
         if (await data.context.etcd.txn(still_running(record.info), ())).succeeded:
             raise Unavailable("its annotation changed while the job ended")
 

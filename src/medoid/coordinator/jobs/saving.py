@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from medoid.api.collections import Write
 from medoid.api.jobs import JobInfo
 from medoid.catalog.data import COLLECTIONS, IMPORTS, SNAPSHOTS, Collection, Import, Relative
-from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.etcd import Compare, Op, permitted_by
 from medoid.catalog.jobs import JOBS, JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
+from medoid.catalog.tokens import permit_of
 from medoid.coordinator.data.imports import import_id_of
 from medoid.coordinator.data.intake import ByNode
 from medoid.coordinator.data.plane import Data
@@ -54,7 +55,8 @@ async def save(
 
     `nearest` is the type of that column, which only a match has.
     """
-    stored = await _annotation(data, record, nearest)
+    with permitted_by(permit := await permit_of(data.context.etcd, record.token)):
+        stored = await _annotation(data, record, nearest)
     import_id = import_id_of(stored.record, _import_of(record.info))
     # A purge searches the annotations once it has retired the snapshots, so nothing may come after that.
     unpurged = [*still_running(record.info), *map(SNAPSHOTS.exists, snapshot_keys(record))], ()
@@ -70,7 +72,8 @@ async def save(
         node = next((each.name for each in data.context.members.nodes.values() if each.url == url), "")
         try:
             part = Write(import_id=import_id, part=index)
-            await data.intake.write(stored, part, ByNode(node, ask), size_of(index), "", along=unpurged)
+            with permitted_by(permit):
+                await data.intake.write(stored, part, ByNode(node, ask), size_of(index), "", along=unpurged)
         except NotFound:
             if await IMPORTS.get(data.context.etcd, f"{stored.record.uid}/{import_id}"):
                 raise

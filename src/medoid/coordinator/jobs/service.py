@@ -92,8 +92,10 @@ class Jobs:
         self._taken_over: set[str] = set()
         self._turns = WeakValueDictionary[tuple[str, str, str | None], asyncio.Semaphore]()
 
-    async def submit(self, message: Submit | SubmitVerdicts, team: str, uid: str | None = None) -> JobInfo:
-        """With `uid`, only on that collection."""
+    async def submit(
+        self, message: Submit | SubmitVerdicts, team: str, uid: str | None = None, token: str = ""
+    ) -> JobInfo:
+        """With `uid`, only on that collection. `token` is a digest."""
         asked, own = (message, None) if isinstance(message, Submit) else (common_part(message), message)
         if own or asked.with_ or asked.save_as or asked.given_where:
             await require_finished(
@@ -111,7 +113,7 @@ class Jobs:
         try:
             async with asyncio.timeout(asked.timeout), turns:
                 while not (record := await self.catalog.get_or_check_room(job, team)):
-                    if record := await self._accept(asked, own, uid, job, team, submitted, submission):
+                    if record := await self._accept(asked, own, uid, job, team, token, submitted, submission):
                         break
         except TimeoutError:
             raise Unavailable(f"the job's snapshot could not be taken within {asked.timeout:g} s") from None
@@ -285,6 +287,7 @@ class Jobs:
         uid: str | None,
         job: str,
         team: str,
+        token: str,
         submitted: float,
         submission: str,
     ) -> JobRecord | None:
@@ -351,6 +354,7 @@ class Jobs:
             submission=submission,
             collection_uid=snapshot.uid,
             epoch=snapshot.epoch,
+            token=token,
             algorithm=ALGORITHM_VERSION,
             attachments={name: len(ids) for name, (ids, _) in lists.items()},
             lists={name: digest for name, (_, digest) in lists.items()},

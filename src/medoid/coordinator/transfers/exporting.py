@@ -37,6 +37,8 @@ class ExportRequest(msgspec.Struct, frozen=True, tag=True):
     annotations: list[Cited]
     selection: Selection
     contents: Contents
+    token: str = ""
+    """Its digest."""
 
 
 async def run_export(run: Run, request: ExportRequest, reach: Reach) -> None:
@@ -112,6 +114,7 @@ class _Export:
         own, nodes = frozenset(range(some.start, some.stop)), self._context.members.nodes
 
         async def write_on(url: str) -> Count:
+            await self._run.check_running()
             order = WriteParts(
                 target=self._target,
                 selected=selected(self._located[some], self._request.selection),

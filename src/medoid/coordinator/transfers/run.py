@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -12,14 +12,15 @@ from msgspec.structs import replace
 
 from medoid.api.jobs import Failure
 from medoid.api.transfers import SkippedRow
-from medoid.catalog import records
 from medoid.catalog.data import BLOBS, PINS
 from medoid.catalog.etcd import Compare, Entry, Op, permitted_by
 from medoid.catalog.layout import digest_of
+from medoid.catalog.tokens import permit_of
 from medoid.catalog.transfers import (
     DRIVERS,
     EXPORTING,
     HUSHED,
+    REVOCATIONS,
     RUNNING,
     TRANSFERS,
     Transfer,
@@ -71,19 +72,29 @@ class Run:
         self._etcd = data.context.etcd
         self._recorded = without_report(info)
         self.dealer = Dealer(data.context.peers, self.places)
+        self._permits: list[Entry] = []
 
-    @contextlib.contextmanager
-    def fenced(self) -> Iterator[None]:
-        """This task writes nothing once the transfer has ended, however long its coordinator was paused."""
-        with permitted_by(
-            Entry(RUNNING.prefix + self.info.transfer, records.encode(self.info.team), 0, 0, 0)
-        ):
-            yield
+    async def authorize(self, token: str) -> None:
+        """Note what it rests on: that it runs, its token, and the team's locations, which are read next."""
+        if (running := await self._etcd.get(RUNNING.prefix + self.info.transfer)) is None:
+            raise NotFound(f"transfer {self.info.transfer} has ended")
+        key = f"{REVOCATIONS.prefix}{self.info.team}/"
+        mark = await self._etcd.get(key) or Entry(key, b"", revision=0, created=0, lease=0)
+        self._permits = [each for each in (running, mark, await permit_of(self._etcd, token)) if each]
+
+    def fenced(self) -> contextlib.AbstractContextManager[None]:
+        """Once any of those has changed this task writes nothing, however long its coordinator was paused."""
+        assert self._permits
+        return permitted_by(*self._permits)
+
+    async def is_authorized(self) -> bool:
+        found = await self._etcd.get_many([each.key for each in self._permits])
+        return found == [each for each in self._permits if each.revision]
 
     async def check_running(self) -> None:
         """Before a step outside the catalog, which a driver that was paused should no longer take."""
-        if not await RUNNING.get(self._etcd, self.info.transfer):
-            raise NotFound(f"transfer {self.info.transfer} has ended")
+        if not await self.is_authorized():
+            raise Unauthorized(f"transfer {self.info.transfer} has ended, or has lost a right")
 
     def places(self) -> dict[str, int]:
         """How many pieces of work each node takes at once."""

@@ -21,7 +21,6 @@ from medoid.catalog.layout import digest_of
 from medoid.catalog.transfers import (
     DRIVERS,
     EXPORTING,
-    REVOCATIONS,
     RUNNING,
     TRANSFERS,
     Exporting,
@@ -38,9 +37,9 @@ from medoid.coordinator.transfers.importing import run_import
 from medoid.coordinator.transfers.locations import Locations
 from medoid.coordinator.transfers.run import Report, Run
 from medoid.coordinator.transfers.twins import ImportRequest, beside, with_same_request
-from medoid.errors import Error, NotFound, TooLarge, Unavailable
+from medoid.errors import Error, NotFound, TooLarge, Unauthorized, Unavailable
 from medoid.net.dealing import GivenUp
-from medoid.net.loops import every, first_of
+from medoid.net.loops import all_of, every, first_of
 from medoid.protocol.transfers import Reach
 from medoid.rows.selection import Selection
 
@@ -48,6 +47,7 @@ log = logging.getLogger(__name__)
 
 _MOST_RUNNING = 100  # of one team
 _RECORD_EVERY = 0.5
+_RESOLVE_EVERY = 5.0
 _PATIENCE = 600.0  # seconds for which the cluster may be unable to go on
 
 Request = ImportRequest | ExportRequest
@@ -82,7 +82,12 @@ class Transfers:
         return recorded
 
     async def submit_export(
-        self, name: str, team: str, folder: str, take: Callable[[], Awaitable[tuple[Snapshot, Selection]]]
+        self,
+        name: str,
+        team: str,
+        folder: str,
+        take: Callable[[], Awaitable[tuple[Snapshot, Selection]]],
+        token: str = "",
     ) -> TransferInfo:
         """If the team is already exporting just that to the folder, the answer is that transfer."""
         await self.locations.reach(team, [folder], write=True)
@@ -92,7 +97,7 @@ class Transfers:
             snapshot, selection = await take()
             annotations = [each.cited_as("with") for each in snapshot.joined[1:]]
             request = ExportRequest(
-                folder, snapshot.uid, annotations, selection, contents_of(snapshot, selection)
+                folder, snapshot.uid, annotations, selection, contents_of(snapshot, selection), token
             )
             if held := await EXPORTING.get(self._etcd, key):
                 other = await self.get(held.record.transfer)
@@ -190,7 +195,7 @@ class Transfers:
             await self._oversee()
 
         try:
-            await every(0, oversee)
+            await all_of([every(0, oversee), every(_RESOLVE_EVERY, self.locations.resolve_rest)])
         finally:
             for task in self._driven.values():
                 task.cancel()
@@ -249,22 +254,23 @@ class Transfers:
                 await asyncio.sleep(1)
 
     async def _attempt(self, run: Run) -> bool:
-        """False if the team has lost a location, which the nodes must then forget."""
+        """False once something that it rests on has changed. The next finds out whether it may go on."""
         team, blob = run.info.team, transfer_blob(run.info.transfer, "request")
         request = msgspec.json.decode(await self._data.blobs.read(blob), type=Request)
-        last = await REVOCATIONS.get(self._etcd, team + "/")
+        await run.authorize(request.token)
         reach = await self._reach(team, request)
 
         async def carry_out() -> bool:
-            with run.fenced():
+            with contextlib.suppress(Unauthorized), run.fenced():
                 await _RUNS[run.info.kind](run, request, reach)
-            return True
+                return True
+            return False
 
         async def until_revoked() -> bool:
             while True:
                 await asyncio.sleep(_RECORD_EVERY)
                 with contextlib.suppress(Unavailable):
-                    if await REVOCATIONS.get(self._etcd, team + "/") != last:
+                    if not await run.is_authorized():
                         return False
 
         return await first_of(carry_out(), until_revoked())

@@ -17,6 +17,8 @@ class ImportRequest(msgspec.Struct, frozen=True, tag=True):
     """Of the collection, if there was one."""
     by_admin: bool
     seen: ImportsSeen | None = None
+    token: str = ""
+    """Its digest."""
 
 
 async def beside(data: Data, own: Transfer, only_earlier: bool = False) -> list[Transfer]:

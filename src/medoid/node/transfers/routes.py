@@ -10,12 +10,19 @@ from medoid.node.transfers.examining import Examiner
 from medoid.node.transfers.exporting import Exporter
 from medoid.node.transfers.parts import Parts
 from medoid.node.transfers.readers import Readers
-from medoid.node.transfers.worker import Worker
+from medoid.node.transfers.worker import Worker, in_background
 from medoid.protocol import exports
+from medoid.protocol.transfers import RESOLVE
 from medoid.readers import orders
+from medoid.readers.confinement import real_paths
+
+
+async def _resolve(urls: list[str], _: memoryview) -> list[str]:
+    return await in_background(lambda: real_paths(urls))
 
 
 def add_transfer_routes(app: web.Application, config: NodeConfig, shelf: Shelf, board: Board) -> None:
+    serve(app, RESOLVE, _resolve)
     worker = Worker(config, board)
     exporter = Exporter(shelf, worker, str(config.data_dir))
     serve(app, exports.SELECTED, exporter.selected)
