@@ -240,6 +240,11 @@ class _Handlers:
 
     async def get_purge(self, call: Call) -> PurgeInfo:
         """Show how far a purge is. A finished one is known for the request window."""
+        info = await self._purge(call)
+        await call.confirm()
+        return info
+
+    async def _purge(self, call: Call) -> PurgeInfo:
         purges, purge = self._data.purges, call.path["purge"]
         if call.uid:
             return await purges.get(call.uid, purge)
@@ -266,6 +271,7 @@ class _Handlers:
 
     async def fresh_snapshot(self, call: Call) -> api.SnapshotInfo:
         """Take an automatic snapshot in order to read it, as a job does that names none."""
+        await call.confirm()
         collection = await self._find(call)
         record = await self._data.snapshots.create(
             collection, None, call.query.partial, team=call.caller.team
