@@ -35,6 +35,8 @@ The records stay while a transfer from before them runs, and the last 256 stay a
 | Read the known file again too | Its rows that were deleted or purged since come back, against the manual |
 | **Leave out the earlier file's rows that the known one has** | Chosen. Hashes of 64 bits find the files that overlap, and digests of 128 bits the rows, as 10M new IDs would collide with 2B known ones once in 1,000 runs |
 
+**A wrong step.** The first version ended early whenever no file had a row, so an empty export made no collection. It now does so only if a file was passed over.
+
 ## What it costs
 
 - `--skip-known` opens every file and reads every ID, as a full import does. CSV and JSON are parsed for that.
