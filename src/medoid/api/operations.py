@@ -129,7 +129,7 @@ class MakeBackup(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     keep: Annotated[int, msgspec.Meta(ge=1, le=MOST_BACKUPS)] = DEFAULT_KEEP
     """The nodes keep this backup's files until this many later backups have been saved."""
     request_id: RequestId | None = None
-    """Becomes part of the backup's ID."""
+    """Becomes part of the backup's ID. A retry with it gets the same backup, until that is saved."""
 
 
 class HeldBackup(msgspec.Struct, kw_only=True, frozen=True):
@@ -145,6 +145,8 @@ class HeldBackup(msgspec.Struct, kw_only=True, frozen=True):
     """Each of its files was on some node. Only such a backup counts against earlier ones."""
     restored: bool = False
     """It is from before a restore. A backup of release 0.2.0 or earlier may then be kept and not listed."""
+    attempt: bool | msgspec.UnsetType = msgspec.UNSET
+    """It is still being made, or its coordinator died meanwhile. Nobody has been given it."""
 
 
 class LostBackup(msgspec.Struct, kw_only=True, frozen=True):

@@ -1,6 +1,5 @@
 """The request window after a restore, in which requests may still arrive that were sent before the loss."""
 
-import math
 from typing import ClassVar
 
 import msgspec
@@ -19,7 +18,6 @@ class Window(msgspec.Struct, frozen=True):
 AFTER_RESTORE = Table("after-restore", Window, InBackup.REBUILT)  # lease: the request window
 
 
-async def open_window(store: Etcd, lacks_receipts: bool, guard: Compare, seconds: float) -> None:
+async def open_window(store: Etcd, lacks_receipts: bool, guard: Compare, lease: int) -> None:
     """Call it after the collections are written, since those that are newer than this are in doubt."""
-    lease = int((await store.call("lease/grant", {"TTL": math.ceil(seconds)}))["ID"])
     await store.txn([guard], [AFTER_RESTORE.put("", Window(lacks_receipts), lease)])

@@ -2,8 +2,9 @@
 
 receipts/TICKET/answers/REQUEST         the answer
 receipts/TICKET/answers/REQUEST/acted   put by each write that a copy makes before then
+receipts/TICKET/answers/REQUEST/done    the answer, put by the very write that carries the request out
 
-Both go when the horizon passes the ticket, and from then on the horizon itself stops every copy.
+All go when the horizon passes the ticket, and from then on the horizon itself stops every copy.
 """
 
 import zlib
@@ -13,12 +14,12 @@ import msgspec
 from medoid.catalog import etcd
 from medoid.catalog.clock import horizon_allows, sortable
 from medoid.catalog.data import RECEIPTS
-from medoid.catalog.etcd import Etcd, Fence
+from medoid.catalog.etcd import Etcd, Fence, Op
 from medoid.catalog.tables import InBackup, Table
 from medoid.errors import Stale
 
 LONGEST_TEXT = 4096  # bytes
-_LONGEST_PACKED = 768 << 10  # encoded twice, it still fits one request to etcd. Only a backup can be longer
+_LONGEST_PACKED = 768 << 10  # encoded twice, it still fits one request to etcd. A backup has a file
 _LONGEST_TO_PACK = 8 << 20
 
 
@@ -45,6 +46,13 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
 _ANSWERS = Table(RECEIPTS.prefix, Answer, InBackup.DROPPED)
 
 
+def concluding(fence: Fence | None, reply: object) -> list[Op]:
+    """For the transaction that carries a request out: every copy then gets this reply, whatever it finds."""
+    if not fence:
+        return []
+    return [_ANSWERS.put(fence.conclusion, Answer.of_reply(msgspec.json.encode(reply)))]
+
+
 class Copy:
     """One arrival of a request."""
 
@@ -52,31 +60,39 @@ class Copy:
         self._etcd = store
         self._key = f"{sortable(ticket)}/answers/{request}"
         self._acted = f"{_ANSWERS.prefix}{self._key}/acted"
-        self._began = store.revision
+        self._done = f"{self._key}/done"
         self._in_time = horizon_allows(ticket)
         self.fence = Fence(
             when=[_ANSWERS.absent(self._key), self._in_time],
             also=[etcd.put(self._acted, b"")] if marks else [],
             as_of=revision,
+            conclusion=self._done,
         )
 
     async def settle(self, answer: Answer) -> Answer | None:
         """Record `answer` unless there is one, and return the one that stands.
 
-        None if it is a refusal and another copy has written meanwhile: it may no longer be true.
+        None if it is a refusal and another copy has written, which may be its very cause. The fence then
+        takes those writes for this copy's own, and it must try again.
         """
-        when = [_ANSWERS.absent(self._key)]
+        when = [_ANSWERS.absent(self._key), _ANSWERS.absent(self._done)]
         if answer.status != 200:
-            when.append(etcd.none_written_after(self._acted, max(self._began, self.fence.last_write)))
+            when.append(etcd.none_written_after(self._acted, self.fence.last_write))
             when.append(self._in_time)  # or the first answer may be gone, and have been another
-        outcome = await self._etcd.txn(
-            when, [_ANSWERS.put(self._key, answer), etcd.delete(self._acted)], [_ANSWERS.read(self._key)]
-        )
+        reads = [_ANSWERS.read(self._key), _ANSWERS.read(self._done), etcd.read(self._acted)]
+        outcome = await self._etcd.txn(when, self._recording(answer), reads)
+        if not outcome.succeeded and (done := _ANSWERS.one(outcome.reads[1])):
+            answer = done.record
+            outcome = await self._etcd.txn(when[:1], self._recording(answer), reads)
         if outcome.succeeded:
             return answer
         first = _ANSWERS.one(outcome.reads[0])
+        self.fence.last_write = max([self.fence.last_write, *(mark.revision for mark in outcome.reads[2])])
         if not first and not (await self._etcd.txn([self._in_time], ())).succeeded:
             raise Stale(
                 "the request is older than the request window, so its first answer is no longer known"
             )
         return first.record if first else None
+
+    def _recording(self, answer: Answer) -> list[Op]:
+        return [_ANSWERS.put(self._key, answer), _ANSWERS.delete_under(self._key + "/")]

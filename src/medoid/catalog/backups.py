@@ -5,7 +5,6 @@ would be wrong later: leases, other jobs, and writes that are not sealed.
 """
 
 import asyncio
-import math
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -353,10 +352,9 @@ def in_use() -> Conflict:
     return Conflict("a backup is restored only into a new catalog, and this one has been used")
 
 
-async def write_receipts(store: Etcd, backup: Backup, guard: Compare, window: float) -> None:
+async def write_receipts(store: Etcd, backup: Backup, guard: Compare, lease: int) -> None:
     """They last for a whole request window again."""
     if receipts := {key: each for saved in backup.collections for key, each in saved.receipts.items()}:
-        lease = int((await store.call("lease/grant", {"TTL": math.ceil(window)}))["ID"])
         await store.in_batches((UNTIMED_RECEIPTS.put(*each, lease) for each in receipts.items()), [guard])
 
 

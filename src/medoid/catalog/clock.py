@@ -17,6 +17,7 @@ import math
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 
 import msgspec
 
@@ -26,11 +27,15 @@ from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.lease import Lease
 from medoid.catalog.least_release import put_unreadable
 from medoid.catalog.tables import InBackup, Stored, Table
+from medoid.net.loops import Lingering, all_of
 
 _FLOOR = "fences/floor"
 _FLOOR_LAG = 10  # seconds that a file has to be committed, unless its writer leaves a mark
 _MARK_AFTER = 2
 _STALE = 2.0
+_LEASE_SHARED = 1 / 2000  # of the request window: records within that time of each other end together
+_LONGEST_LEASE = 9_000_000_000  # seconds, in etcd
+_ENDED_AT_ONCE = 8  # leases
 
 
 class Time(msgspec.Struct, frozen=True):
@@ -46,6 +51,8 @@ _HORIZON = Table("fences/horizon", str, InBackup.REBUILT).prefix
 TIME = Table("clock", Time, InBackup.SAVED_APART)
 # lease: the oldest stamp that a coordinator has yet to commit
 _MARKS = Table("marks/", int, InBackup.DROPPED)
+# ticket/lease: a lease that ends when the horizon passes the ticket, and this record with it
+_ENDING = Table("ending-leases/", int, InBackup.DROPPED)
 
 
 def sortable(number: int) -> str:
@@ -69,6 +76,16 @@ def setting(moment: Time) -> list[Op]:
     ]
 
 
+async def lease_until(store: Etcd, ticket: int, seconds: float) -> int:
+    """A lease that ends when the horizon has passed `ticket`, or else after so many seconds.
+
+    Those alone would not do, since each new leader of etcd gives every lease its whole time again.
+    """
+    lease = int((await store.call("lease/grant", {"TTL": min(math.ceil(seconds), _LONGEST_LEASE)}))["ID"])
+    await store.txn((), [_ENDING.put(f"{sortable(ticket)}/{lease}", lease, lease)])
+    return lease
+
+
 class Clock:
     def __init__(self, store: Etcd, lease: Lease, read_members: Callable[[], Awaitable[None]]) -> None:
         self._read_members = read_members
@@ -77,6 +94,7 @@ class Clock:
         self._stored = Stored("", Time(""), 0, 0)
         self._read_at = -math.inf
         self._stamps: list[int] = []
+        self._leases: dict[float, Lingering[int]] = {}
 
     @property
     def time(self) -> Time:
@@ -87,6 +105,16 @@ class Clock:
         if time.monotonic() - self._read_at > _STALE:
             await self.refresh()
         return int(self.time.now)
+
+    async def window_lease(self, window: float, spare: float = 0) -> int:
+        """For records that last a request window, and up to `spare` seconds more if the clock stands still."""
+        shared = window * _LEASE_SHARED
+        step = math.ceil(shared)
+        ticket = (await self.now() // step + 1) * step + math.ceil(_STALE)
+        grant = partial(lease_until, self._etcd, ticket, window + shared + spare)
+        return await asyncio.shield(
+            self._leases.setdefault(window, Lingering(shared)).start((ticket, spare), grant)
+        )
 
     def new_name(self, kind: str) -> str:
         """A name for a file. Call it under a `stamp`."""
@@ -131,6 +159,13 @@ class Clock:
         floor = max(old.floor, min([int(now) - _FLOOR_LAG, *marks]))
         horizon = max(old.horizon, int(now - request_window))
         expired = etcd.delete_between(RECEIPTS.prefix, RECEIPTS.prefix + sortable(horizon))
-        await self._etcd.txn(
-            [TIME.unchanged(stored)], [*setting(Time(old.catalog, now, floor, horizon)), expired]
+        moved = [*setting(Time(old.catalog, now, floor, horizon)), expired]
+        outcome = await self._etcd.txn(
+            [TIME.unchanged(stored)], [*moved, _ENDING.read_under("", _ENDED_AT_ONCE)]
         )
+        oldest = [_ENDING.decode(entry) for read in outcome.reads for entry in read]
+        await all_of(self._revoke(each.record) for each in oldest if each.key < sortable(horizon))
+
+    async def _revoke(self, lease: int) -> None:
+        with contextlib.suppress(etcd.LeaseEnded):
+            await self._etcd.call("lease/revoke", {"ID": str(lease)})

@@ -128,6 +128,8 @@ class Fence:
     meant: list[str] = field(default_factory=list)
     """Prefixes under which nobody else may have written after the revision `as_of`."""
     last_write: int = 0
+    conclusion: str = ""
+    """The key under which the write that carries the request out may leave its answer."""
 
     def __enter__(self) -> None:
         self._token = _FENCE.set((asyncio.current_task(), self))

@@ -5,7 +5,8 @@ releases nothing: only word that a whole one is safely stored counts against tho
 Automatic backups count only against each other, and so do an operator's.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -13,14 +14,16 @@ from msgspec.structs import replace
 
 from medoid.api.operations import MOST_BACKUPS, HeldBackup
 from medoid.catalog.data import BLOBS, Collection, Relative
-from medoid.catalog.etcd import MAX_OPS, Etcd
+from medoid.catalog.etcd import MAX_OPS, Compare, Etcd, Op
 from medoid.catalog.purges import Moment
 from medoid.catalog.tables import InBackup, Table
-from medoid.errors import NotFound
+from medoid.errors import NotFound, Unavailable
 from medoid.rows.schema import IdType
 
 HOLDS = "holds/"
 """Blobs under this prefix are JSON lists of the files that a backup of the catalog needs."""
+UNSAVED = "unsaved/"
+"""Blobs under this prefix are the backups themselves, for their requests' repeats, until they are saved."""
 UNKNOWN = ""
 """In place of a uid, for files of which it is not known whose they are."""
 KEEP_AUTOMATIC = 2
@@ -149,18 +152,27 @@ class Holds:
         if new.automatic and new.restored:
             new = replace(new, left=_KEEP_AUTOMATIC_RESTORED)
 
-        def append(ledger: Ledger) -> Ledger:
-            if any(each.id == new.id for each in ledger):
-                return ledger
-            alike = [each for each in ledger if each.automatic == new.automatic]
-            surplus = [each for each in alike if not (each.saved and each.whole)][: 1 - MOST_BACKUPS]
-            return [*(_released(each) if each in surplus else each for each in ledger), new]
+        await self._change(lambda ledger: [*ledger, new] if _place(ledger, new.id) is None else ledger)
 
-        await self._change(append)
+    async def choose(
+        self, backup: str, mark: str, whole: bool, when: Sequence[Compare], also: Sequence[Op]
+    ) -> None:
+        """Make an attempt a backup, and release the same request's others, which have `mark` in their IDs."""
 
-    async def mark_whole(self, backup: str) -> None:
+        def keep_one(ledger: Ledger) -> Ledger:
+            if not any(each.id == backup and each.left > 0 for each in ledger):
+                raise Unavailable("the backup was released while it was made")
+            chosen = [replace(e, whole=whole, attempt=msgspec.UNSET) if e.id == backup else e for e in ledger]
+            return _bounded(
+                [_released(each) if each.attempt and mark in each.id else each for each in chosen]
+            )
+
+        await self._change(keep_one, when, also)
+
+    async def withdraw(self, backup: str) -> None:
+        """Release an attempt that has failed, unless it was chosen after all."""
         await self._change(
-            lambda ledger: [replace(each, whole=True) if each.id == backup else each for each in ledger]
+            lambda ledger: [_released(e) if e.id == backup and e.attempt else e for e in ledger]
         )
 
     async def mark_saved(self, backup: str) -> Ledger:
@@ -170,9 +182,9 @@ class Holds:
             earlier, (this, *later) = ledger[:at], ledger[at:]
             if this.whole and not this.saved:
                 earlier = [replace(e, left=e.left - (e.automatic == this.automatic)) for e in earlier]
-            return [*earlier, replace(this, saved=True), *later]
+            return _bounded([*earlier, replace(this, saved=True), *later])
 
-        return await self._change(count)
+        return await self._change(count, also=[BLOBS.delete(UNSAVED + backup)])
 
     async def release(self, through: str | None, only_automatic: bool = False) -> None:
         """This backup and those before it, or else all."""
@@ -196,21 +208,41 @@ class Holds:
 
         await self._change(end)
 
-    async def _change(self, change: Callable[[Ledger], Ledger]) -> Ledger:
+    async def _change(
+        self, change: Callable[[Ledger], Ledger], when: Sequence[Compare] = (), also: Sequence[Op] = ()
+    ) -> Ledger:
         """Returns the backups that are held afterwards."""
         while True:
-            reads = (await self._etcd.txn((), [LEDGER.read(""), BLOBS.read_under(HOLDS)])).reads
+            asked = [LEDGER.read(""), BLOBS.read_under(HOLDS)]
+            holds, _, reads = await self._etcd.txn(when, asked)
+            if not holds:
+                raise Unavailable("the backup was held up for too long")
             stored = LEDGER.one(reads[0])
             before = stored.record if stored else []
             blobs = sorted(map(BLOBS.decode, reads[1]), key=lambda blob: blob.created)
             written = [blob.key.removeprefix(HOLDS) for blob in blobs]
             after = change([*_adopted(written, before), *before])
-            ended = [each for each in after if each.left <= 0][: MAX_OPS - 1]  # any others go next time
+            ended = [each for each in after if each.left <= 0][: MAX_OPS // 2 - 2]
             after = [each for each in after if each not in ended]
-            writes = [LEDGER.put("", after), *(BLOBS.delete(HOLDS + each.id) for each in ended)]
-            unchanged = LEDGER.unchanged(stored) if stored else LEDGER.absent("")
-            if (after == before and not ended) or (await self._etcd.txn([unchanged], writes)).succeeded:
-                return [each for each in after if each.left > 0 and each.id in written]
+            gone = [BLOBS.delete(prefix + each.id) for each in ended for prefix in (HOLDS, UNSAVED)]
+            if after != before or ended or also:
+                unchanged = LEDGER.unchanged(stored) if stored else LEDGER.absent("")
+                writes = [LEDGER.put("", after), *gone, *also]
+                if not (await self._etcd.txn([unchanged, *when], writes)).succeeded:
+                    continue
+            if any(each.left <= 0 for each in after):  # more than one transaction could end
+                return await self.held()
+            return [each for each in after if each.id in written]
+
+
+def _bounded(ledger: Ledger) -> Ledger:
+    """Each kind is counted by itself, so that backups which nobody has never push out a saved one."""
+    kinds = defaultdict[tuple[object, ...], Ledger](list)
+    for each in ledger:
+        if each.left > 0 and not (each.saved and each.whole):
+            kinds[each.automatic, each.saved, each.attempt].append(each)
+    surplus = [each for alike in kinds.values() for each in alike[:-MOST_BACKUPS]]
+    return [_released(each) if each in surplus else each for each in ledger]
 
 
 def _adopted(written: list[str], ledger: Ledger) -> Ledger:

@@ -329,11 +329,11 @@ class JobCatalog:
         return stored.record if (stored := await JOBS.get(self._etcd, job)) else None
 
     async def keep(self, stored: Stored[JobRecord]) -> bool:
-        """False if the job has changed, or its snapshot is gone."""
+        """False if the job has changed, or a snapshot that it read is gone."""
         kept = msgspec.structs.replace(
             stored.record, info=msgspec.structs.replace(stored.record.info, kept=True)
         )
-        when = [JOBS.unchanged(stored), SNAPSHOTS.exists(kept.snapshot_key)]
+        when = [JOBS.unchanged(stored), *map(SNAPSHOTS.exists, snapshot_keys(kept))]
         return (await self._etcd.txn(when, storing(kept))).succeeded
 
     async def delete(self, stored: Stored[JobRecord], lease: int) -> bool:

@@ -11,8 +11,8 @@ from medoid.client.file_import import FileImport
 from medoid.client.importer import Imported, Progress
 from medoid.client.nearest import links_of
 from medoid.client.options import FileOptions, file_options
-from medoid.client.transport import Transport
-from medoid.errors import BadRequest, NotFound
+from medoid.client.transport import Transport, path_of
+from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.readers.files import reading
 from medoid.readers.id_files import refuse_rivals
 from medoid.readers.source import Source
@@ -32,9 +32,8 @@ def import_entries(
     progress: Progress | None,
 ) -> Imported:
     """The annotation is made only once the files have been opened."""
-    if annotation and annotation.info.annotates_uid != parent.info.uid:
-        but = ", but of an earlier collection of that name" * (annotation.info.annotates == parent.name)
-        raise BadRequest(f"{name!r} exists, and is no annotation of {parent.name!r}{but}")
+    if annotation:
+        _require_parent(annotation, parent)
     for option in (
         option for option, value in options.items() if value is not None and option not in _OPTIONS
     ):
@@ -45,12 +44,27 @@ def import_entries(
     def target(source: Source) -> Collection:
         if given["id_column"] is None:
             _refuse_other_ids(source, parent.info)
-        found = annotation or parent.annotate(name, source.schema.attributes)
+        found = annotation or _create_or_join(transport, name, parent, source.schema)
         if NEAREST in source.schema.attributes:
             _link(found, links_of(transport, source, parent.name))
         return found
 
     return FileImport(transport, name, annotation).run(paths, file_options(given), into, target, progress)
+
+
+def _create_or_join(transport: Transport, name: str, parent: Collection, schema: Schema) -> Collection:
+    try:
+        return parent.annotate(name, schema.attributes)
+    except Conflict:  # another import has just created it
+        found = Collection(transport, transport.call("GET", path_of("collections", name), CollectionInfo))
+    _require_parent(found, parent)
+    return found
+
+
+def _require_parent(annotation: Collection, parent: Collection) -> None:
+    if annotation.info.annotates_uid != parent.info.uid:
+        but = ", but of an earlier collection of that name" * (annotation.info.annotates == parent.name)
+        raise BadRequest(f"{annotation.name!r} exists, and is no annotation of {parent.name!r}{but}")
 
 
 def _link(annotation: Collection, links: set[Link]) -> None:

@@ -17,7 +17,8 @@ from medoid.catalog import backups, foreign
 from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, File
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.holds import HOLDS, Holds, backup_id, encode_hold
+from medoid.catalog.holds import HOLDS, UNSAVED, Holds, backup_id, encode_hold
+from medoid.catalog.layout import digest_of
 from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import UNHELD
 from medoid.catalog.tokens import Tokens
@@ -32,6 +33,11 @@ from medoid.errors import Conflict, NotFound, Unavailable
 
 _HOLD_WITHIN = 2 / 3  # of the grace
 _ATTEMPTS = 3
+_MARK_DIGITS = 12  # in a backup's ID, which tell whose request it was
+
+
+class _TooSlow(Unavailable):
+    """Files may have been deleted before the hold named them."""
 
 
 async def files_of(data: Data, saved: Saved) -> dict[str, File]:
@@ -47,44 +53,79 @@ class Backups:
         self._etcd = data.context.etcd
         self._holds = Holds(self._etcd)
 
-    async def make(self, asked: MakeBackup, automatic: bool = False) -> bytes:
-        """A backup that holds every write acknowledged before this call."""
+    async def make(self, asked: MakeBackup, automatic: bool = False, request: str | None = None) -> bytes:
+        """A backup that holds every write acknowledged before this call, or the first with that `request`."""
         await backups.no_restore(self._etcd)
         # A backup of the empty catalog would look like a good one, to whatever rotates the files.
         if others := await lost_catalogs(self._data):
             raise Conflict(f"no backup was made. {foreign.warning(min(others))}")
+        mark = digest_of(request or secrets.token_hex())[:_MARK_DIGITS]
+        for left in reversed(range(_ATTEMPTS)):
+            try:
+                content = await self._made(mark) or await self._attempt(asked, automatic, mark, bool(request))
+                break
+            except _TooSlow:
+                if not left:
+                    raise
+            except Unavailable:  # as when another copy of the request has come first
+                if content := await self._made(mark):
+                    break
+                raise
+        await self._data.rolls.publish()
+        return content
+
+    async def _made(self, mark: str) -> bytes:
+        """The backup that a copy of the request has made, if any."""
+        for stored in await BLOBS.scan(self._etcd, UNSAVED):
+            if mark in stored.key:
+                return bytes(await self._data.replicas.read(stored.record))
+        return b""
+
+    async def _attempt(self, asked: MakeBackup, automatic: bool, mark: str, may_repeat: bool) -> bytes:
         unsealed = await self._seal()
         tokens = Tokens(self._etcd)
         await tokens.refresh()
         keep = max([asked.keep, *(each.left for each in await self._holds.held() if not each.automatic)])
         recovery = await self._data.rolls.whereabouts()
-        for _ in range(_ATTEMPTS):
-            began = time.monotonic()
-            await self._data.clock.refresh()
-            backup = Backup(
-                id=backup_id(self._etcd.revision, (asked.request_id or "") + secrets.token_hex(4)),
-                created=time.time(),
-                time=self._data.clock.time,
-                collections=[],
-                tokens=tokens.by_digest,
-                keep=keep,
-                recovery=recovery,
-                nodes=list(self._data.context.members.nodes.values()),
-                stand_ins=sorted(await foreign.abandoned(self._etcd)),
-            )
-            await backups.read_into(self._etcd, backup)
-            for saved in backup.collections:
-                saved.lacks_writes = saved.collection.uid in unsealed
-            needed = await asyncio.gather(*map(self._files_of, backup.collections))
-            files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
-            await self._hold(backup, HeldBackup(id=backup.id, left=asked.keep, automatic=automatic), files)
-            if time.monotonic() - began < _HOLD_WITHIN * grace(sum(map(len, files.values()))):
-                is_known = not (unsealed or any(map(_lacks_segments, backup.collections, needed)))
-                if is_known and (await whereabouts(self._data.context)).keys() >= set().union(*needed):
-                    await self._holds.mark_whole(backup.id)
-                await self._data.rolls.publish()
-                return backups.encode(backup)
-        raise Unavailable("the cluster is too slow just now to make a backup")
+        began = time.monotonic()
+        await self._data.clock.refresh()
+        backup = Backup(
+            id=backup_id(self._etcd.revision, (asked.request_id or "") + mark + secrets.token_hex(4)),
+            created=time.time(),
+            time=self._data.clock.time,
+            collections=[],
+            tokens=tokens.by_digest,
+            keep=keep,
+            recovery=recovery,
+            nodes=list(self._data.context.members.nodes.values()),
+            stand_ins=sorted(await foreign.abandoned(self._etcd)),
+        )
+        await backups.read_into(self._etcd, backup)
+        for saved in backup.collections:
+            saved.lacks_writes = saved.collection.uid in unsealed
+        needed = await asyncio.gather(*map(self._files_of, backup.collections))
+        files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
+        try:
+            entry = HeldBackup(id=backup.id, left=asked.keep, automatic=automatic, attempt=True)
+            await self._hold(backup, entry, files)
+            if time.monotonic() - began >= _HOLD_WITHIN * grace(sum(map(len, files.values()))):
+                raise _TooSlow("the cluster is too slow just now to make a backup")
+            # One that is chosen from now on releases this one, which can then not be chosen too.
+            if await self._made(mark):
+                raise Unavailable("another copy of this request has made the backup")
+            is_known = not (unsealed or any(map(_lacks_segments, backup.collections, needed)))
+            whole = is_known and (await whereabouts(self._data.context)).keys() >= set().union(*needed)
+            content = backups.encode(backup)
+            for_repeats = {UNSAVED + backup.id: content} if may_repeat else {}
+            lease = await self._data.clock.window_lease(self._data.context.config.request_ttl)
+            async with self._data.blobs.staged(for_repeats, lease=lease) as (in_time, named):
+                await self._holds.choose(backup.id, mark, whole, in_time, named)
+            return content
+        except BaseException:
+            # In a task of its own, since the request may have been answered, or its sender have left.
+            with contextlib.suppress(Unavailable):
+                await asyncio.shield(self._holds.withdraw(backup.id))
+            raise
 
     async def _seal(self) -> set[str]:
         """Returns the collections that a lost file keeps from it, by uid. The others are worth a backup."""

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -292,11 +292,15 @@ class Members:
         return [stored.record for stored in await REFUSED.scan(self._etcd)][:_MOST_DOUBTS]
 
     async def set_draining(
-        self, names: Collection[str], draining: bool, begun: Callable[[], None] = lambda: None
+        self,
+        names: Collection[str],
+        draining: bool,
+        begun: Callable[[], None] = lambda: None,
+        last: Sequence[etcd.Op] = (),
     ) -> None:
         """A drain is refused if too few machines would stay, counting any drain that comes first.
 
-        Many nodes take several writes. `begun` is called after each.
+        Many nodes take several writes. `begun` is called after each, and `last` joins the last.
         """
         await self.refresh()
         left, heard = list(names), await roll_call(self._peers, [*self.nodes.values()] * draining)
@@ -306,8 +310,8 @@ class Members:
                 raise NotFound(f"there is no node {min(unknown)!r}")
             if draining:
                 self._require_enough_without(set(names), heard)
-            some = left[: etcd.MAX_OPS]
-            if await self._mark([self.nodes[name] for name in some], draining):
+            some = left[: etcd.MAX_OPS - len(last)]
+            if await self._mark([self.nodes[name] for name in some], draining, last if some == left else ()):
                 del left[: len(some)]
                 begun()
         await self.refresh()
@@ -329,11 +333,11 @@ class Members:
         if undated := [node for node in self.nodes.values() if node.draining and node.draining_since is None]:
             await self._mark(undated[: etcd.MAX_OPS], True)
 
-    async def _mark(self, nodes: list[NodeInfo], draining: bool) -> bool:
+    async def _mark(self, nodes: list[NodeInfo], draining: bool, also: Sequence[etcd.Op] = ()) -> bool:
         """False if the members have changed since they were read, or the clock has just moved."""
         as_read = self.as_read()
         clock = await TIME.get(self._etcd, "")
-        now, writes = int(clock.record.now) if clock else 0, [etcd.put(CHANGED, b"")]
+        now, writes = int(clock.record.now) if clock else 0, [etcd.put(CHANGED, b""), *also]
         for node in nodes:
             since = now if node.draining_since is None else node.draining_since
             marked = replace(node, draining=draining, draining_since=since if draining else None)
@@ -341,9 +345,9 @@ class Members:
         when = [as_read, TIME.unchanged(clock) if clock else TIME.absent("")]
         return (await self._etcd.txn(when, writes)).succeeded
 
-    async def remove(self, name: str, as_of: int) -> bool:
+    async def remove(self, name: str, as_of: int, also: Sequence[etcd.Op] = ()) -> bool:
         """False if it has started again, or been drained or undrained, since that revision."""
-        writes = [NODES.delete(name), etcd.put(_REMOVED, b""), etcd.put(CHANGED, b"")]
+        writes = [NODES.delete(name), etcd.put(_REMOVED, b""), etcd.put(CHANGED, b""), *also]
         outcome = await self._etcd.txn([NODES.not_written_after(name, as_of)], writes)
         await self.refresh()
         return outcome.succeeded

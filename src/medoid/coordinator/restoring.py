@@ -16,7 +16,7 @@ from medoid.api.results import picks_alone
 from medoid.catalog import backups, foreign, records
 from medoid.catalog.after_restore import open_window
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Done, Progress, Saved
-from medoid.catalog.clock import Time, setting
+from medoid.catalog.clock import Time, lease_until, setting
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, name_bucket
 from medoid.catalog.etcd import Compare, Etcd
 from medoid.catalog.foreign import ABANDONED
@@ -157,9 +157,9 @@ class _Restore:
         for saved in served:
             await self._write(await self._hide_purged_entries(saved, snapshots), guard, leap)
         await backups.write_shared(self._etcd, backup, guard, leap)
-        window = self._data.context.config.request_ttl
-        await backups.write_receipts(self._etcd, backup, guard, window)
-        await open_window(self._etcd, backup.used_names is None, guard, window)
+        lease = await lease_until(self._etcd, now, self._data.context.config.request_ttl)
+        await backups.write_receipts(self._etcd, backup, guard, lease)
+        await open_window(self._etcd, backup.used_names is None, guard, lease)
         await self._hold(whole, guard, is_last and not left.lost_holds, now)
         await self._resume_purges(whole, guard, now)
         await self._etcd.in_batches(starmap(ERASED_BY.put, roll.erased_by.items()), [guard])

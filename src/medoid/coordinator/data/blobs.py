@@ -1,7 +1,7 @@
 """Replicated bytes under logical names, such as a job's result."""
 
 import contextlib
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from functools import partial
 
 from medoid.catalog.clock import Clock, floor_allows
@@ -22,16 +22,28 @@ class Blobs:
 
     async def put(self, name: str, data: Bytes, kind: str = "blob") -> FileRef:
         """Store the bytes durably unless the name is taken, and return the file that has the name."""
+        file = await self.put_if((), name, data, kind)
+        assert file
+        return await self._ref(file)
+
+    async def put_if(
+        self, when: Sequence[Compare], name: str, data: Bytes, kind: str = "blob"
+    ) -> File | None:
+        """As `put`, and None only if `when` does not hold. A file that comes too late is written again."""
         while True:
             async with self._clock.stamp() as stamp:
                 file = await self._replicas.write(kind, data, stamp)
                 outcome = await self._etcd.txn(
-                    [BLOBS.absent(name), floor_allows(stamp)], [BLOBS.put(name, file)], [BLOBS.read(name)]
+                    [BLOBS.absent(name), floor_allows(stamp), *when],
+                    [BLOBS.put(name, file)],
+                    [BLOBS.read(name)],
                 )
             if outcome.succeeded:
-                return self._replicas.ref(file)
+                return file
             if winner := BLOBS.one(outcome.reads[0]):
-                return await self._ref(winner.record)
+                return winner.record
+            if when and not (await self._etcd.txn(when, ())).succeeded:
+                return None
             await self._clock.refresh()
 
     @contextlib.asynccontextmanager

@@ -183,7 +183,7 @@ class Collections:
                 f"For purges to find them, those of {name!r} need an annotation of their own"
             )
 
-    async def drop(self, collection: Collection) -> None:
+    async def drop(self, collection: Collection, also: Sequence[Op] = ()) -> None:
         """Forget the collection. Its files are then garbage."""
         name, under = collection.name, collection.uid + "/"
         at = await self._clock.now()
@@ -207,6 +207,7 @@ class Collections:
                     HEADS.delete(collection.uid),
                     OLD_SEGMENTS.delete(collection.uid),
                     *(table.delete_under(under) for table in TABLES if table.by_uid),
+                    *also,
                 ],
                 [PINS.read_under(under, limit=1)],
             )

@@ -56,7 +56,8 @@ class BackupRoutes:
 
         It releases no earlier backup. Once it is stored, say so at /v1/catalog/backups/{backup}/saved.
         """
-        return web.Response(body=await self._backups.make(call.body), content_type="application/json")
+        content = await self._backups.make(call.body, request=call.request_id or call.body.request_id)
+        return web.Response(body=content, content_type="application/json")
 
     async def _list(self, call: Call) -> HeldBackups:
         """List the backups that the nodes keep files for."""

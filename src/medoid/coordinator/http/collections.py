@@ -141,7 +141,7 @@ class _Handlers:
             if uid is None:
                 raise
             return
-        await self._data.collections.drop(owned(stored, call).record)
+        await self._data.collections.drop(owned(stored, call).record, call.concluding(None))
 
     async def link_nearest(self, call: Call) -> None:
         """Say whose IDs an annotation's column `nearest` holds, so that their purges reach its entries."""

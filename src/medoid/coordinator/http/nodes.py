@@ -65,17 +65,19 @@ class NodeRoutes:
 
     async def _drain(self, call: Call) -> list[str]:
         """Start moving all copies off these nodes or machines. Returns the nodes' names."""
-        call.means(members.RECORDS)
-        leaving = await self._named(call.body.names)
-        await self._members.set_draining(leaving, True, partial(_carry_through, call))
-        return list(leaving)
+        return await self._set_draining(call, True)
 
     async def _undrain(self, call: Call) -> list[str]:
         """Let draining nodes or machines take copies again. Returns the nodes' names."""
+        return await self._set_draining(call, False)
+
+    async def _set_draining(self, call: Call, draining: bool) -> list[str]:
         call.means(members.RECORDS)
-        returning = await self._named(call.body.names)
-        await self._members.set_draining(returning, False, partial(_carry_through, call))
-        return list(returning)
+        names = list(await self._named(call.body.names))
+        await self._members.set_draining(
+            names, draining, partial(_carry_through, call), call.concluding(names)
+        )
+        return names
 
     async def _remove(self, call: Call) -> list[str]:
         """Forget nodes that are drained or dead, and dead coordinators. Returns their names."""
@@ -92,8 +94,9 @@ class NodeRoutes:
                 dead.append(known.name)
             elif known.name in names:
                 raise Conflict(f"{known.name} is up: stop it first")
+        gone = [*(node.name for node in nodes), *dead]
         for node in nodes:
-            if not await self._members.remove(node.name, as_of):
+            if not await self._members.remove(node.name, as_of, call.concluding(gone) * (node is nodes[-1])):
                 raise Conflict(f"{node.name} has just been started or undrained, and is not yet drained")
             _carry_through(call)
         if nodes:  # if they had a file's last copies, its collection takes no writes from now on
@@ -101,7 +104,7 @@ class NodeRoutes:
                 await asyncio.wait_for(asyncio.ensure_future(self._data_health()), _LOOK_FOR)
         for name in dead:
             await coordinators.forget(self._context.etcd, name)
-        return [*(node.name for node in nodes), *dead]
+        return gone
 
     async def _named(self, names: list[str]) -> dict[str, NodeInfo]:
         await self._members.refresh()

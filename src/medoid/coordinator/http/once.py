@@ -15,7 +15,7 @@ from medoid.catalog.answers import LONGEST_TEXT, Answer, Copy
 from medoid.catalog.clock import Clock
 from medoid.catalog.etcd import Fence, Fenced
 from medoid.coordinator.context import Context
-from medoid.errors import BadRequest, Busy, Error, Stale, TooLarge, from_status
+from medoid.errors import BadRequest, Busy, Conflict, Error, Stale, TooLarge, from_status
 
 _RECORD_BYTES = 200  # that an answer costs etcd beside its text
 _TEAM_BYTES = 32 << 20  # of answers that one coordinator records for a team in a request window
@@ -63,9 +63,9 @@ class Once:
         arrive = partial(Copy, self._etcd, ticket, revision, name)
         if own_receipt:
             return await self._unless_refused(arrive(marks=False), team, name, handle)
-        standing = None
+        copy, standing = arrive(), None
         while standing is None:
-            copy, reply, refused = arrive(), None, None
+            reply, refused = None, None
             try:
                 with copy.fence:
                     reply = await handle(name, copy.fence)
@@ -82,8 +82,8 @@ class Once:
         if (first := standing.reply()) is not None:
             return web.Response(body=first, content_type="application/json")
         if reply is None:
-            raise Stale(
-                "an earlier copy of this request was carried out, and its answer was too large to keep: "
+            raise Conflict(
+                "an earlier copy of this request was carried out, and its long answer is no longer kept: "
                 f"to do it once more, use a new {headers.REQUEST}"
             )
         return reply

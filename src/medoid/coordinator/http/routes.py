@@ -15,6 +15,9 @@ from medoid.api import headers
 from medoid.api.operations import Role
 from medoid.catalog.etcd import Entry, Fence, permitted_by
 from medoid.catalog.tokens import TOKENS
+
+from medoid.catalog.answers import concluding
+from medoid.catalog.etcd import Entry, Fence, Op, permitted_by
 from medoid.coordinator.http.admission import RETRY_AFTER, Admission, Overloaded
 from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.bodies import Bodies
@@ -76,6 +79,10 @@ class Call:
         """Change nothing if a record under `prefix` is newer than the request, which may then be late."""
         if self.fence:
             self.fence.meant.append(prefix)
+
+    def concluding(self, reply: object) -> list[Op]:
+        """For a change's last transaction, if a repeat could not tell its own work from another's."""
+        return concluding(self.fence, reply)
 
 
 @dataclass(frozen=True)

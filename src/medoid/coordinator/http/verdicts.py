@@ -85,11 +85,8 @@ class VerdictRoutes:
             others = await BLOBS.scan(self._etcd, job_blob(info, against.AGAINST))
             against.check_size(len(piece) + sum(each.record.size for each in others if each.key != name))
             await self._data.quota.reserve(info.team, jobs=len(piece))
-            async with blobs.staged({name: piece}) as (in_time, named):
-                when = [*in_time, *still_running(info), BLOBS.absent(name)]
-                outcome = await self._etcd.txn(when, named, [BLOBS.read(name)])
-            first = None if outcome.succeeded else BLOBS.one(outcome.reads[0])
-            if first and pa.py_buffer(await self._data.replicas.read(first.record)) != piece:
+            stored = await blobs.put_if(still_running(info), name, piece)
+            if stored and pa.py_buffer(await self._data.replicas.read(stored)) != piece:
                 raise Conflict(f"piece {call.query.piece} has come before, with other rows")
 
     async def _rows(self, call: Call) -> web.StreamResponse:

@@ -215,13 +215,9 @@ class Run:
         record, blobs = self._record, self._data.blobs
         lists = {name: job_blob(record.info, name) for name in record.attachments}
         lists["ids"] = job_blob(record.info, _PICKS)
-        async with blobs.staged({lists["ids"]: encode_table(pa.table({ID: picks.column(0)}))}) as (
-            when,
-            named,
-        ):
-            await self._data.context.etcd.txn(
-                [*when, *still_running(record.info), BLOBS.absent(lists["ids"])], named
-            )
+        ids = encode_table(pa.table({ID: picks.column(0)}))
+        if not await blobs.put_if(still_running(record.info), lists["ids"], ids):
+            raise Conflict("the job has ended meanwhile")
         snapshot = await self._data.snapshots.of_job(record)
         job = Job(
             kind="verdicts",

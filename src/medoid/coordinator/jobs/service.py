@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import math
 import random
 import secrets
 import time
@@ -198,10 +197,9 @@ class Jobs:
         return await self.shown(stored.record)
 
     async def delete(self, record: JobRecord) -> None:
-        window = math.ceil(self._context.config.request_ttl)
         with contextlib.suppress(NotFound):  # another copy of this request came first
             while stored := await self._ended(record):
-                lease = int((await self._context.etcd.call("lease/grant", {"TTL": window}))["ID"])
+                lease = await self._data.clock.window_lease(self._context.config.request_ttl)
                 self._data.quota.tally(record.info.team, RECORD_BYTES // 4)
                 if await self.catalog.delete(stored, lease):
                     return

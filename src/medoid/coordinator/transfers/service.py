@@ -28,6 +28,7 @@ from medoid.catalog.transfers import (
     report_blob,
     transfer_blob,
 )
+from medoid.catalog.turns import Turns
 from medoid.coordinator.data.export import contents_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
@@ -65,6 +66,7 @@ class Transfers:
         self._etcd = data.context.etcd
         self.locations = Locations(data.context)
         self._driven: dict[str, asyncio.Task[None]] = {}
+        self._starting = Turns()  # or those of a burst would all fail each other's compares
         self._wanted = asyncio.Event()
 
     async def submit_import(
@@ -130,12 +132,19 @@ class Transfers:
 
     async def _admit(self, team: str, request: Request) -> None:
         await self._reach(team, request)
-        if sum(each.record == team for each in await RUNNING.scan(self._etcd)) >= _MOST_RUNNING:
+        await self._room_for(team)
+        await self._data.quota.reserve(team, catalog=RECORD_BYTES, jobs=len(msgspec.json.encode(request)))
+        self._data.quota.tally(team, RECORD_BYTES)
+
+    async def _room_for(self, team: str, transfer: str = "") -> Compare:
+        """Refuses a team that is at its limit. The compare says that none has started since the count."""
+        entries, counted = await self._etcd.dated_scan(RUNNING.prefix)
+        teams = [each.record for each in map(RUNNING.decode, entries) if each.key != transfer]
+        if teams.count(team) >= _MOST_RUNNING:
             raise TooLarge(
                 f"team {team!r} has {_MOST_RUNNING} running transfers: wait for some, or cancel them"
             )
-        await self._data.quota.reserve(team, catalog=RECORD_BYTES, jobs=len(msgspec.json.encode(request)))
-        self._data.quota.tally(team, RECORD_BYTES)
+        return RUNNING.none_under("", written_after=counted)
 
     async def _record(
         self, info: Transfer, request: Request, when: list[Compare], ops: list[Op]
@@ -144,9 +153,13 @@ class Transfers:
         name, blobs = info.transfer, {transfer_blob(info.transfer, "request"): msgspec.json.encode(request)}
         async with self._data.blobs.staged(blobs) as (in_time, named):
             when = [TRANSFERS.absent(name), await no_restore(self._etcd), *in_time, *when]
-            await self._etcd.txn(
-                when, [TRANSFERS.put(name, info), RUNNING.put(name, info.team), *named, *ops]
-            )
+            ops = [TRANSFERS.put(name, info), RUNNING.put(name, info.team), *named, *ops]
+            async with self._starting:
+                while not (
+                    await self._etcd.txn([*when, await self._room_for(info.team, name)], ops)
+                ).succeeded:
+                    if not (await self._etcd.txn(when, ())).succeeded:
+                        break
         self._wanted.set()
         return stored.record if (stored := await TRANSFERS.get(self._etcd, name)) else None
 
