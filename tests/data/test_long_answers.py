@@ -1,5 +1,6 @@
 """The repeat of a request gets the first answer, however long that was."""
 
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -11,6 +12,7 @@ import urllib3
 from medoid.api import headers
 from medoid.catalog import records
 from medoid.catalog.answers import Answer
+from tests.support.backups import BACKUPS, backups_held
 
 
 @pytest.fixture(scope="module")
@@ -69,7 +71,12 @@ def test_overlapping_copies_of_a_request_do_not_refuse_what_it_has_made(cluster,
         assert send(name, f"{now}.other", cluster.urls[0]).status == 409
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an answer must fit one record of the catalog")
-def test_the_answer_with_a_large_backup_is_kept_for_its_repeat():
-    backup = np.random.default_rng(0).bytes(1 << 20).hex().encode()
-    assert Answer.of_reply(backup).reply() is not None
+def test_the_answer_with_a_large_backup_is_kept_for_its_repeat(cluster):
+    random = np.random.default_rng(0)
+    for number in range(8):
+        names = ["".join(map(chr, random.integers(0x20000, 0x2A6D0, 256))) for _ in range(256)]
+        cluster.client().create_collection(f"large-{number}", 2, attributes=dict.fromkeys(names, "int64"))
+    first, repeat = sent_to_each(cluster, BACKUPS, {})
+    assert (first.status, repeat.status, repeat.data == first.data) == (200, 200, True)
+    assert len(zlib.compress(first.data)) > 1 << 20
+    assert backups_held(cluster) == {first.json()["record"]["backup"]["id"]}

@@ -107,7 +107,7 @@ class Clock:
         return int(self.time.now)
 
     async def window_lease(self, window: float, spare: float = 0) -> int:
-        """For records that last a request window, and up to `spare` seconds more if the clock stands still."""
+        """For records that last a request window, or `spare` seconds more if the clock stands still."""
         shared = window * _LEASE_SHARED
         step = math.ceil(shared)
         ticket = (await self.now() // step + 1) * step + math.ceil(_STALE)

@@ -4,7 +4,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
 import pyarrow as pa
+from xxhash import xxh3_64_hexdigest
 
 from medoid.errors import Error
 from medoid.rows.attributes import attributes_of, merge_attributes
@@ -68,10 +70,17 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
     bulk: bool = False
     splits: int = 0
     adds_rows: bool = False
+    id_set: str = ""
+    """As from `id_set_of`. A node of release 0.5.0 does not say."""
     kind: BatchKind | None = None
     """What its file states."""
     fingerprints: bytes | None = None
     """Of its IDs."""
+
+
+def id_set_of(hashes: np.ndarray) -> str:
+    """The same for all writes of the same IDs, in whatever order."""
+    return xxh3_64_hexdigest(np.unique(hashes).tobytes())
 
 
 def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
@@ -93,6 +102,7 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         repeated=rows.num_rows - arranged.num_rows,
         attributes=attributes,
         origins=origins_in(rows),
+        id_set=id_set_of(arranged[HASH].to_numpy()),
         bulk=is_bulk(arranged, partitions, shape.states_kind),
         splits=shape.splits,
         adds_rows=kind == "rows",

@@ -19,6 +19,7 @@ from medoid.catalog.data import BATCHES, COLLECTIONS, Batch, Collection, File
 from medoid.catalog.etcd import MAX_OPS, Compare, Etcd, Op
 from medoid.catalog.losses import BLOCKED, CONTENTS, Contents
 from medoid.catalog.tables import Stored
+from medoid.coordinator.data.overtaking import Mark
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.grouping import Groups
 from medoid.rows.origins import joined
@@ -40,6 +41,7 @@ class Joiner(NamedTuple):
     when: Sequence[Compare]
     then: Sequence[Op]
     read_receipt: Op
+    mark: Mark
 
 
 def listing(
@@ -86,7 +88,10 @@ class GroupCommit:
         self, stored: Stored[Collection], shape: Shape, deletes: bool, joiners: list[Joiner]
     ) -> list[bool]:
         firsts = {each.receipt: each for each in reversed(joiners)}  # a request's copy may be here too
-        parts = _within_limits([each for each in joiners if firsts[each.receipt] is each])
+        by_ids = {each.mark.key: each for each in reversed(joiners)}  # and of these, any may be the late one
+        parts = _within_limits(
+            [each for each in joiners if firsts[each.receipt] is each is by_ids[each.mark.key]]
+        )
         done = await asyncio.gather(*(self._commit(stored, shape, deletes, part) for part in parts))
         committed = {id(each) for part in done for each in part}
         return [id(each) in committed for each in joiners]
@@ -102,22 +107,27 @@ class GroupCommit:
             common = floor_allows(stamp), COLLECTIONS.unchanged(stored), BLOCKED.absent(uid + "/")
             outcome = await self._etcd.txn(
                 [*common, *_conditions(joiners).values()],
-                [op for each in joiners for op in each.then]
+                [op for each in joiners for op in (*each.then, each.mark.put())]
                 + listing(uid, file, prepared, stamp, 0, prepared.fingerprints),
-                [each.read_receipt for each in joiners],
+                [read for each in joiners for read in (each.read_receipt, each.mark.read())],
             )
         if outcome.succeeded:
             return joiners
-        new = [each for each, receipt in zip(joiners, outcome.reads, strict=True) if not receipt]
+        found = zip(joiners, outcome.reads[::2], outcome.reads[1::2], strict=True)
+        new = [each for each, receipt, mark in found if not (receipt or each.mark.is_overtaken(mark))]
         return await self._commit(stored, shape, deletes, new) if 0 < len(new) < len(joiners) else []
 
 
 def _conditions(joiners: list[Joiner]) -> dict[bytes, Compare]:
-    return {msgspec.json.encode(compare): compare for each in joiners for compare in each.when}
+    return {
+        msgspec.json.encode(compare): compare
+        for each in joiners
+        for compare in (*each.when, each.mark.not_overtaken())
+    }
 
 
 def _within_limits(joiners: list[Joiner]) -> Iterator[list[Joiner]]:
-    """Each receipt has a compare of its own, so it is those that fill a transaction."""
+    """Each receipt and mark has a compare of its own, so it is those that fill a transaction."""
     part, seen = list[Joiner](), set[bytes]()
     for each in joiners:
         own = _conditions([each]).keys()

@@ -1,7 +1,6 @@
 """The first step of a write: a whole batch goes to three nodes, and then into the catalog."""
 
 import asyncio
-import math
 import secrets
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
@@ -32,27 +31,26 @@ from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.group_commit import MOST_BYTES, GroupCommit, Joiner, listing
 from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
+from medoid.coordinator.data.overtaking import SPARE_SECONDS, UNSAID, Mark, overtaken
 from medoid.coordinator.data.purges import CheckOutdated, let_purges_start
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.upgrade import is_finished, is_known_finished
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
-from medoid.net.loops import Lingering
 from medoid.protocol.files import Taken
 from medoid.protocol.transfers import BatchOrder
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.origins import after_write, origins_in
-from medoid.rows.schema import Schema
+from medoid.rows.placement import hash_ids
+from medoid.rows.schema import ID, Schema
 from medoid.storage.container import Packed
-from medoid.storage.preparing import ArrowRows, Check, IdsToDelete, Prepared, Shape, prepare
+from medoid.storage.preparing import ArrowRows, Check, IdsToDelete, Prepared, Shape, id_set_of, prepare
 from medoid.storage.writes import origin_of
 
 _CHECKED_INLINE = 16 << 10
 _HANDED_OVER = range(1 << 20, 64 << 20)  # bytes of Arrow that a node checks; its memory is for jobs
 _MOST_GROWTH = 4  # of such a body as it unfolds
 _SMALL = 256 << 10  # bytes of a body that may share a batch
-_LEASE_SHARED = 1 / 2000  # of the request window: receipts within that time of each other expire together
-_LONGEST_LEASE = 9_000_000_000  # seconds, in etcd
 _MOST_NOTED = 128 << 10  # bytes of a batch's fingerprints in the catalog
 _ATTEMPTS = 20
 _RECEIPT_BYTES = 256  # in the catalog
@@ -70,6 +68,7 @@ class _Once(NamedTuple):
     by_name: str | None = None
     """Where a second receipt goes, which outlives the collection and so guards a later one of its name."""
     along: tuple[Sequence[Compare], Sequence[Op]] = (), ()
+    seen: int = UNSAID
     is_admitted: bool = False
 
     @property
@@ -110,7 +109,6 @@ class Intake:
         self._backlog = backlog
         self._together = GroupCommit(context.etcd, clock, replicas)
         self._small_writes = Counter[str]()
-        self._leases = Lingering[int](self._window * _LEASE_SHARED)
 
     async def write(
         self,
@@ -123,19 +121,21 @@ class Intake:
         along: tuple[Sequence[Compare], Sequence[Op]] = ((), ()),
         unfolded: int = 0,
         during: str | None = None,
+        seen: int = UNSAID,
     ) -> int:
         """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes.
 
         `by_name` is for a request that has not said which collection of this name it means.
         `along` is more for the transaction that commits the write. `unfolded` is the rows' size, if larger.
         `during` names an import that the write is no part of, but must not outlast. It keeps the receipt.
+        `seen` is the last revision that its sender had seen.
         """
         uid = stored.record.uid
         await self._backlog.wait_for_room(stored.record, size, is_part=write.part is not None)
         if during:
             running = await still_writing(self._etcd, stored.record, during)
             along = [*along[0], IMPORTS.unchanged(running)], along[1]
-        once = (await self._once(stored.record, write, by_name))._replace(along=along)
+        once = (await self._once(stored.record, write, by_name))._replace(along=along, seen=seen)
         if during and once.table is UNTIMED_RECEIPTS:
             body = ""  # a later run may find fewer of the IDs, or some that have been inserted again
             if await is_finished(self._context):
@@ -172,6 +172,7 @@ class Intake:
             [*map(once.table.absent, once.keys), once.guard, *conditions_of_this_task()],
             [once.table.put(key, receipt, once.lease) for key in once.keys],
             once.table.read(once.key),
+            await self._mark(stored.record, once, id_set_of(hash_ids(rows[ID], stored.record.placement_key))),
         )
         is_written = await self._together.write(stored, await self._shape(stored.record, 0), deletes, joiner)
         return once, len(rows) if is_written else 0
@@ -288,12 +289,12 @@ class Intake:
         if once.table not in _OF_IMPORTS:
             self._quota.tally(collection.owner, sizes["catalog"], write.ticket)
         if once.table is UNTIMED_RECEIPTS:
-            once = once._replace(lease=await asyncio.shield(self._leases.start(None, self._new_lease)))
+            once = once._replace(lease=await self._clock.window_lease(self._window))
         return once._replace(is_admitted=True)
 
-    async def _new_lease(self) -> int:
-        seconds = math.ceil(self._window * (1 + _LEASE_SHARED))
-        return int((await self._etcd.call("lease/grant", {"TTL": min(seconds, _LONGEST_LEASE)}))["ID"])
+    async def _mark(self, collection: Collection, once: _Once, id_set: str) -> Mark:
+        lease = await self._clock.window_lease(self._window, SPARE_SECONDS)
+        return Mark(f"{collection.uid}/{id_set}", once.seen, lease)
 
     async def _admit_attributes(self, collection: Collection, prepared: Prepared) -> None:
         if prepared.attributes.keys() <= collection.schema.attributes.keys():
@@ -318,6 +319,9 @@ class Intake:
         (when, also), under = once.along, collection.uid + "/"
         if once.table is PARTS:
             await let_purges_start(self._etcd, collection.uid)
+        marks, only_rows = list[Mark](), not also
+        if file and once.table not in _OF_IMPORTS:
+            marks.append(await self._mark(collection, once, prepared.id_set or receipt.body))
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
             prints = await self._fingerprints(collection, once, prepared, stamp)
@@ -325,6 +329,7 @@ class Intake:
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
             schema = after_write(collection.schema, attributes, prepared.origins)
             if schema != collection.schema:
+                only_rows = False
                 ops.append(
                     COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema))
                 )
@@ -335,10 +340,12 @@ class Intake:
                 floor_allows(stamp),
                 COLLECTIONS.unchanged(stored),
                 BLOCKED.absent(under),
+                *map(Mark.not_overtaken, marks),
                 *when,
             ],
-            ops,
+            [*ops, *map(Mark.put, marks)],
             [
+                *map(Mark.read, marks),
                 BLOCKED.read(under),
                 ROWS_GONE.read(under),
                 COLLECTIONS.read(collection.name),
@@ -347,6 +354,7 @@ class Intake:
         )
         if outcome.succeeded:
             return receipt, stored
+        is_overtaken = any(mark.is_overtaken(outcome.reads.pop(0)) for mark in marks)
         blocked, rows_gone, now, own, *by_name = outcome.reads
         why = cause.record.why if (cause := BLOCKED.one(blocked)) else ""
         earlier = once.table.one(own)
@@ -362,6 +370,11 @@ class Intake:
             )
         if why:
             raise Conflict(f"the write was not made, as it could never be sealed. {why}")
+        if is_overtaken and not (own or any(by_name)):
+            can_yield = only_rows and once.table is RECEIPTS
+            if not (can_yield and await marks[0].was_asked_anew(self._etcd, f"{once.key}/{receipt.body}")):
+                raise overtaken()
+            return await self._commit(stored, once, receipt, prepared, None, stamp)
         if any(by_name) and not own:
             raise Conflict(
                 f"this request ID was used on an earlier collection named {collection.name!r}, so this may "

@@ -22,6 +22,7 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator import members
 from medoid.coordinator.data.dropped import stand_ins
 from medoid.coordinator.data.intake import is_handed_over
+from medoid.coordinator.data.overtaking import UNSAID
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import Along, CheckOutdated, purge_id
 from medoid.coordinator.data.snapshots import Snapshot
@@ -188,7 +189,14 @@ class _Handlers:
             async with UNFOLDING.turn(call.caller.team, memory):
                 digest = xxh3_64_hexdigest(body)
                 rows = await self._data.intake.write(
-                    stored, write, check, len(body), digest, by_name=not call.uid, unfolded=unfolded
+                    stored,
+                    write,
+                    check,
+                    len(body),
+                    digest,
+                    by_name=not call.uid,
+                    unfolded=unfolded,
+                    seen=_seen(call),
                 )
             return api.Written(rows=rows, ticket=await self._data.clock.now())
 
@@ -215,7 +223,9 @@ class _Handlers:
                     raise CheckOutdated("the purge's checks are out of date")
                 return 0
             asked = found, call.query, IdsToDelete(ids), len(body), digest, not call.uid
-            return await self._data.intake.write(*asked, along or ([], []), during=call.body.during)
+            return await self._data.intake.write(
+                *asked, along or ([], []), during=call.body.during, seen=_seen(call)
+            )
 
         never = call.body.purge and not await purges.is_repeat(collection, ids)
         if call.body.dry_run:
@@ -423,6 +433,10 @@ def _newest(names: list[str]) -> list[str]:
     """The names, less all but the newest automatic ones."""
     older = set([name for name in names if name.startswith(api.AUTOMATIC)][:-_AUTOMATIC_NAMED])
     return [name for name in names if name not in older]
+
+
+def _seen(call: Call) -> int:
+    return call.fence.as_of if call.fence else UNSAID
 
 
 def _named(call: Call) -> Any:

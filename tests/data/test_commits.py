@@ -1,0 +1,203 @@
+"""A change's conditions and its answer are in its transaction, and a commit that fails is never a success."""
+
+import asyncio
+import contextlib
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestClient, TestServer
+
+import medoid
+from medoid.api import headers
+from medoid.api.operations import MOST_BACKUPS, HeldBackup, MakeBackup
+from medoid.catalog import etcd
+from medoid.catalog.after_restore import AFTER_RESTORE
+from medoid.catalog.answers import Copy
+from medoid.catalog.holds import LEDGER, Holds, backup_id
+from medoid.catalog.jobs import JOBS, JobCatalog
+from medoid.coordinator.backups import Backups
+from medoid.coordinator.http.collections import collection_routes
+from medoid.coordinator.http.nodes import NodeRoutes
+from medoid.coordinator.http.once import Once
+from medoid.coordinator.http.routes import Caller, Router
+from medoid.errors import Unavailable
+from tests.data.helpers import coordinator
+from tests.support.backups import back_up, lose_catalog
+from tests.support.bare_http import plain
+
+
+@pytest.fixture
+def points(client, name):
+    points = client.create_collection(name, 2)
+    points.insert([1, 2], np.eye(2))
+    return points
+
+
+@pytest.fixture
+async def data(cluster):
+    async with coordinator(cluster) as data:
+        await data.clock.refresh()
+        yield data
+
+
+@pytest.fixture
+async def cut_and_repeat(data, monkeypatch):
+    """Sends a request whose first copy ends before its answer is recorded, and gives the repeat's answer."""
+
+    async def admit(*_):
+        return Caller("ops", "admin")
+
+    async def nothing(*_):
+        return SimpleNamespace(gauges=[])
+
+    async def cut(*_):
+        raise Unavailable("cut")
+
+    router = Router(app := web.Application(), admit, Once(data.context, data.clock), nothing)
+    router.add(
+        *NodeRoutes(data.context, nothing).routes(), *collection_routes(data, nothing, nothing, nothing)
+    )
+
+    async def send(method, path, message=None, meanwhile=lambda: None):
+        await data.clock.refresh()
+        name = {headers.REQUEST: Once(data.context, data.clock).now + ".same"}
+        with monkeypatch.context() as patch:
+            patch.setattr(Copy, "settle", cut)
+            assert (await http.request(method, path, json=message, headers=name)).status != 200
+        meanwhile()
+        reply = await http.request(method, path, json=message, headers=name)
+        return reply.status, await reply.text()
+
+    async with TestClient(TestServer(app)) as http:
+        yield send
+
+
+@pytest.mark.parametrize("undone", [False, True])
+async def test_the_repeat_of_a_cut_drain_gets_its_answer(cluster, cut_and_repeat, undone):
+    def undrain():
+        assert plain(cluster, "POST", "nodes/undrain", node).status == 200
+
+    node = {"names": ["node-3"]}
+    answer = await cut_and_repeat("POST", "/v1/nodes/drain", node, *[undrain] * undone)
+    draining = [each["name"] for each in plain(cluster, "GET", "nodes").json() if each["draining"]]
+    undrain()
+    assert (answer, draining) == ((200, '["node-3"]'), [] if undone else ["node-3"])
+
+
+async def test_the_repeat_of_a_cut_drop_gets_its_answer(client, points, cut_and_repeat):
+    assert await cut_and_repeat("DELETE", f"/v1/collections/{points.name}") == (200, "null")
+    assert points.name not in [each.name for each in client.collections()]
+
+
+async def test_a_job_is_not_kept_if_its_annotation_was_dropped_since_the_check(points, data):
+    (scores := points.annotate("scores")).insert([1, 2], score=[1.0, 2.0])
+    (job := points.submit(1, with_="scores", where="score > 1")).wait()
+    checked = await JOBS.get(data.context.etcd, job.id)
+    scores.drop()
+    assert not await JobCatalog(data.context.etcd).keep(checked)
+    assert not job.poll().kept
+
+
+async def test_a_file_that_the_floor_has_passed_is_written_again_unless_it_is_not_wanted(data):
+    while not data.clock.time.floor:
+        await asyncio.sleep(0.1)
+        await data.clock.refresh()
+    stamps = [
+        data.clock.stamp(),
+        data.clock.stamp(),
+        contextlib.nullcontext(0),
+    ]  # the first, as after a pause
+    data.clock.stamp = stamps.pop
+    assert await data.blobs.put_if([etcd.exists("clock")], "wanted", b"piece")
+    assert await data.blobs.read("wanted") == b"piece"
+    assert await data.blobs.put_if([etcd.exists("absent")], "unwanted", b"piece") is None
+
+
+async def test_copies_and_repeats_of_a_backup_that_fails_keep_one_backup(data, monkeypatch):
+    async def full():
+        raise Unavailable("the location is full")
+
+    def make():
+        return Backups(data).make(MakeBackup(), request="same")
+
+    await Holds(data.context.etcd).release(None)
+    with monkeypatch.context() as patch:
+        patch.setattr(data.rolls, "publish", full)
+        for _ in range(2):
+            failures = await asyncio.gather(*(make() for _ in range(4)), return_exceptions=True)
+            assert set(map(str, failures)) == {"the location is full"}
+    (held,) = (await LEDGER.get(data.context.etcd, "")).record
+    assert held.id.encode() in await make()
+
+
+async def test_backups_that_nobody_has_never_push_out_a_saved_one(data):
+    holds = Holds(data.context.etcd)
+    await holds.release(None)
+    await holds.add(saved := HeldBackup(id=backup_id(1, "outage"), left=2, saved=True))
+    for number in range(MOST_BACKUPS):
+        await holds.add(HeldBackup(id=backup_id(2, str(number)), left=2))
+    await Backups(data).make(MakeBackup())
+    first, *unsaved = (await LEDGER.get(data.context.etcd, "")).record
+    await holds.release(None)
+    assert (first, len(unsaved)) == (saved, MOST_BACKUPS)
+
+
+def test_a_burst_of_transfers_stops_at_the_limit(cluster):
+    client = cluster.client(
+        cluster.run("token", "create", "--team", "burst", "--role", "write").stdout.strip()
+    )
+
+    def start(number):
+        with contextlib.suppress(medoid.TooLarge):
+            return client.submit_import("burst", [f"{url}/{number}.parquet"])
+
+    with socket.create_server(("127.0.0.1", 0), backlog=1000) as silent, ThreadPoolExecutor(40) as pool:
+        cluster.client().allow_location(url := f"http://127.0.0.1:{silent.getsockname()[1]}", team="burst")
+        started = [*map(start, range(90)), *filter(None, pool.map(start, range(90, 130)))]
+        running = sum(each.state == "running" for each in client.transfers())
+        list(pool.map(lambda each: each.cancel(), started))
+    assert running <= 100 <= len(started)
+
+
+def test_an_importer_joins_the_annotation_that_another_has_just_made(client, points, tmp_path, monkeypatch):
+    def annotate_second(*arguments):
+        annotate(*arguments)
+        return annotate(*arguments)
+
+    annotate = medoid.Collection.annotate
+    monkeypatch.setattr(medoid.Collection, "annotate", annotate_second)
+    pq.write_table(pa.table({"id": [1, 2], "score": [0.5, 1.5]}), file := tmp_path / "share.parquet")
+    client.import_files("shared", file, annotates=points.name)
+    assert client.collection("shared").snapshot().rows == 2
+
+
+async def test_the_request_window_ends_by_the_clusters_clock_whatever_the_leases_say(start_cluster, tmp_path):
+    def insert(one):
+        row = {"rows": [{"id": one, "vector": [1, 0]}]}
+        assert plain(cluster, "POST", f"collections/points/rows?request_id=row-{one}", row).status == 200
+
+    cluster = start_cluster(nodes=3, coordinators=1)
+    cluster.client().create_collection("points", 2)
+    insert(1)
+    back_up(cluster, file := tmp_path / "catalog.json")
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", file)
+    insert(2)
+    (points := cluster.client().collection("points")).delete([1, 2])
+    insert(1), insert(2)
+    assert points.snapshot().rows == 0
+    async with coordinator(cluster) as data:
+        written = await data.clock.now()
+        while data.clock.time.horizon < written + 2000:
+            await data.clock.advance(200, 3600)
+        assert await AFTER_RESTORE.get(data.context.etcd, "") is None
+    while points.refresh().ticket < data.clock.time.now:
+        await asyncio.sleep(0.1)
+    insert(1), insert(2)
+    assert points.snapshot().rows == 2

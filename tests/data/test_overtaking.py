@@ -1,0 +1,79 @@
+"""A copy of a write that its sender has given up never lands on top of a later write to the same IDs."""
+
+import json
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from medoid.api import headers
+from tests.support.bare_http import plain
+
+
+@pytest.fixture
+def points(client, name):
+    points = client.create_collection(name, 2)
+    points.insert([1, 2, 3], np.ones((3, 2)), version=0)
+    return points
+
+
+def held_back(cluster, points, path, message, request_id=None):
+    """A request as the client would send it now, and that arrives when it is called."""
+    now = plain(cluster, "GET", f"collections/{points.name}").headers[headers.NOW]
+    query = f"request_id={request_id or secrets.token_hex(8)}&ticket={points.info.ticket}"
+    sent = {headers.REQUEST: f"{now}.{secrets.token_hex(8)}", headers.COLLECTION: points.info.uid}
+    return lambda: plain(cluster, "POST", f"collections/{points.name}/{path}?{query}", message, **sent).status
+
+
+def rows(*ids, version, **more):
+    return {"rows": [{"id": one, "vector": [1, 1], "version": version, **more} for one in ids]}
+
+
+def versions(cluster, points):
+    reply = plain(cluster, "GET", f"collections/{points.name}/snapshots/{points.snapshot().name}/rows")
+    return {row["id"]: row["version"] for row in map(json.loads, reply.data.splitlines())}
+
+
+@pytest.mark.parametrize("purge", [False, True])
+def test_the_first_copy_of_a_delete_spares_the_rows_that_followed_its_repeat(cluster, points, purge):
+    first = held_back(cluster, points, "deletes", {"ids": [1, 2], "purge": purge})
+    points.delete([2, 1], purge=purge)
+    points.insert([1], np.ones((1, 2)), version=1)
+    points.snapshot("later")
+    assert (first(), versions(cluster, points)) == (412, {1: 1, 3: 0})
+    assert points.snapshot_info("later").rows == 2
+
+
+@pytest.mark.parametrize("purge", [False, True])
+def test_first_copies_of_inserts_that_come_together_bring_no_row_back(cluster, points, purge):
+    ids = range(10, 30)
+    late = [held_back(cluster, points, "rows", rows(one, version=1)) for one in [*ids, 4]]
+    for one in ids:
+        points.insert([one], np.ones((1, 2)), version=1)
+    points.delete(ids, purge=purge)
+    with ThreadPoolExecutor(len(late)) as pool:
+        assert list(pool.map(lambda send: send(), late)) == [412] * len(ids) + [200]
+    assert versions(cluster, points) == {1: 0, 2: 0, 3: 0, 4: 1}
+
+
+def test_a_write_that_is_asked_anew_ends_however_often_it_is_overtaken(cluster, points):
+    statuses = []
+    for version in 2, 3:
+        send = held_back(cluster, points, "rows", rows(1, version=1), "same")
+        points.insert([1], np.ones((1, 2)), version=version)
+        statuses += [send(), send()]
+    assert statuses == [412, 412, 200, 200]
+    assert held_back(cluster, points, "rows", rows(1, version=1), "same")() == 200
+    assert versions(cluster, points) == {1: 3, 2: 0, 3: 0}
+
+
+def test_many_clients_may_write_one_id_at_once(cluster, points):
+    def write(writer):
+        own = cluster.client().collection(points.name)
+        for turn in range(10):
+            own.insert([1], np.ones((1, 2)), version=10 * writer + turn)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(write, range(8)))
+    assert versions(cluster, points)[1] % 10 == 9
