@@ -1,5 +1,6 @@
 """Failing over, against stand-in coordinators on loopback."""
 
+import contextlib
 import ctypes
 import json
 import multiprocessing
@@ -346,3 +347,16 @@ def test_a_connection_that_is_swallowed_is_given_up_though_pings_are_answered(se
     asking.join(60)
     release.set()
     assert answers == ["ok"]
+
+
+def test_a_call_that_gives_up_closes_the_connection_of_its_waiting_copy():
+    with socket.create_server(("127.0.0.1", 0)) as paused:
+        transport = Transport([f"http://127.0.0.1:{paused.getsockname()[1]}"], None, patience=1)
+        with pytest.raises(medoid.Unavailable):
+            transport.call("POST", "/v1/rows", message={})
+        paused.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while connection := paused.accept()[0]:
+                with connection:
+                    connection.settimeout(30)
+                    assert connection.makefile("rb").read()[:4] in (b"POST", b"GET ", b"")

@@ -31,7 +31,8 @@ def rows(*ids, version, **more):
 
 
 def versions(cluster, points):
-    reply = plain(cluster, "GET", f"collections/{points.name}/snapshots/{points.snapshot().name}/rows")
+    path = f"/v1/collections/{points.name}/snapshots/{points.snapshot().name}/rows"
+    reply = cluster.transport().request("GET", path)
     return {row["id"]: row["version"] for row in map(json.loads, reply.data.splitlines())}
 
 

@@ -17,7 +17,7 @@ import ssl
 import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -27,6 +27,7 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError, LocationValueError, NewConnectionError, ProtocolError
 
 from medoid.api.headers import LONG_AGO, NOW, REQUEST
+from medoid.client.hanging_up import POOLS, Attempt
 from medoid.errors import NEWER_RECORD, BadRequest, Busy, Cancelled, Error, Stale, Unavailable, from_status
 
 PATIENCE = 60.0  # seconds for which a request is tried again
@@ -63,6 +64,7 @@ class _Request:
     stream: bool
     stays: bool
     in_doubt: set[object]
+    attempts: list[Attempt] = field(default_factory=list)
 
 
 class Transport:
@@ -96,13 +98,15 @@ class Transport:
     def _pool(self, for_uploads: bool = False) -> urllib3.PoolManager:
         """Each process has its own: a forked child on its parent's connections would get others' answers."""
         if (key := (os.getpid(), for_uploads)) not in self._pools:
-            self._pools[key] = urllib3.PoolManager(
+            pool = urllib3.PoolManager(
                 len(self.urls),
                 maxsize=64,
                 retries=False,
                 ssl_context=self._tls,
                 socket_options=_socket_options(_UPLOAD_DEAD_AFTER if for_uploads else _DEAD_AFTER),
             )
+            pool.pool_classes_by_scheme = POOLS
+            self._pools[key] = pool
         return self._pools[key]
 
     def close(self) -> None:
@@ -158,6 +162,10 @@ class Transport:
                 if turn > 1 and time.monotonic() - began > patience:
                     break
                 time.sleep(min(0.05 * turn, 1.0) * random.random())
+            except BaseException:  # with no answer on record, nothing else stops the copies that wait
+                for attempt in request.attempts:
+                    attempt.hang_up()
+                raise
             finally:
                 if self._copying.get(os.getpid()) is request:
                     del self._copying[os.getpid()]
@@ -176,9 +184,9 @@ class Transport:
                 running[url] = time.monotonic()
                 untried.discard(url)
                 request.in_doubt.add(copy := object())
-                threading.Thread(
-                    target=self._attempt, args=(url, request, copy, outcomes), daemon=True
-                ).start()
+                attempt = Attempt(target=self._attempt, args=(url, request, copy, outcomes), daemon=True)
+                request.attempts.append(attempt)
+                attempt.start()
             try:
                 url, outcome = outcomes.get(timeout=_CHECK_EVERY)
             except queue.Empty:
