@@ -29,7 +29,7 @@ from medoid.coordinator.http.routes import Caller, Router
 from medoid.errors import Unavailable
 from tests.data.helpers import coordinator
 from tests.support.backups import back_up, lose_catalog
-from tests.support.bare_http import plain
+from tests.support.bare_http import answered
 
 
 @pytest.fixture
@@ -81,11 +81,11 @@ async def cut_and_repeat(data, monkeypatch):
 @pytest.mark.parametrize("undone", [False, True])
 async def test_the_repeat_of_a_cut_drain_gets_its_answer(cluster, cut_and_repeat, undone):
     def undrain():
-        assert plain(cluster, "POST", "nodes/undrain", node).status == 200
+        assert answered(cluster, "POST", "nodes/undrain", node).status == 200
 
     node = {"names": ["node-3"]}
     answer = await cut_and_repeat("POST", "/v1/nodes/drain", node, *[undrain] * undone)
-    draining = [each["name"] for each in plain(cluster, "GET", "nodes").json() if each["draining"]]
+    draining = [each["name"] for each in answered(cluster, "GET", "nodes").json() if each["draining"]]
     undrain()
     assert (answer, draining) == ((200, '["node-3"]'), [] if undone else ["node-3"])
 
@@ -180,7 +180,7 @@ def test_an_importer_joins_the_annotation_that_another_has_just_made(client, poi
 async def test_the_request_window_ends_by_the_clusters_clock_whatever_the_leases_say(start_cluster, tmp_path):
     def insert(one):
         row = {"rows": [{"id": one, "vector": [1, 0]}]}
-        assert plain(cluster, "POST", f"collections/points/rows?request_id=row-{one}", row).status == 200
+        assert answered(cluster, "POST", f"collections/points/rows?request_id=row-{one}", row).status == 200
 
     cluster = start_cluster(nodes=3, coordinators=1)
     cluster.client().create_collection("points", 2)

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from medoid.api import headers
-from tests.support.bare_http import plain
+from tests.support.bare_http import answered
 
 
 @pytest.fixture
@@ -20,10 +20,12 @@ def points(client, name):
 
 def held_back(cluster, points, path, message, request_id=None):
     """A request as the client would send it now, and that arrives when it is called."""
-    now = plain(cluster, "GET", f"collections/{points.name}").headers[headers.NOW]
+    now = answered(cluster, "GET", f"collections/{points.name}").headers[headers.NOW]
     query = f"request_id={request_id or secrets.token_hex(8)}&ticket={points.info.ticket}"
     sent = {headers.REQUEST: f"{now}.{secrets.token_hex(8)}", headers.COLLECTION: points.info.uid}
-    return lambda: plain(cluster, "POST", f"collections/{points.name}/{path}?{query}", message, **sent).status
+    return lambda: (
+        answered(cluster, "POST", f"collections/{points.name}/{path}?{query}", message, **sent).status
+    )
 
 
 def rows(*ids, version, **more):

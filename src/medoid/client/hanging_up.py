@@ -1,4 +1,4 @@
-"""Closing the connections of a call that has given up, so that a coordinator which wakes drops its requests."""
+"""Closing the connections of a call that has given up, so that a coordinator drops them when it wakes."""
 
 import contextlib
 import socket
