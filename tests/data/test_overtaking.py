@@ -35,7 +35,7 @@ def rows(*ids, version, **more):
 def versions(cluster, points):
     path = f"/v1/collections/{points.name}/snapshots/{points.snapshot().name}/rows"
     reply = cluster.transport().request("GET", path)
-    return {row["id"]: row["version"] for row in map(json.loads, reply.data.splitlines())}
+    return {row["$id"]: row["version"] for row in map(json.loads, reply.data.splitlines())}
 
 
 @pytest.mark.parametrize("purge", [False, True])
