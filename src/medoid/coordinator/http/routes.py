@@ -13,11 +13,9 @@ from aiohttp import web
 
 from medoid.api import headers
 from medoid.api.operations import Role
-from medoid.catalog.etcd import Entry, Fence, permitted_by
-from medoid.catalog.tokens import TOKENS
-
 from medoid.catalog.answers import concluding
 from medoid.catalog.etcd import Entry, Fence, Op, permitted_by
+from medoid.catalog.tokens import TOKENS
 from medoid.coordinator.http.admission import RETRY_AFTER, Admission, Overloaded
 from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.bodies import Bodies
