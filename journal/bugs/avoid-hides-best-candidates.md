@@ -7,6 +7,9 @@
   Small groups had a second way: they picked again around a failed pick, and checked all rows if that lost a tenth of the value. That comparison left out the given points and the least gain.
 - **Fix.** One rule for every route: a leaf checks all its candidates before any search sees them (`avoid.passing`). So `--avoid` is the same as a filter, and both ways of mending are deleted.
   The census still checks only enough rows to fix the allotments, so a large group's leaves now report how many really pass. A root that reads rows from storage checks its picks, and all of a piece if one fails.
+- **A second fault,** found by asking what else counts on a row's neighbours being candidates. Regions do. Piles of barred rows, each with one hub in another region, gave 0.39 to 0.79 of the planted value.
+  If barred rows hold over half of what the picks earn, or a tenth in a search for hubs, they now visit every region. `test_barred_rows_meet_a_hub_that_lies_in_another_region` shows it.
+  Where they are many, every merger then reads the whole sample, as with routing by hash. We did not time that at scale.
 - **Rejected.** Searching first, and checking all only if a pick fails: on the benchmark corpus 1.2% of the picks fail, so every leaf would search twice. Checking all only if the mended list loses value:
   a leaf's list is far longer than its part of the answer, so its value says little about the few picks that matter.
 - **Test.** `tests/tree/test_option_pairs.py` holds every pair of options against exact greedy on such data, under four objectives and on five routes.

@@ -14,6 +14,7 @@ import pytest
 
 import medoid
 from bench.generators.stream import unit
+from medoid.jobs.select import leaves
 from tests.support import plain
 
 K, DIM, TOO_NEAR = 6, 32, 0.9
@@ -132,3 +133,21 @@ def test_faint_scores_count_when_the_rows_with_weight_are_barred(rows, groups, o
     )
     scores = plain.scores(SimpleNamespace(**objective), vectors, vectors)
     assert result.value >= 0.9 * greedys_gains(scores, weight, ~heavy, np.zeros(rows), []).sum()
+
+
+@pytest.mark.parametrize("room", [16, 0], ids=["routed", "unrouted"])
+@pytest.mark.parametrize(
+    "objective", [{}, OBJECTIVES["rbf"], {"objective": "coverage", "threshold": 0.58}], ids=str
+)
+def test_barred_rows_meet_a_hub_that_lies_in_another_region(objective, room, monkeypatch):
+    monkeypatch.setattr(leaves, "_MOST_VISITS", room)
+    random = np.random.default_rng(0)
+    piles, crowds = np.linalg.qr(random.normal(size=(64, 20)))[0].T.reshape(2, 10, 64)
+    barred, others = (
+        unit(centres.repeat(400, 0) + blur * random.normal(size=(4000, 64)))
+        for centres, blur in ((piles, 0.001), (crowds, 0.15))
+    )
+    points = medoid.Points(np.r_[0.6 * piles + 0.8 * crowds, piles, barred, others], partitions=8, threads=1)
+    away = {"avoid": "id >= 10 and id < 20", "avoid_threshold": 0.65}
+    result = points.select(10, merge_capacity=2000, **objective, **away)
+    assert result.value >= 0.95 * points.score(range(10), **objective).value

@@ -81,8 +81,10 @@ class Router:
         distance = search.group_distances(ends[apart], centres, self._place, threads)
         return distance[self._place[cell[apart]], np.arange(len(apart))] - distance.min(axis=0)
 
-    def visits(self, placed: Codes, roles: np.ndarray, margin: float, room: float) -> Visits | None:
-        """None if there are more than `room`."""
+    def visits(
+        self, placed: Codes, roles: np.ndarray, margin: float | np.ndarray, room: float
+    ) -> Visits | None:
+        """None if there are more than `room`. Each row may have its own margin."""
         found: list[Visits] = []
         for block in self._blocks(placed, roles, margin):
             found.append(block)
@@ -104,7 +106,7 @@ class Router:
         sample.rows["role"] = roles
         return sample
 
-    def _blocks(self, placed: Codes, roles: np.ndarray, margin: float) -> Iterator[Visits]:
+    def _blocks(self, placed: Codes, roles: np.ndarray, margin: float | np.ndarray) -> Iterator[Visits]:
         """The visits of some rows at a time, as there may be too many to hold."""
         # A margin that is met exactly counts, as where many regions tie.
         slack = np.where(roles == Role.JUDGE, np.float32(-np.inf), np.float32(margin * (1 + 2**-10)))

@@ -53,6 +53,7 @@ PIECES = 8
 _NONE = np.empty(0, np.int64)
 _TRIAL_ROWS = 8192
 _FAR = 1e-3  # a mean score. Rows with less do not lie in the regions of their picks
+_STRAY_SHARES = (0.1, 0.5)  # in a search for hubs, and otherwise
 _MOST_VISITS = 16  # of a row, unless the regions are very many
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
 _SLACK = 4  # a leaf prepares for a route unless it has so many times its part of what the route takes
@@ -277,7 +278,8 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         visits, margin, needs = None, 0.0, np.zeros(order.buckets)
     else:
         room = costs.most_visits(len(share), packer.size(vectors, sampled * has_coreset), packer.size(0, 1))
-        bucket, visits, margin, needs = _routed(problem, frame, order.buckets, share, core, room)
+        strays = _strays(job, core, allowed)
+        bucket, visits, margin, needs = _routed(problem, frame, order.buckets, share, core, strays, room)
     region, row, role = visits or (_NONE, _NONE, _NONE)
     counts = np.stack([np.bincount(each, minlength=order.buckets) for each in (bucket, region)], axis=1)
     size = packer.size(vectors, len(row) + sampled * (has_coreset or not visits))
@@ -405,8 +407,26 @@ def check_intake(reported: tuple[int, int], picks: int, rows: int) -> None:
         )
 
 
+def _strays(job: Job, core: Coreset, allowed: np.ndarray) -> np.ndarray:
+    """Marks the sampled rows that must visit every region.
+
+    `avoid` bars a row's neighbours with it, so its hub may be anywhere. That matters if such rows hold
+    a good part of what the picks earn.
+    """
+    if not job.request.avoid:
+        return np.zeros(len(core.sampled), bool)
+    share = _STRAY_SHARES[core.evidence.is_safe] * core.evidence.earned
+    return ~allowed[core.sampled] & (total(core.opening.at_stake[~allowed]) > share * core.opening.left)
+
+
 def _routed(
-    problem: Problem, frame: Frame, regions: int, share: Candidates, core: Coreset, room: int
+    problem: Problem,
+    frame: Frame,
+    regions: int,
+    share: Candidates,
+    core: Coreset,
+    strays: np.ndarray,
+    room: int,
 ) -> tuple[np.ndarray, Visits | None, float, np.ndarray]:
     """Each pick's region; the visits, if there is `room` for them; their margin; and each region's need."""
     threads, rows = problem.threads, core.sample.rows
@@ -422,7 +442,11 @@ def _routed(
     codes = placed(core.sampled)
     # Past this, one copy for all mergers to read takes far less room, and at most thrice the traffic.
     room = min(room, len(rows) * max(_MOST_VISITS, regions // 3))
-    visits = router.visits(codes, rows["role"], margin, room if core.evidence.radius else math.inf)
+    margins = np.where(strays, np.inf, margin)
+    visits = router.visits(
+        codes, rows["role"], margins, room if core.evidence.radius or strays.any() else math.inf
+    )
+    margin = float(margins.max(initial=margin))  # mergers that route the rows cannot tell the strays
     region, row, role = visits or (router.home(codes), slice(None), rows["role"])
     need = (rows["weight"] * rows["ceiling"])[row] * (role == Role.HOME)
     # Picks that were sampled have been searched for already.
