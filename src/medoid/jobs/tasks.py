@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from medoid.jobs.request import Request
 from medoid.jobs.slicing import Members, cut
@@ -27,6 +28,8 @@ from medoid.rows.schema import Schema
 T = TypeVar("T")
 Reports = Mapping[str, Sequence[bytes]]
 
+OUTPUT_COPIES = 3
+"""Of a task's output at one time: as it is made, put together and encoded."""
 NO_FRAME = "the task needs the snapshot's frame"
 """Said in a Conflict by a task that was run without it, in the hope that it would not."""
 
@@ -197,6 +200,13 @@ class Inputs:
         """For a task that only learns as it runs how much it needs."""
         if memory > self.memory and not self.grow(memory):
             raise Outgrown(memory)
+
+    def repeat(self, ids: pa.ChunkedArray, places: np.ndarray | pa.Array) -> pa.ChunkedArray:
+        """`ids.take(places)`, for a task's output. A few long IDs may become far more than all its input."""
+        if not pa.types.is_integer(ids.type):
+            size = pc.sum(pc.binary_length(ids).take(places), min_count=0).as_py()
+            self.require(OUTPUT_COPIES * size + (0 if self.share is None else self.share.nbytes))
+        return ids.take(places)
 
 
 class Outgrown(Exception):

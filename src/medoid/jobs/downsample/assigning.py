@@ -46,7 +46,7 @@ def assign(job: Job, task: Task, inputs: Inputs) -> Output:
     own = np.flatnonzero(rows[atlas.SLOT].to_numpy() % 2 == 0)
     kept, similarity = is_kept[own], np.ones(len(own))
     similarity[~kept] = exact.cosines(vectors, own[~kept], vectors, pick[own[~kept]], threads)
-    answer = {"id": rows[ID].take(own), "kept": kept, "representative": rows[ID].take(pick[own])}
+    answer = {"id": rows[ID].take(own), "kept": kept, "representative": inputs.repeat(rows[ID], pick[own])}
 
     best = _nearest(to_matrix(probes[VECTOR]), vectors[own[kept]], threads).closeness.clip(0)
     assigned = np.full(len(probes), np.nan)

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from medoid.jobs import eligible
 from medoid.jobs.kind import Kind
@@ -14,17 +15,18 @@ from medoid.jobs.match import against
 from medoid.jobs.match.options import Options
 from medoid.jobs.regions.sampling import on_shares
 from medoid.jobs.request import with_seed
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tasks import OUTPUT_COPIES, Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels import exact
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
 _BLOCK_BYTES = 64 << 20  # of the vectors that one pass takes, as float32
 _JOINED_ROWS = 1_000_000
 _JOINED_TASKS = 128
-_ROW_BYTES = 512
+_ROW_BYTES = 128  # of an output. A row with long IDs counts as several
+_GATHERED_COPIES = OUTPUT_COPIES + 1
 
-Counts = tuple[int, int]
-"""Every task's report: the rows that were compared, and those that are in its output."""
+Counts = tuple[int, int, int]
+"""Every task's report: the rows that were compared, those that are in its output, and that one's bytes."""
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -41,12 +43,13 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     level = sum(name.startswith("gather") for name in reports)
     last = f"gather-{level}" if level else "match"
     counts = [msgspec.msgpack.decode(report, type=Counts) for report in reports[last]]
-    eligible.check_matched(job, sum(points for points, _ in counts))
+    eligible.check_matched(job, sum(points for points, *_ in counts))
     if len(counts) == 1 or (level and "top" not in job.options):
         return None
     # Any two lists fit one task, so the best of them end up in one.
-    before = np.cumsum([0, *(rows for _, rows in counts)])
-    room = max(_JOINED_ROWS, 3 * job.options.get("top", 0))
+    weights = [max(rows, size // _ROW_BYTES) for _, rows, size in counts]
+    before = np.cumsum([0, *weights])
+    room = max(_JOINED_ROWS, 3 * max(job.options["top"], *weights) if "top" in job.options else 0)
     group = before[:-1] // room + np.arange(len(counts)) // _JOINED_TASKS
     bounds = [*np.flatnonzero(np.diff(group, prepend=-1)).tolist(), len(counts)]
 
@@ -55,8 +58,8 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
         return Task(
             index=index,
             pulls=(Pull(last, run, (0, 1), name="rows"),),
-            params=msgspec.msgpack.encode(sum(points for points, _ in counts[slice(*run)])),
-            memory=_ROW_BYTES * rows + 2**24,
+            params=msgspec.msgpack.encode(sum(points for points, *_ in counts[slice(*run)])),
+            memory=_GATHERED_COPIES * _ROW_BYTES * rows + 2**24,
             seconds=2e-7 * rows,
         )
 
@@ -67,27 +70,40 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 def run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:
     if inputs.share is None:
         rows, points = inputs.joined("rows").combine_chunks(), msgspec.msgpack.decode(task.params)
+        if "top" in job.options:
+            rows = rows.take(_top(job, rows["similarity"].to_numpy()))
     else:
         own = eligible.points(inputs.share, eligible.counted(job, inputs))
         others = against.joined([inputs.attachments[name] for name in task.attachments])
-        rows, points = _passing(job, own, others, inputs.threads), len(own)
-    if "top" in job.options:
-        rows = rows.take(np.argsort(-rows["similarity"].to_numpy(), kind="stable")[: job.options["top"]])
-    return Output(rows, msgspec.msgpack.encode((points, len(rows))), np.array([0, len(rows)]))
+        rows, points = _passing(job, own, others, inputs), len(own)
+    return Output(rows, msgspec.msgpack.encode((points, len(rows), _bytes(rows))), np.array([0, len(rows)]))
 
 
-def _passing(job: Job, own: pa.Table, others: pa.Table, threads: int) -> pa.Table:
+def _top(job: Job, similarity: np.ndarray) -> np.ndarray:
+    return np.argsort(-similarity, kind="stable")[: job.options["top"]]
+
+
+def _bytes(rows: pa.Table) -> int:
+    """By their values alone, since the plan depends on it."""
+    texts = [rows[name] for name in ("id", "nearest") if not pa.types.is_integer(rows[name].type)]
+    return 24 * len(rows) + sum(pc.sum(pc.binary_length(each), min_count=0).as_py() for each in texts)
+
+
+def _passing(job: Job, own: pa.Table, others: pa.Table, inputs: Inputs) -> pa.Table:
     vectors, below = to_matrix(own[VECTOR]), job.options.get("below", np.inf)
     best = np.full(len(own), np.nextafter(job.options.get("above", -np.inf), -np.inf))
     places, nearest, step = np.arange(len(own)), np.full(len(own), -1), _block_rows(job)
     for start in range(0, len(others), step):
-        found = exact.nearest_above(vectors, to_matrix(others[VECTOR][start : start + step]), best, threads)
+        block = to_matrix(others[VECTOR][start : start + step])
+        found = exact.nearest_above(vectors, block, best, inputs.threads)
         is_nearer = found.nearest >= 0
         nearest[is_nearer], best[is_nearer] = start + found.nearest[is_nearer], found.similarity[is_nearer]
         if not (stays := best < below).all():
             vectors, places, nearest, best = (each[stays] for each in (vectors, places, nearest, best))
-    passes = nearest >= 0
-    names = own[ID].take(places[passes]), others[ID].take(nearest[passes])
+    passes = np.flatnonzero(nearest >= 0)
+    if "top" in job.options:
+        passes = passes[_top(job, best[passes])]
+    names = own[ID].take(places[passes]), inputs.repeat(others[ID], nearest[passes])
     return pa.table([*names, best[passes]], ["id", "nearest", "similarity"])
 
 
@@ -105,7 +121,7 @@ def _sure_stages(job: Job) -> list[Stage]:
 
 
 def _figures(job: Job, reports: Sequence[bytes]) -> dict[str, Any]:
-    points, rows = map(sum, zip(*map(msgspec.msgpack.decode, reports), strict=True))
+    points, rows, _ = map(sum, zip(*map(msgspec.msgpack.decode, reports), strict=True))
     return {"rounds": 1, "points": points, "rows": rows}
 
 
