@@ -19,6 +19,7 @@ from medoid.catalog.tokens import TOKENS
 from medoid.coordinator.http.admission import RETRY_AFTER, Admission, Overloaded
 from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.bodies import Bodies
+from medoid.coordinator.http.long_lists import list_body
 from medoid.coordinator.http.messages import read_json, read_query, refuse_body
 from medoid.coordinator.http.metrics import REQUESTS, SECONDS
 from medoid.coordinator.http.once import Once
@@ -201,7 +202,8 @@ class Router:
                     )
                 if isinstance(reply, web.StreamResponse):
                     return reply
-                return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
+                encode = list_body if isinstance(reply, list) and not route.fenced else msgspec.json.encode
+                return web.Response(body=encode(reply), content_type="application/json")
 
             if route.fenced and headers.REQUEST in request.headers:
                 return await self._once.serve(request, caller.team, raw, handle, route.own_receipt)
