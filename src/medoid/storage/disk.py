@@ -31,6 +31,7 @@ _NAME = re.compile(r"[a-z0-9-]{1,64}")
 _COPY = re.compile(rf"({_NAME.pattern})\.([0-9]+)")
 _PROBE_SIZE = 1 << 20
 _MOST_RESERVED = 1 << 30
+_TO_SEAL = 3  # times a batch: its segments have more keys and drafts, and their homes may share this disk
 _HUNG_AFTER = 3.0  # seconds for one open, rename or delete
 
 
@@ -126,8 +127,17 @@ class Disk:
 
     def _check_room(self, size: int, use_reserve: bool) -> None:
         self._check_folder()
-        if not use_reserve and self._spare() < size:
+        if not use_reserve and not self._takes_batch(size):
             raise Unavailable(DISK_FULL)
+
+    def _takes_batch(self, size: int) -> bool:
+        """Only if every batch here could still be sealed, one at a time."""
+        if self._spare() < size:
+            return False
+        sealable = (shutil.disk_usage(self._folder).free - size) // _TO_SEAL
+        if sealable >= max(size, _MOST_RESERVED):
+            return True
+        return sealable >= max([size, *(own for name, own in self.sizes().items() if "-batch-" in name)])
 
     def _store(self, name: str, stamp: int, unfinished: Path, descriptor: int) -> None:
         if not _NAME.fullmatch(name):
@@ -309,8 +319,7 @@ class Disk:
         return self._folder / f"{name}.{copy.stamp}"
 
     def _spare(self) -> int:
-        usage = shutil.disk_usage(self._folder)
-        return usage.free - min(usage.total // 20, _MOST_RESERVED)
+        return spare_room(self._folder)
 
     def _check_folder(self) -> None:
         """Files in a new folder at the old path would not be on this disk when it is next used."""
@@ -332,6 +341,17 @@ def _watched(name: str, copy: _Copy | None, digest: str | None) -> Iterator[None
         if copy:
             copy.damaged, copy.expected = True, digest or copy.expected
         raise Damaged(f"file {name} is damaged: {error}") from None
+
+
+def spare_room(folder: Path) -> int:
+    """The free bytes of its disk, less the reserve."""
+    usage = shutil.disk_usage(folder)
+    return usage.free - min(usage.total // 20, _MOST_RESERVED)
+
+
+def is_for_room(error: Exception) -> bool:
+    """Whether a write failed, here or on another machine, because a disk did not take it."""
+    return DISK_FULL in str(error) or WRITE_REFUSED in str(error)
 
 
 def _make_folder(folder: Path) -> None:

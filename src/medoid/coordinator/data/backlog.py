@@ -1,6 +1,7 @@
 """The batches that wait to be sealed: how many go into one epoch, and when writers must wait."""
 
 import asyncio
+import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -51,11 +52,12 @@ def next_epoch(
     nodes: int = 1,
     stored: int = 0,
     expected: int = 0,
+    room: float = math.inf,
 ) -> Sequence[Stored[Batch]]:
     """The first of the waiting batches, which are in commit order, up to an epoch's worth.
 
     `memory` is the least of any box, if that is known, and `stored` the bytes of the sealed rows.
-    The collection will soon have at least `expected` bytes.
+    The collection will soon have at least `expected` bytes. Only a single batch may be larger than `room`.
     """
     sizes, part = {False: 0, True: 0}, 0
     largest = min(memory / _PARTS_IN_MEMORY or USUAL_SIZE, USUAL_SIZE)
@@ -66,7 +68,7 @@ def next_epoch(
         partitions = collection.partitions_of(batch.record)
         part += batch.record.file.size // max(min(partitions, nodes), 1)  # about a tablet's
         sizes[batch.record.bulk] += batch.record.file.size
-        if count > 1 and (part > largest or sizes[True] > twice_at_most):
+        if count > 1 and (part > largest or sizes[True] > twice_at_most or sum(sizes.values()) > room):
             return waiting[: count - 1]
         if _fullness(partitions, nodes, count, sizes[False], sizes[True]) >= 1:
             return waiting[:count]

@@ -6,7 +6,7 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -18,6 +18,7 @@ from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, SEALERS, B
 from medoid.catalog.losses import BLOCKED, CONTENTS
 from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored
+from medoid.catalog.usage import LEDGER
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.backlog import Backlog, next_epoch
 from medoid.coordinator.data.epochs import Epochs
@@ -25,7 +26,9 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.safety import Weakens
 from medoid.errors import Error, Unavailable
+from medoid.protocol.copies import COPIES
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
+from medoid.storage.disk import is_for_room
 
 log = logging.getLogger(__name__)
 
@@ -34,6 +37,9 @@ _LONGEST_POLL = 0.1
 _ATTEMPTS = 3
 _REST_AFTER_FAILURE = 3.0  # in which a coordinator that reaches the nodes can take over
 _REST_FOR_COPIES = 30.0  # in which what the seal wrote in vain is deleted
+_OF_FREE_DISK = 1 / 8  # for an epoch: writes since the steward's count may have taken four fifths
+_IN_RESERVE = 1 << 20  # which the count leaves out, so small writes are still sealed together
+_SMALLER = 4  # times, after an epoch has found no room
 
 
 class Sealer:
@@ -48,6 +54,8 @@ class Sealer:
         self._epochs = Epochs(context, clock, replicas, layouts)
         self._steps: dict[str, asyncio.Task[None]] = {}
         self._resting: dict[str, float] = {}
+        self._room: dict[str, float] = {}
+        """For a collection whose seal has found no room, the bytes of its next epoch."""
         self._removals: set[asyncio.Task[None]] = set()
 
     async def seal(self, collection: Collection) -> Stored[Head]:
@@ -149,7 +157,8 @@ class Sealer:
         nodes, weights = self._context.members.nodes.values(), head.record.weights
         memory = min((node.memory for node in nodes if node.memory), default=0)
         sizes = weights.live if weights else 0, self._backlog.expected_bytes(collection)
-        if waiting := next_epoch(collection, batches[len(sealed) :], memory, len(nodes), *sizes):
+        room = await self._room_for(uid) if len(batches) > len(sealed) + 1 else math.inf
+        if waiting := next_epoch(collection, batches[len(sealed) :], memory, len(nodes), *sizes, room):
             asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
             (*_, reads), unfinished = await asyncio.gather(
                 self._etcd.txn((), asked), PURGES.scan(self._etcd, uid + "/")
@@ -167,11 +176,33 @@ class Sealer:
                 and latest.record.uid == uid
                 and await self._bound(purges.get(waiting[0].created), head)
             ):
-                if await self._epochs.seal(latest.record, head.record, waiting, imports, is_purge, can_wait):
+                with self._learning_room(uid, sum(batch.record.file.size for batch in waiting)):
+                    is_sealed = await self._epochs.seal(
+                        latest.record, head.record, waiting, imports, is_purge, can_wait
+                    )
+                if is_sealed:
                     sealed += waiting
                 else:
                     await self._clock.refresh()
+        if len(sealed) == len(batches):
+            self._room.pop(uid, None)
         await self._retire(sealed)
+
+    async def _room_for(self, uid: str) -> float:
+        """The most bytes of an epoch, which are on the disks twice until it is published."""
+        ledger = await LEDGER.get(self._etcd, "")
+        free = math.inf if ledger is None or ledger.record.free_disk is None else ledger.record.free_disk
+        return min(max(_OF_FREE_DISK * free / COPIES, _IN_RESERVE), self._room.get(uid, math.inf))
+
+    @contextlib.contextmanager
+    def _learning_room(self, uid: str, size: int) -> Iterator[None]:
+        """The sum of all disks says little of the fullest, so a seal that finds no room takes less."""
+        try:
+            yield
+        except Unavailable as error:
+            if is_for_room(error):
+                self._room[uid] = size / _SMALLER
+            raise
 
     async def _bound(self, purge: Stored[Purge] | None, head: Stored[Head]) -> bool:
         """Tell the purge whose delete comes next how far it reaches. False if the head has changed."""

@@ -37,7 +37,7 @@ from medoid.protocol.files import ERASE, Erase, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import HASH
-from medoid.storage.disk import DISK_FULL, WRITE_REFUSED
+from medoid.storage.disk import is_for_room
 from medoid.storage.recounting import fingerprints, least_hashes
 from medoid.storage.segment import KEYS_SECTION
 
@@ -149,7 +149,7 @@ class Erasure:
                             await rewrite(found, index, old)
                 except Error as error:
                     log.warning("a purge of %s must wait: %s", self._stored.record.info.collection, error)
-                    if DISK_FULL in str(error) or WRITE_REFUSED in str(error):
+                    if is_for_room(error):
                         self._cramped.update(old.file.holders)
 
         by_first_hash = defaultdict(list)

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from medoid.coordinator.data.backlog import MOST_UNSEALED, stored_twice
 from medoid.errors import Unavailable
 from medoid.net.dealing import GivenUp
-from medoid.storage.disk import DISK_FULL, WRITE_REFUSED
+from medoid.storage.disk import is_for_room
 
 _LEAST = 128 << 20
 _LEAST_PARTS = 4
@@ -55,6 +55,5 @@ class Waves:
                 return
             except Unavailable as error:
                 if time.monotonic() > (give_up := min(give_up, time.monotonic() + _RETRIED_FOR)):
-                    is_full = DISK_FULL in str(error) or WRITE_REFUSED in str(error)
-                    raise (GivenUp(error) if is_full else error) from None
+                    raise (GivenUp(error) if is_for_room(error) else error) from None
             await asyncio.sleep(1)
