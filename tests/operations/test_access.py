@@ -40,7 +40,7 @@ def test_every_route_refuses_no_token_a_wrong_one_and_too_low_a_role(cluster):
                 refused = ask(url, method, path, token).status == 403
                 assert refused == (ROLES.index(role) < ROLES.index(needed)), (method, path, role)
             if method != "get" and not re.search(
-                "^/v1/jobs|/transfers/(export|{transfer})|{snapshot}/rows$", template
+                "^/v1/jobs|/transfers/(export|{transfer})|{snapshot}(/rows)?$", template
             ):
                 assert needed != "read", (method, path)
 

@@ -159,6 +159,8 @@ class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
     """Its name is gone, and it stays only for the results that name it."""
     taken_by: str = ""
     """The team."""
+    also_taken_by: tuple[str, ...] = ()
+    """The teams that have taken an automatic one again, and have not let go of it."""
     frame: str = ""
     """Stands for the input of its frame, once that is known."""
     died: int | None = None
@@ -169,6 +171,8 @@ class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
 
     @property
     def least_format(self) -> int:
+        if self.also_taken_by:
+            return 6
         return 2 if isinstance(self.schema, str) else super().least_format
 
     def leapt(self, seconds: int) -> Self:

@@ -53,6 +53,7 @@ _MOST_GROWTH = 4  # of such a body as it unfolds
 _SMALL = 256 << 10  # bytes of a body that may share a batch
 _MOST_NOTED = 128 << 10  # bytes of a batch's fingerprints in the catalog
 _ATTEMPTS = 20
+_SEALED_KEY_BYTES = 24  # that a row has more in a segment than in its batch
 _RECEIPT_BYTES = 256  # in the catalog
 _OF_IMPORTS = PARTS, IMPORT_DELETES
 
@@ -70,6 +71,9 @@ class _Once(NamedTuple):
     along: tuple[Sequence[Compare], Sequence[Op]] = (), ()
     seen: int = UNSAID
     is_admitted: bool = False
+    claimed: int = 0
+    """The bytes of rows that it counts as."""
+    withdraw: Callable[[], None] = lambda: None
 
     @property
     def needs_fingerprints(self) -> bool:
@@ -215,13 +219,14 @@ class Intake:
                     taken = await self._replicas.hand_over(uid, check, shape, stamp)
                 if taken:
                     prepared = taken.prepared
+                    once = await self._admit(collection, write, once, _sealed_size(prepared, taken.size))
                     file: File | None = File(taken.name, taken.size, taken.digest, taken.holders)
                 elif isinstance(check, ByNode):
                     prepared, file = Prepared(), None
                 else:
                     prepared, packed = await _prepare_here(check, shape, max(size, unfolded // _MOST_GROWTH))
-                    added = len(packed.data) if packed and prepared.adds_rows else 0
-                    once = once if attempt else await self._admit(collection, write, once, added)
+                    added = _sealed_size(prepared, len(packed.data) if packed else 0)
+                    once = await self._admit(collection, write, once, added)
                     file = packed and await self._replicas.write_batch(uid, packed, stamp)
                 receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=name)
                 while True:
@@ -273,19 +278,23 @@ class Intake:
 
     async def _admit(self, collection: Collection, write: Write, once: _Once, added: int) -> _Once:
         """Count the write against its owner's quota. Returns `once`, with a lease if it needs one."""
-        if once.is_admitted:
+        if once.is_admitted and added <= once.claimed:
             return once
+        once.withdraw()  # an estimate, which must not stand in the way of the real size
         sizes = {"catalog": _RECEIPT_BYTES * (2 if once.by_name else 1)}
         if added:  # a team with too many rows must still be able to delete some
             sizes["rows"] = added
         try:
-            await self._quota.reserve(collection.owner, **sizes)
+            withdraw = await self._quota.reserve(collection.owner, **sizes)
         except TooLarge:
             if once.along[1] and write == Write():  # another team's purge, which reaches this annotation
                 return once
             if await once.table.get(self._etcd, once.key):  # a retry, which stores nothing more
                 return once
             raise
+        once = once._replace(claimed=added, withdraw=withdraw)
+        if once.is_admitted:
+            return once
         if once.table not in _OF_IMPORTS:
             self._quota.tally(collection.owner, sizes["catalog"], write.ticket)
         if once.table is UNTIMED_RECEIPTS:
@@ -424,6 +433,11 @@ class Intake:
                 f"the write's ticket is over {self._window:g} s old or from before a restore, so it is no "
                 "longer known whether an earlier attempt took effect; this one did not"
             )
+
+
+def _sealed_size(prepared: Prepared, size: int) -> int:
+    """What a batch of that size adds to its owner's rows."""
+    return size + _SEALED_KEY_BYTES * (prepared.rows - prepared.repeated) if prepared.adds_rows else 0
 
 
 def is_handed_over(check: Check, unfolded: int) -> TypeGuard[ArrowRows]:

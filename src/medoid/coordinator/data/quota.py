@@ -12,7 +12,7 @@ import math
 import secrets
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -98,11 +98,12 @@ class Quota:
         self._changed_tallies: set[int] = set()
         self._add_up(Ledger(), [])
 
-    async def reserve(self, team: str, **sizes: int) -> None:
+    async def reserve(self, team: str, **sizes: int) -> Callable[[], None]:
         """Count that many more bytes of each Kind against the team, or refuse them all. Files count once.
 
         Of two coordinators that want one room, the later sees the earlier. The caller commits before its task
-        ends, so only a count that begins after that takes the place of this.
+        ends, so only a count that begins after that takes the place of this. Calling what is returned
+        withdraws the claim, if nothing has been committed under it.
         """
         give_up, freed = time.monotonic() + _LONGEST_DOUBT, None
         while True:
@@ -121,7 +122,7 @@ class Quota:
                     raise
             await asyncio.sleep(_LOOK_EVERY)
 
-    async def _reserve(self, team: str, sizes: dict[str, int]) -> None:
+    async def _reserve(self, team: str, sizes: dict[str, int]) -> Callable[[], None]:
         asked = self._checked(team, sizes)
 
         def must_tell() -> bool:
@@ -146,8 +147,16 @@ class Quota:
             self._under_way -= asked
             self._fresh += asked
 
+        def withdraw() -> None:
+            self._under_way -= asked
+            self._held.subtract(asked)
+            for (kind, _), size in asked.items():
+                self._free[_BOUNDS[kind].space] += size
+            asked.clear()
+
         if task := asyncio.current_task():
             task.add_done_callback(ended)
+        return withdraw
 
     async def note_freed(self) -> None:
         """Something has been deleted, so no refusal may rest on a count from before now."""

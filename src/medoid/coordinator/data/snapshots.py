@@ -46,7 +46,8 @@ from medoid.coordinator.data.locating import locate
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
-from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
+from medoid.coordinator.upgrade import is_known_finished
+from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.protocol.files import PartitionRef
 from medoid.rows.annotating import joined_schema, names_of
@@ -55,6 +56,7 @@ from medoid.rows.schema import ID, Schema
 
 MAX_JOINED = 8
 _REMEMBERED = 1000
+_MOST_TAKERS = 16  # in one record
 _WIDE = 512  # bytes of a schema that is not repeated in each snapshot's record
 _RETIRED_SINCE = {
     RETIRED_BY_PURGE: "held purged rows, and was retired",
@@ -108,6 +110,7 @@ class Snapshots:
         quota: Quota,
     ) -> None:
         self._etcd = context.etcd
+        self._context = context
         self._members = context.members
         self._renew_after = min(context.config.snapshot_ttl / 10, 60)
         self._clock = clock
@@ -302,7 +305,7 @@ class Snapshots:
                 if len(self._automatic) > _REMEMBERED:
                     self._automatic.clear()
                 self._automatic[uid] = record.name
-            if known and known.key == key and (renewed := await self._renew(known)):
+            if known and known.key == key and (renewed := await self._renew(known, team)):
                 return renewed
             if name or not await SNAPSHOTS.get(self._etcd, key):  # taking one again costs nothing
                 await self._quota.reserve(
@@ -336,6 +339,22 @@ class Snapshots:
                 raise in_the_way(pin, f"snapshot {name!r}")
         if not await RETIRED.get(self._etcd, key):
             raise _missing(collection.name, name)
+
+    async def let_go(self, collection: Collection, name: str, team: str) -> None:
+        """The team no longer pays for an automatic snapshot that it took. It stays for others that did."""
+        while stored := await SNAPSHOTS.get(self._etcd, f"{collection.uid}/{name}"):
+            if stored.record.deleted:
+                return
+            if team not in (takers := _takers(stored.record)):
+                raise Forbidden(
+                    f"only a team that took snapshot {name!r}, team {collection.owner!r} or an admin may "
+                    "delete it"
+                )
+            left = _taken_by(stored.record, [each for each in takers if each != team])
+            outcome = await self._etcd.txn([SNAPSHOTS.unchanged(stored)], [SNAPSHOTS.put(stored.key, left)])
+            if outcome.succeeded:
+                return
+        raise _missing(collection.name, name)
 
     async def partitions(self, snapshot: Snapshot) -> list[PartitionRef]:
         """Where the snapshot's rows are now. Files that are later replaced stay for half a minute."""
@@ -399,12 +418,16 @@ class Snapshots:
         await self._etcd.txn([HEADS.exists(uid), SCHEMAS.absent(key)], [SCHEMAS.put(key, schema)])
         return msgspec.structs.replace(record, schema=digest)
 
-    async def _renew(self, stored: Stored[SnapshotRecord]) -> SnapshotRecord | None:
+    async def _renew(self, stored: Stored[SnapshotRecord], team: str) -> SnapshotRecord | None:
         """An automatic snapshot, taken again. None if its record has changed meanwhile."""
-        now = await self._clock.now()
-        if now - stored.record.used <= self._renew_after and not stored.record.deleted:
-            return stored.record
-        renewed = msgspec.structs.replace(stored.record, used=now, deleted=False)
+        now, record = await self._clock.now(), stored.record
+        takers = [team] if record.deleted else _takers(record)
+        if team and team not in takers and is_known_finished(self._context):
+            takers = [*takers, team][:_MOST_TAKERS]
+        renewed = _taken_by(record, takers)
+        if now - record.used <= self._renew_after and renewed == record:
+            return record
+        renewed = msgspec.structs.replace(renewed, used=now)
         outcome = await self._etcd.txn([SNAPSHOTS.unchanged(stored)], [SNAPSHOTS.put(stored.key, renewed)])
         return renewed if outcome.succeeded else None
 
@@ -449,6 +472,16 @@ def _record(
         request_id=request_id,
         taken_by=team,
     )
+
+
+def _takers(snapshot: SnapshotRecord) -> list[str]:
+    return [snapshot.taken_by, *snapshot.also_taken_by]
+
+
+def _taken_by(snapshot: SnapshotRecord, teams: list[str]) -> SnapshotRecord:
+    if not teams:
+        return msgspec.structs.replace(snapshot, deleted=True)
+    return msgspec.structs.replace(snapshot, deleted=False, taken_by=teams[0], also_taken_by=tuple(teams[1:]))
 
 
 def _age(snapshot: Stored[SnapshotRecord]) -> tuple[int, int, float]:

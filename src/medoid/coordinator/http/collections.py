@@ -98,7 +98,7 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Acc
         Route(
             "GET", one + "/fresh-snapshot", on.fresh_snapshot, "read", query=api.Fresh, reply=api.SnapshotInfo
         ),
-        Route("DELETE", snapshots + "/{snapshot}", on.delete_snapshot, "write"),
+        Route("DELETE", snapshots + "/{snapshot}", on.delete_snapshot, "read"),
         Route("POST", imports, on.begin_import, "write", body=api.BeginImport, reply=api.ImportInfo),
         Route("GET", imports, on.list_imports, "read", reply=list[api.ImportInfo]),
         Route("POST", imports + "/{import_id}/finish", on.finish_import, "write", reply=api.ImportInfo),
@@ -303,10 +303,20 @@ class _Handlers:
         ]
 
     async def delete_snapshot(self, call: Call) -> None:
-        """Delete a snapshot. Its name is never used again. This is refused while a job runs on it."""
-        collection, name = (await self._find_own(call)).record, call.path["snapshot"]
+        """Delete a snapshot. Its name is never used again. This is refused while a job runs on it.
+
+        That takes the owner's `write` token. Any other lets go of an automatic snapshot that its team took.
+        """
+        stored, name, caller = await self._stored(call), call.path["snapshot"], call.caller
+        collection = stored.record
         call.means(f"{SNAPSHOTS.prefix}{collection.uid}/{name}")
-        await self._data.snapshots.delete(collection, name)
+        if caller.role == "admin" or (caller.role, caller.team) == ("write", collection.owner):
+            await self._data.snapshots.delete(collection, name)
+        elif name.startswith(api.AUTOMATIC):
+            await self._data.snapshots.let_go(collection, name, caller.team)
+        else:
+            owned(stored, call)
+            raise Forbidden("deleting a named snapshot needs a token with the role 'write'")
 
     async def begin_import(self, call: Call) -> api.ImportInfo:
         """Begin an import, or resume the unfinished one with the same fingerprint."""

@@ -74,11 +74,20 @@ class _Count:
         async for stored in breathing(self.stock.snapshots):
             uid, record = stored.key.partition("/")[0], stored.record
             if owner := self.owners.get(uid):
-                keeper = _keeper(record, owner, self.stock.cited_by.get(stored.key, ()))
+                keeper = self._keeper(stored, owner)
                 self.record(keeper, stored)
                 self.framers.setdefault(frame_name(uid, record.frame), keeper)
                 if keeper == owner or (uid, record.epoch) not in self.keepers:
                     self.keepers[uid, record.epoch] = keeper, record
+
+    def _keeper(self, stored: Stored[SnapshotRecord], owner: str) -> str:
+        """A team that is in the way of the snapshot's end, and can give way."""
+        snapshot, cited_by = stored.record, self.stock.cited_by.get(stored.key, ())
+        if kept_by := self.stock.kept_by.get(stored.key):
+            return owner if owner in kept_by else min(kept_by)
+        if owner in cited_by or not (snapshot.deleted or snapshot.name.startswith(AUTOMATIC)):
+            return owner
+        return min(cited_by, default=snapshot.taken_by or owner)
 
     async def add_jobs_and_blobs(self, transfers: dict[str, str]) -> None:
         """`transfers` has the team of each."""
@@ -170,13 +179,6 @@ class Accountant:
         for mirror in self._mirrors:
             async for stored in breathing(await mirror.refresh()):
                 count.record(count.owners.get(stored.key.partition("/")[0]), stored)
-
-
-def _keeper(snapshot: SnapshotRecord, owner: str, cited_by: tuple[str, ...]) -> str:
-    """The team without which the snapshot would not be there."""
-    if owner in cited_by or not (snapshot.deleted or snapshot.name.startswith(AUTOMATIC)):
-        return owner
-    return min(cited_by, default=snapshot.taken_by or owner)
 
 
 def kept_by_others(

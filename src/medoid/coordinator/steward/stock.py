@@ -22,6 +22,8 @@ class Stock:
     jobs: list[Stored[Outline]]
     cited_by: dict[str, tuple[str, ...]]
     """For a snapshot's key, the teams whose results and running jobs name it."""
+    kept_by: dict[str, set[str]]
+    """Those of them that keep such a job, so that the snapshot cannot be deleted."""
     orphans: list[Stored[Held]]
     """The claims of coordinators that were gone by `revision`."""
 
@@ -43,11 +45,14 @@ class Stocktaker:
         heads = {head.key: head.record for head in await HEADS.scan(self._etcd)}
         snapshots = await self._snapshots.refresh()
         jobs, cited_by = await self._jobs.refresh(), dict[str, tuple[str, ...]]()
+        kept_by = dict[str, set[str]]()
         async for job in breathing(jobs):
             if job.record.info.state in ("running", "done"):
                 for key in snapshot_keys(job.record):
                     if (team := job.record.info.team) not in (teams := cited_by.get(key, ())):
                         cited_by[key] = (*teams, team)
+                    if job.record.info.kept:
+                        kept_by.setdefault(key, set()).add(team)
         return Stock(
             revision=claims.revision,
             blobs=blobs,
@@ -57,5 +62,6 @@ class Stocktaker:
             snapshots=snapshots,
             jobs=jobs,
             cited_by=cited_by,
+            kept_by=kept_by,
             orphans=[each for each in map(LAST_ADMITTED.decode, claims.reads[1]) if each.key not in living],
         )
