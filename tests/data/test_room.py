@@ -79,7 +79,7 @@ def test_a_lower_part_stays_outranked_whatever_comes_between(cluster, monkeypatc
     async def merge():
         async with coordinator(cluster) as data:
             parts = data.context, data.clock, data.replicas, data.layouts, data.snapshots
-            assert await compaction.Compaction(*parts).run()
+            assert await compaction.Compaction(*parts, SimpleNamespace(holdings={})).run()
 
     write([1, 2, 3], 5)
     write([1])
@@ -160,3 +160,19 @@ def test_a_reader_pays_for_the_old_rows_that_it_keeps_if_they_are_mostly_boolean
         rows.snapshot()
     size = stored(rows)
     assert charges(rows) == pytest.approx((size / 4, 3 * size / 4), rel=0.1)
+
+
+def test_rows_that_are_deleted_beside_a_stopped_import_are_freed(cluster, steward):
+    rows = Tracked(cluster, partitions=1, dim=256)
+    rows.insert(range(1000))
+    rows.snapshot("before")
+    rows.call("DELETE", "/snapshots/before")
+    import_id = rows.call("POST", "/imports", {"fingerprint": "files"})["import_id"]
+    rows.insert(range(1000, 2000), import_id=import_id, part=5)
+    steward.run_until(lambda: rows.call("GET")["rows"] == 2000, 60, "the seal")
+    rows.delete(range(10, 1990))
+    rows.insert([1995])
+    steward.run_until(lambda: stored(rows) < 100_000, 240, "the room")
+    rows.send([1500, 1995, 1999], rows.vectors(3), import_id=import_id, part=2)  # part 5 outranks it
+    rows.insert([20], import_id=import_id, part=3)
+    rows.check(rows.snapshot(partial=True))

@@ -6,6 +6,7 @@ import logging
 import random
 import secrets
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -44,7 +45,10 @@ _REMEMBERED = 4  # inventories, so that each coordinator gets only the changes s
 
 
 class Files:
-    def __init__(self, config: NodeConfig, peers: Peers, board: Board) -> None:
+    def __init__(
+        self, config: NodeConfig, peers: Peers, board: Board, spilled: Callable[[], int] = int
+    ) -> None:
+        self._spilled = spilled
         self._shelf = Shelf(config, peers)
         self._board = board
         self._shares = Shares(self._shelf)
@@ -194,7 +198,7 @@ class Files:
                 damaged=self._disk.damaged(),
                 stuck=self._disk.stuck(),
                 full=full,
-                space=calls.Space(*self._disk.space()),
+                space=calls.Space(*self._disk.space(), self._spilled()),
                 latest_stamp=self._disk.latest_stamp() if before is None else 0,
             )
 

@@ -78,8 +78,9 @@ class Segments:
         return replace(sealing.counts, **file)
 
     async def compact(self, order: Compact, _: memoryview) -> Built:
-        epochs = order.epochs
-        merge = segment.merge if epochs is None else partial(segment.merge_and_prune, epochs=epochs)
+        merge: Rewrite = segment.merge
+        if order.epochs is not None:
+            merge = partial(segment.merge_and_prune, epochs=order.epochs, imports=order.imports)
         return await self._rewrite(order, order.segments, order.span, merge, order.size)
 
     async def _rewrite(

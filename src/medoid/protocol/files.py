@@ -170,6 +170,8 @@ class Space(msgspec.Struct, frozen=True):
     device: int
     """Tells the disks of one box apart."""
     free: int
+    spilled: int = 0
+    """The bytes of this node's outputs of tasks, which make way for files."""
 
 
 class Inventory(msgspec.Struct, frozen=True, kw_only=True):
@@ -263,6 +265,8 @@ class Compact(msgspec.Struct, frozen=True, kw_only=True):
     """About how many of their bytes are in the span, if not all."""
     epochs: list[int] | None
     """If the segments are the tablet's oldest: the epochs at which it must stay readable."""
+    imports: list[int] = []
+    """The numbers of the unfinished ones. Release 0.5.0 would pass over them."""
     ragged: bool = True
     """As in `Seal`."""
     name: str

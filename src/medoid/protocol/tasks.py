@@ -17,6 +17,7 @@ from medoid.protocol.memory import TooLargeForBox
 
 LINE = "/rpc/tasks.line"
 LONG = "rows", "packed_relays"
+NO_ROOM = "no room in memory or on disk for a task's output"
 GREETING_LASTS = 20.0  # seconds
 
 Place = tuple[str, int, str]

@@ -23,6 +23,7 @@ from medoid.storage.pages import with_digests
 EPOCH = "$epoch"
 ORIGIN = "$origin"
 """The import and part that wrote the version, or 0."""
+PART_BITS = 40
 DELETED = "$deleted"
 """The version is a tombstone: it has no vector and no attributes. Format 1 pads it with zeros."""
 CHECKSUM = "$checksum"
@@ -151,10 +152,11 @@ def merge(segments: Sequence[Ragged]) -> Ragged:
     return versions.gather(group_by_id(versions.full)[0])
 
 
-def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int]) -> Ragged:
+def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int], imports: Sequence[int] = ()) -> Ragged:
     """A tablet's oldest segments as one, less the versions that nobody can see.
 
-    A version stays if it is the newest, or if it was at one of the sorted `epochs`.
+    A version stays if it is the newest, or if it was at one of the sorted `epochs`. Any other that one of
+    the unfinished `imports` wrote leaves a tombstone, which outranks that import's lower parts.
     """
     joined = ragged.join(segments)
     versions = joined.full
@@ -162,10 +164,23 @@ def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int]) -> Ragged
     first_seen = np.searchsorted(epochs, versions[EPOCH].to_numpy()[order])
     seen = ~followed | (first_seen != np.roll(first_seen, -1))
     owner = (np.cumsum(~followed) - ~followed)[seen]
-    order = order[seen]
+    everything, order = order, order[seen]
     deleted = versions[DELETED].to_numpy()[order]
     hides_a_row = np.append(False, (owner[1:] == owner[:-1]) & ~deleted[:-1])[: len(order)]
-    return joined.gather(order[~deleted | hides_a_row])
+    kept = order[~deleted | hides_a_row]
+    ranks = np.isin(versions[ORIGIN].to_numpy() >> PART_BITS, imports)
+    ranks[kept] = False
+    if not len(traces := np.flatnonzero(ranks)):
+        return joined.gather(kept)
+    tombstones = (
+        Ragged(versions.select(_keys_in(versions)).take(traces))
+        .with_column(DELETED, np.ones(len(traces), bool))
+        .with_column(CHECKSUM, np.zeros(len(traces), np.uint64))
+    )
+    sources = np.full(len(joined), -1)
+    sources[kept], sources[traces] = kept, len(joined) + np.arange(len(traces))
+    sources = sources[everything]
+    return ragged.join([joined, tombstones]).gather(sources[sources >= 0])
 
 
 def versions_with(segments: Sequence[pa.Table], sorted_hashes: np.ndarray) -> list[pa.Table]:

@@ -19,6 +19,7 @@ from medoid.storage.segment import (
     DELETED,
     EPOCH,
     ORIGIN,
+    PART_BITS,
     WIDTH,
     group_by_id,
     join,
@@ -28,7 +29,6 @@ from medoid.storage.segment import (
 
 ORDER = "$order"
 """The catalog revision at which the write was committed."""
-PART_BITS = 40
 _ALL = Span()
 _HISTORY = [ID, HASH, ORIGIN, DELETED]
 

@@ -21,8 +21,8 @@ from medoid.errors import Conflict
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import decode_table
-from medoid.storage.segment import KEYS_SECTION, ORIGIN, to_purge
-from medoid.storage.writes import PART_BITS, origin_of
+from medoid.storage.segment import KEYS_SECTION, ORIGIN, PART_BITS, to_purge
+from medoid.storage.writes import origin_of
 
 _FETCHED_AT_ONCE = 4
 

@@ -65,7 +65,11 @@ def to_merge(tablet: Tablet, epochs: Sequence[int], quiet: bool, importing: bool
 def can_wait(tablet: Tablet, run: range) -> bool:
     """Whether the merge is a large one that frees little, of segments that are quick enough to read."""
     size = sum(tablet.segments[at].own_size for at in run)
-    return size > max(_COSTLY, len(run) * _QUICK_TO_READ) and _WORTHWHILE * tablet.dead < tablet.rows
+    return size > max(_COSTLY, len(run) * _QUICK_TO_READ) and frees_little(tablet)
+
+
+def frees_little(tablet: Tablet) -> bool:
+    return _WORTHWHILE * tablet.dead < tablet.rows
 
 
 def dead_before(tablet: Tablet, stop: int) -> int:

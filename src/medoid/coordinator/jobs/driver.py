@@ -24,12 +24,13 @@ from medoid.jobs.tasks import Pull, Reports, Stage
 from medoid.protocol.grid import with_stand_ins
 from medoid.protocol.memory import TooLargeForBox
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.tasks import Done, Lost, Place, Source
+from medoid.protocol.tasks import NO_ROOM, Done, Lost, Place, Source
 
 STUCK_SECONDS = 120.0
 """A job is refused when one of its tasks could not run anywhere for this long."""
 _INTERNAL_ERRORS = 3
 _LAST_TRIES = 3
+_FULL_DISKS = 8  # that one task tries
 _RECOVERED_AFTER = 15.0  # seconds with no new trouble: longer than it takes to find that a node is silent
 _MOST_RECOVERIES = 5  # or a task that always fails late would be tried for ever
 _FULL_FOR = 1.0  # seconds for which a box that had no core to spare is not asked again
@@ -45,6 +46,10 @@ _Inputs = dict[tuple[str, tuple[int, int], tuple[int, ...]], Source | None]
 
 class Stuck(Unavailable):
     """The driver has waited as long as it may."""
+
+
+class NoRoom(Unavailable):
+    """The nodes cannot keep the job's outputs now."""
 
 
 class Driver:
@@ -472,6 +477,8 @@ class Driver:
             if isinstance(outcome, BadRequest) or slot.internal_errors >= _INTERNAL_ERRORS:
                 raise outcome
             reason = f"{attempt.node.name}: {outcome}"
+            if str(outcome) == NO_ROOM:
+                self._leave_full_disk(slot, attempt.node.machine)
         # After a first loss the same node is best: it has the other inputs. A second may be its own fault.
         if not isinstance(outcome, Lost) or slot.has_failed:
             slot.resting[attempt.node.name] = now + min(0.25 * slot.tries, 5)
@@ -480,6 +487,17 @@ class Driver:
         slot.overdue += now - since > STUCK_SECONDS
         if slot.overdue >= _LAST_TRIES and not slot.attempts:
             raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
+
+    def _leave_full_disk(self, slot: Slot, machine: str) -> None:
+        if machine in slot.full_disks or len(slot.full_disks) >= _FULL_DISKS:
+            size = sum(stage.output_bytes for stage in self._stages.values())
+            raise NoRoom(
+                "the nodes have no room on their disks for the job's outputs, which took "
+                f"{size / 2**20:,.0f} MiB by the stage {slot.stage.name!r}: free some, add nodes, or "
+                "filter out more rows"
+            )
+        slot.full_disks += (machine,)
+        slot.shunned.add(machine)
 
     def _drop(self, slot: Slot) -> None:
         slot.trouble, slot.node, slot.late_since, slot.overdue = None, None, None, 0

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -30,7 +31,7 @@ from medoid.catalog.tokens import permit_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs import adopting
-from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
+from medoid.coordinator.jobs.driver import STUCK_SECONDS, NoRoom, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import REFUSED, Requests
@@ -232,7 +233,7 @@ class Run:
 
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
         """Wait out a while in which the catalog or the files cannot be reached."""
-        give_up, furthest = 0.0, -1
+        give_up, furthest, was_alone = 0.0, -1, False
         while True:
             try:
                 return await step()
@@ -245,7 +246,26 @@ class Run:
                     give_up, furthest = time.monotonic() + STUCK_SECONDS, self.info.step
                 if isinstance(error, Stuck) or time.monotonic() > give_up:
                     raise Unavailable(error) from None
+                if isinstance(error, NoRoom):
+                    if was_alone and not await self._others():
+                        raise
+                    give_up += await self._after_older_jobs()
+                    was_alone = not await self._others()
                 await asyncio.sleep(0.25)
+
+    async def _others(self) -> set[str]:
+        return (await self._patiently(self._catalog.running)).keys() - {self._record.info.job}
+
+    async def _after_older_jobs(self) -> float:
+        """Its outputs are freed by now, so the oldest job gets all the room. Returns the seconds waited."""
+        began, own = time.monotonic(), self._record.info
+        records = [await self._patiently(partial(self._catalog.get, job)) for job in await self._others()]
+        others = [record.info for record in records if record]
+        older = {each.job for each in others if (each.submitted, each.job) < (own.submitted, own.job)}
+        while older & await self._others():
+            self._obstacle = "earlier jobs to free room on the nodes' disks"
+            await asyncio.sleep(1)
+        return time.monotonic() - began
 
     async def _stored_answer(self, job: Job, snapshot: Snapshot, lists: dict[str, str]) -> pa.Table | None:
         """An earlier job's picks. If it asked for other columns, they are scored again."""

@@ -102,6 +102,7 @@ class Slot:
     """Nodes that failed it, and until when each is avoided."""
     unreached: set[str] = field(default_factory=set)
     """The nodes that it has failed to pull from."""
+    full_disks: tuple[str, ...] = ()
     shunned: set[str] = field(default_factory=set)
     """Machines that may be cut off from its inputs or its readers. It runs there only if it must."""
     missed_by: dict[str, set[str]] = field(default_factory=dict)

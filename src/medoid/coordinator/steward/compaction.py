@@ -4,7 +4,9 @@ import logging
 import math
 import time
 from bisect import bisect_left
-from functools import partial
+from collections import defaultdict
+from collections.abc import Callable
+from functools import cache, partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,17 +24,22 @@ from medoid.coordinator.data.snapshots import Snapshots
 from medoid.coordinator.data.tablets import in_groups, joined, with_large_ones_cut
 from medoid.coordinator.data.tiers import can_wait, dead_before, to_merge
 from medoid.coordinator.members import Members
+from medoid.coordinator.steward.disk_room import DiskRoom
+from medoid.coordinator.steward.survey import Survey
 from medoid.coordinator.steward.throttle import in_waves
+from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
 from medoid.protocol.files import COMPACT_SPAN, Compact, Target
 from medoid.rows.placement import Span
 from medoid.storage.recounting import united
+from medoid.storage.segment import PART_BITS
 
 log = logging.getLogger(__name__)
 
 _QUIET_AFTER = 15.0  # seconds without a seal
+_STOPPED_AFTER = 20.0  # seconds without a part, after which an unfinished import no longer holds merges back
 RATE = 40e6  # bytes a second, on each box
 _REST_AFTER_FAILURE = 30.0
 # A large merge slows every job down, since a job waits for its slowest box. So one that only tidies waits for
@@ -53,8 +60,15 @@ class Merged(NamedTuple):
 
 class Compaction:
     def __init__(
-        self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts, snapshots: Snapshots
+        self,
+        context: Context,
+        clock: Clock,
+        replicas: Replicas,
+        layouts: Layouts,
+        snapshots: Snapshots,
+        survey: Survey,
     ) -> None:
+        self._survey = survey
         self._snapshots = snapshots
         self._context = context
         self._clock = clock
@@ -65,6 +79,9 @@ class Compaction:
         self._resting: dict[tuple[str, Span], float] = {}
         self._rewritten: list[tuple[float, str, int]] = []
         """When, in which collection, and how many bytes."""
+        self._unsurveyed: list[tuple[float, File]] = []
+        self._last_part: dict[str, float] = {}
+        self._seals_wait = False
         self._in_reach = COPIES
         self._busy_at = -math.inf
         self._waiting_since: dict[str, float] = {}
@@ -82,9 +99,10 @@ class Compaction:
         self._epoch_since = {epoch: self._epoch_since.get(epoch, now) for epoch in epochs}
         self._resting = {key: until for key, until in self._resting.items() if until > now}
         self._rewritten = [each for each in self._rewritten if each[0] > now - _GARBAGE_SECONDS]
-        importing = {stored.key.partition("/")[0] for stored in await IMPORTS.scan(store)}
-        # An import that was abandoned may still have parts to seal.
-        importing |= {each.key.partition("/")[0] for each in await BATCHES.scan(store) if each.record.origin}
+        self._unsurveyed = [each for each in self._unsurveyed if each[0] >= self._survey.asked_at]
+        imports = await self._look_at_writes(now)
+        stopped = now - _STOPPED_AFTER if is_known_finished(self._context) else -math.inf
+        importing = {uid for uid, at in self._last_part.items() if at > stopped}
         if importing or await any_running(store):
             self._busy_at = now
         self._waiting_since = {uid: since for uid, since in self._waiting_since.items() if uid in heads}
@@ -96,14 +114,30 @@ class Compaction:
             if (head := heads.get(uid := collection.uid)) and uid not in uncounted:
                 idle = now - self._epoch_since[uid, head.epoch]
                 try:
-                    progress |= await self._compact(collection, head, idle, uid in importing, stamp)
+                    progress |= await self._compact(
+                        collection, head, idle, uid in importing, sorted(imports[uid]), stamp
+                    )
                 except Error as error:
                     log.warning("%s cannot be compacted now: %s", collection.name, error)
         return progress
 
+    async def _look_at_writes(self, now: float) -> defaultdict[str, set[int]]:
+        """For each collection, the imports of which a part may yet be sealed. Read the heads first."""
+        store, imports = self._context.etcd, defaultdict[str, set[int]](set)
+        for stored in await IMPORTS.scan(store):
+            imports[stored.key.partition("/")[0]].add(stored.record.number)
+        batches = await BATCHES.scan(store)
+        for part in (each for each in batches if each.record.origin):  # its import may have ended
+            imports[uid := part.key.partition("/")[0]].add(part.record.origin >> PART_BITS)
+            self._last_part[uid] = now
+        self._last_part = {uid: self._last_part.get(uid, now) for uid in imports}
+        self._seals_wait = bool(batches)
+        return imports
+
     async def _compact(
-        self, collection: Collection, head: Head, idle: float, importing: bool, stamp: int
+        self, collection: Collection, head: Head, idle: float, importing: bool, imports: list[int], stamp: int
     ) -> bool:
+        """`importing` only saves work. It is `imports` that keeps their parts in order."""
         uid, quiet = collection.uid, idle > _QUIET_AFTER
         domains = self._replicas.domains
 
@@ -113,6 +147,16 @@ class Compaction:
         if would_weaken(head.layout):
             return False
         layout = await self._layouts.load(uid, head)
+        epochs: list[int] = []
+        if any(tablet.dead or any(s.shared for s in tablet.segments) for tablet in layout.tablets):
+            # Read after the head: any snapshot that is made later has the head's epoch or a later one.
+            epochs = sorted({stored.record.epoch for stored in await self._snapshots.stored(uid)})
+        written = [(file.holders, file.size) for _, file in self._unsurveyed]
+
+        def room_in(layout: Layout) -> Callable[[], DiskRoom]:
+            """Most rounds have no merge, and need not count."""
+            return cache(partial(DiskRoom, self._survey, layout, epochs, written, self._seals_wait))
+
         since = self._waiting_since.pop(uid, time.monotonic())
         is_bad_time = time.monotonic() < min(self._busy_at + _LULL, since + _LONGEST_WAIT)
 
@@ -123,18 +167,21 @@ class Compaction:
             return is_bad_time
 
         def regrouped(now: Head, old: Layout) -> tuple[Head, Layout] | None:
-            # A cut that no merge follows would only make the layout longer.
-            new = with_large_ones_cut(old, lambda each: importing or waits(each, range(len(each.segments))))
+            disks = room_in(old)
+
+            def is_spared(tablet: Tablet) -> bool:
+                """A cut that no merge follows would only make the layout longer."""
+                if importing or waits(tablet, range(len(tablet.segments))):
+                    return True
+                return not disks().take_for_cut(tablet)
+
+            new = with_large_ones_cut(old, is_spared)
             if old.tail_from and now.epoch == head.epoch and idle > _TAIL_WAITS * _QUIET_AFTER:
                 new = replace(new, tail_from=0)
             return None if new is old else (now, new)
 
         if regrouped(head, layout):
             return await self._layouts.update(collection, regrouped, stamp, can_wait=True)
-        epochs: list[int] = []
-        if any(tablet.dead or any(s.shared for s in tablet.segments) for tablet in layout.tablets):
-            # Read after the head: any snapshot that is made later has the head's epoch or a later one.
-            epochs = sorted({stored.record.epoch for stored in await self._snapshots.stored(uid)})
         failures = self._failures.get(uid, 0)
         builds = Builds(self._context.peers, self._clock, self._replicas, uid, failures)
         merged: list[Merged] = []
@@ -143,7 +190,7 @@ class Compaction:
             tablet: Tablet, run: range, inputs: dict[Span, tuple[Segment, ...]], size: int
         ) -> None:
             segments = tablet.segments[run.start : run.stop]
-            prune = run.start == 0 and not importing  # old versions tell which parts of it are outranked
+            prune = run.start == 0 and not importing
 
             def order(name: str, targets: list[Target]) -> Compact:
                 return Compact(
@@ -151,6 +198,7 @@ class Compaction:
                     span=tablet.span,
                     size=size,
                     epochs=epochs if prune else None,
+                    imports=imports,
                     name=name,
                     stamp=stamp,
                     targets=targets,
@@ -177,8 +225,9 @@ class Compaction:
             )
             merged.append(Merged(inputs, (output,) if built.versions else (), pruned))
             self._rewritten.append((time.monotonic(), uid, 0 if run.start else size))
+            self._unsurveyed.append((time.monotonic(), file))
 
-        work = []
+        work, disks = [], room_in(layout)
         room = max(_GARBAGE_SHARE * sum(tablet.size for tablet in layout.tablets), _LEAST_GARBAGE)
         used = sum(size for _, whose, size in self._rewritten if whose == uid)
         async for group in breathing(([each] for each in layout.tablets) if importing else in_groups(layout)):
@@ -200,7 +249,10 @@ class Compaction:
             size = sum(tablet.segments[at].own_size for at in run)
             if len(group) == 1 and waits(tablet, run):
                 continue
-            if (uid, tablet.span) not in self._resting and (run.start or not used or used + size <= room):
+            is_due = (uid, tablet.span) not in self._resting and (
+                run.start or not used or used + size <= room
+            )
+            if is_due and disks().take_for_merge(tablet, run):
                 used += 0 if run.start else size
                 box = home_box(self._context.members, tablet)
                 work.append((box, size, partial(merge, tablet, run, inputs, size)))

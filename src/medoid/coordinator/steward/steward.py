@@ -62,7 +62,7 @@ class Steward:
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
         self._missed = MissedPurges(data, self._survey)
         self._garbage = Garbage(context, clock, held, self._survey)
-        self._compaction = Compaction(context, clock, replicas, layouts, snapshots)
+        self._compaction = Compaction(context, clock, replicas, layouts, snapshots, self._survey)
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
         self._stocktaker = Stocktaker(context.etcd, blobs, snapshots.mirror)

@@ -134,6 +134,7 @@ class Survey:
         self._blobs = blobs
         self.nodes: dict[str, NodeInfo] = {}
         self.holdings: dict[str, Holdings] = {}
+        self.asked_at = 0.0
         self.asked_for = 0.0
         """The seconds of the last survey that went to the nodes."""
         self.domains = Domains({})
@@ -177,6 +178,7 @@ class Survey:
 
         await asyncio.gather(*(ask(name) for name, node in nodes.items() if node.url not in relayed))
         self.nodes, self.holdings, self.asked_for = nodes, holdings, time.monotonic() - began
+        self.asked_at = began
         self.domains = Domains(nodes)
         self._shown = {name: held.names for name, held in holdings.items() if held.answers}
         self._anywhere = None
@@ -227,7 +229,8 @@ class Survey:
         spaces = [(self.nodes[name].box, held.space) for name, held in self.holdings.items() if held.space]
         if not spaces or 2 * len(spaces) < len(self.holdings):
             return None
-        return sum({(box, space.device): space.free for box, space in spaces}.values())
+        free = {(box, space.device): space.free for box, space in spaces}
+        return sum(free.values()) + sum(space.spilled for _, space in spaces)
 
     async def other_catalogs(self, listing: Listing) -> list[str]:
         """Those that have rows on the nodes, and have not been abandoned."""

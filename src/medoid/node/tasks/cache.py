@@ -1,5 +1,6 @@
 """Task outputs and copies of shared tables. Losing one only costs the time to make it again."""
 
+import asyncio
 import contextlib
 import logging
 import threading
@@ -16,7 +17,7 @@ from medoid.jobs.tasks import Output
 from medoid.node.box.board import Board
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.several import Several
-from medoid.node.tasks.spill import Spilled
+from medoid.node.tasks.spill import Spilled, Spills
 
 log = logging.getLogger(__name__)
 
@@ -26,6 +27,7 @@ COPY = "copy/"
 """Starts the key of a copy. That has no report and no buckets, so it must never pass for a task's output."""
 _FOR_BUCKETS = 0.8
 """Of the room. The rest is for tables that are pulled whole: from a disk the picks would not go in pieces."""
+_LOOK_EVERY = 0.25  # seconds
 
 Kept = Encoded | Spilled | Several
 
@@ -39,7 +41,8 @@ class _Entry:
 class Cache:
     def __init__(self, board: Board, spill_dir: Path) -> None:
         self._board = board
-        self._spill_dir = spill_dir
+        self.spills = Spills(spill_dir)
+        self._has_spilled = asyncio.Event()
         self._entries: dict[str, _Entry] = {}
         self._expiry: dict[str, float] = {}
         self._memory = 0
@@ -86,7 +89,7 @@ class Cache:
     def copy(self, output: Output) -> Encoded | Spilled:
         """For `put`: in memory if there is room, else on disk. Any thread may call this."""
         part = 1.0 if output.offsets is None else _FOR_BUCKETS
-        return self.in_memory(output, part) or Spilled(output, self._spill_dir)
+        return self.in_memory(output, part) or self.spills.add(output)
 
     def in_memory(self, output: Output, part: float) -> Encoded | None:
         """The same, if it fits within that part of the room."""
@@ -109,6 +112,8 @@ class Cache:
     def put(self, key: str, table: Kept, job: str, keep: float = KEEP_SECONDS) -> None:
         self._entries.setdefault(key, _Entry(table))
         self.get(key, job, keep)
+        if self.spills.size:
+            self._has_spilled.set()
 
     def release(self, job: str) -> None:
         self._expiry.pop(job, None)
@@ -119,6 +124,23 @@ class Cache:
     async def expire(self) -> None:
         for job in [job for job, expiry in self._expiry.items() if expiry < time.monotonic()]:
             self.release(job)
+
+    async def watch_disk(self) -> None:
+        while await self._has_spilled.wait():
+            await asyncio.sleep(_LOOK_EVERY)
+            with contextlib.suppress(OSError):
+                await self.make_way()
+            if not self.spills.size:
+                self._has_spilled.clear()
+
+    async def make_way(self) -> None:
+        """Drop outputs whose room on the disk is needed for files, the largest first."""
+        if (excess := await asyncio.to_thread(self.spills.excess)) <= 0:
+            return
+        on_disk = [key for key, entry in self._entries.items() if not isinstance(entry.table, Encoded)]
+        on_disk.sort(key=lambda key: self._entries[key].table.size)
+        while on_disk and excess > 0:
+            excess -= self._entries.pop(on_disk.pop()).table.size
 
     def _declare(self, change: int) -> None:
         with self._counting:

@@ -89,6 +89,7 @@ class Runner:
         self._needless: set[str] = set()
         self._inboxes: dict[str, tuple[Inbox, asyncio.TimerHandle]] = {}
         self.release = self._cache.release
+        self.spills = self._cache.spills
         self.outputs = self._exchange.of_crew
         self.greet = self._exchange.greet
 
@@ -99,7 +100,7 @@ class Runner:
         serve(app, outputs.PIECE, self._broadcast.serve_piece)
 
     async def background(self) -> None:
-        await every(10, self._cache.expire)
+        await asyncio.gather(every(10, self._cache.expire), self._cache.watch_disk())
 
     async def run(self, order: Order, start: Start, tell: Callable[[Copied], None]) -> Done | Lost:
         name = self._config.name

@@ -56,7 +56,7 @@ from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete, Shape, prepare
 from medoid.storage.recounting import fingerprints, least_hashes
-from medoid.storage.writes import PART_BITS
+from medoid.storage.segment import PART_BITS
 
 _ROUNDS = 30
 _MOST_NAMED = 1000  # in each list of the report, which is one record
