@@ -11,3 +11,6 @@
 **Test.** `test_the_repeat_of_a_cut_drain_gets_its_answer` and `test_the_repeat_of_a_cut_drop_gets_its_answer`.
 
 **Dropped on paper.** Shielding the handler from cancellation does nothing if the coordinator dies. Writing the final answer at once would let a repeat skip the steps after the commit, such as publishing the roll.
+
+**Left.** Drains, undrains, removals and drops conclude in this way. The other routes rely on their repeats, so one may still be refused if
+somebody else has changed the same thing in between.

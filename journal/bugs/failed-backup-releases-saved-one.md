@@ -8,7 +8,7 @@
 
 **Fix.** A hold starts as an attempt, which pushes no backup out. One transaction makes it the request's backup, stores its content in a file, releases the request's other attempts and applies the limit. A repeat returns that file. An attempt that fails releases itself. Saved and unsaved backups are counted apart.
 
-**Test.** `test_copies_and_repeats_of_a_backup_that_fails_keep_one_backup` and `test_backups_that_nobody_has_never_push_out_a_saved_one`. The older test now lets the client use every coordinator.
+**Test.** `test_copies_and_repeats_of_a_backup_that_fails_keep_one_backup` and `test_backups_that_nobody_has_never_push_out_a_saved_one`.
 
 **A wrong first draft** released every other backup with the request's mark. A script that always sends one `request_id` would have lost last night's. Hence the flag on attempts.
 

@@ -30,7 +30,9 @@ def back_up(cluster, file, *options, code=0):
 
 
 def ask_for_backup(cluster, keep=2):
-    return cluster.transport().call("POST", BACKUPS, message={"keep": keep})["record"]["backup"]["id"]
+    transport = cluster.transport()
+    del transport.urls[1:]  # a copy of a slow request, sent to another coordinator, may make a backup too
+    return transport.call("POST", BACKUPS, message={"keep": keep})["record"]["backup"]["id"]
 
 
 def restore_as_release_3_did(cluster, file, meanwhile):
