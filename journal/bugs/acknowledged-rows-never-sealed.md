@@ -10,7 +10,7 @@
 
 - A node takes a batch only if three times its largest batch stays free. So an epoch of one batch fits.
 - An epoch takes at most an eighth of the room that the steward last counted. A half would not do: that count may be from before the writes, which the quota lets take four fifths.
-- The sum of all disks says little of the fullest. So a seal that finds no room takes a quarter as much, until the backlog is gone. Alone this would be slow, as the failed seal's segments fill the disks for half a minute.
+- The sum of all disks says little of the fullest. So a seal that finds no room takes a quarter as much, until the backlog is gone or a minute has passed. At first only the backlog's end lifted that, which under steady writes might never come. Alone this would be slow, as the failed seal's segments fill the disks for half a minute.
 
 Small epochs make many segments, whose merges would take the room next. So those give way to waiting batches ([merges-and-room.md](../merges-and-room.md)).
 

@@ -1,12 +1,15 @@
 """A write that is acknowledged can be sealed, however little room is left."""
 
 import asyncio
+import math
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from medoid.catalog.data import SEALERS
 from medoid.catalog.usage import LEDGER, Ledger
+from medoid.coordinator.data import sealer
 from medoid.errors import Unavailable
 from medoid.storage import disk
 from tests.data.helpers import Tracked, coordinator
@@ -16,7 +19,8 @@ MB = 1 << 20
 
 
 @pytest.mark.parametrize("is_counted", [True, False], ids=["all disks are small", "one is"])
-def test_a_backlog_that_does_not_fit_twice_is_sealed_in_pieces(cluster, steward, is_counted):
+def test_a_backlog_that_does_not_fit_twice_is_sealed_in_pieces(cluster, steward, monkeypatch, is_counted):
+    monkeypatch.setattr(sealer, "_SMALLER_FOR", math.inf)
     rows, sizes = Tracked(cluster, partitions=2, dim=256), []
     uid = rows.info["uid"]
 
@@ -47,6 +51,16 @@ def test_a_backlog_that_does_not_fit_twice_is_sealed_in_pieces(cluster, steward,
     asyncio.run(seal())
     assert sizes == [8] * (not is_counted) + [2, 2, 2, 2]
     rows.check()
+
+
+@pytest.mark.parametrize(("seconds", "room"), [(math.inf, 2 * MB), (0, math.inf)])
+async def test_epochs_stay_small_only_for_a_while(monkeypatch, seconds, room):
+    monkeypatch.setattr(sealer, "_SMALLER_FOR", seconds)
+    monkeypatch.setattr(sealer, "LEDGER", Mock(get=AsyncMock(return_value=None)))
+    own = sealer.Sealer(*[Mock()] * 5)
+    with pytest.raises(Unavailable), own._learning_room("uid", 8 * MB):
+        raise Unavailable(disk.DISK_FULL)
+    assert await own._room_for("uid") == room
 
 
 def test_a_disk_keeps_the_room_to_seal_its_largest_batch(tmp_path, monkeypatch):

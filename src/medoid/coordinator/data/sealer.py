@@ -40,6 +40,7 @@ _REST_FOR_COPIES = 30.0  # in which what the seal wrote in vain is deleted
 _OF_FREE_DISK = 1 / 8  # for an epoch: writes since the steward's count may have taken four fifths
 _IN_RESERVE = 1 << 20  # which the count leaves out, so small writes are still sealed together
 _SMALLER = 4  # times, after an epoch has found no room
+_SMALLER_FOR = 60.0  # seconds, or under steady writes small epochs might never catch up
 
 
 class Sealer:
@@ -54,8 +55,8 @@ class Sealer:
         self._epochs = Epochs(context, clock, replicas, layouts)
         self._steps: dict[str, asyncio.Task[None]] = {}
         self._resting: dict[str, float] = {}
-        self._room: dict[str, float] = {}
-        """For a collection whose seal has found no room, the bytes of its next epoch."""
+        self._room: dict[str, tuple[float, float]] = {}
+        """For a collection whose seal has found no room, the bytes of its epochs, and until when."""
         self._removals: set[asyncio.Task[None]] = set()
 
     async def seal(self, collection: Collection) -> Stored[Head]:
@@ -192,7 +193,9 @@ class Sealer:
         """The most bytes of an epoch, which are on the disks twice until it is published."""
         ledger = await LEDGER.get(self._etcd, "")
         free = math.inf if ledger is None or ledger.record.free_disk is None else ledger.record.free_disk
-        return min(max(_OF_FREE_DISK * free / COPIES, _IN_RESERVE), self._room.get(uid, math.inf))
+        found, until = self._room.get(uid, (math.inf, 0.0))
+        room = min(_OF_FREE_DISK * free / COPIES, found if time.monotonic() < until else math.inf)
+        return max(room, _IN_RESERVE)
 
     @contextlib.contextmanager
     def _learning_room(self, uid: str, size: int) -> Iterator[None]:
@@ -201,7 +204,7 @@ class Sealer:
             yield
         except Unavailable as error:
             if is_for_room(error):
-                self._room[uid] = size / _SMALLER
+                self._room[uid] = size / _SMALLER, time.monotonic() + _SMALLER_FOR
             raise
 
     async def _bound(self, purge: Stored[Purge] | None, head: Stored[Head]) -> bool:
