@@ -26,11 +26,23 @@ _USER = re.compile(
 )
 _URL = re.compile(r"://\S+")
 _QUERY = re.compile(r"[?#].*[^:,;'\")]")
+_QUERY_OF_KEY = re.compile(r"\?.*[^:,;'\")]")
+_HAS_KEYS = re.compile(r"\b(file|s3a?|gs|gcs|abfs|az|oss|zip|tar)$")  # in which a "#" is part of a name
 
 
 def without_credentials(text: str) -> str:
     """The text, with the user, password and query of each URL in it hidden."""
-    return _URL.sub(lambda url: _QUERY.sub(f"?{HIDDEN}", url[0]), _USER.sub(f"://{HIDDEN}", text))
+    return _URL.sub(_without_query, _USER.sub(f"://{HIDDEN}", text))
+
+
+def _without_query(url: re.Match[str]) -> str:
+    is_key = _HAS_KEYS.search(url.string, max(url.start() - 4, 0), url.start()) and url[0].count("://") == 1
+    return (_QUERY_OF_KEY if is_key else _QUERY).sub(f"?{HIDDEN}", url[0])
+
+
+def encodable(text: str) -> str:
+    """With escapes for the bytes of a file's name that are not UTF-8."""
+    return text.encode(errors="backslashreplace").decode()
 
 
 class Error(Exception):
@@ -41,7 +53,7 @@ class Error(Exception):
 
     def __init__(self, message: object = "") -> None:
         text = str(message)
-        super().__init__(without_credentials(text[:_LONGEST]) + "..." * (len(text) > _LONGEST))
+        super().__init__(without_credentials(encodable(text[:_LONGEST])) + "..." * (len(text) > _LONGEST))
 
 
 class BadRequest(Error):

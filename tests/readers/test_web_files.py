@@ -47,6 +47,7 @@ class Files(http.server.BaseHTTPRequestHandler):
         headers |= {"Content-Encoding": "gzip"} if way == "labelled" else {}
         headers |= {"Content-Encoding": "aws-chunked"} if way == "mislabelled" else {}
         headers |= {"ETag": f'W/"{turn}"'} if "mirrors" in way else {}
+        headers |= {"ETag": '"1"'} if way in ("tagged", "terse") else {}
         headers |= {"Last-Modified": f"Fri, 01 Jan 2021 00:00:0{turn % 2} GMT"} if way == "clocks" else {}
         if wanted and not re.search("whole|chunks|endless", way):
             first, size = int(wanted[1]), len(body) // 2 if way == "shrunk" else len(body)
@@ -132,7 +133,7 @@ def test_an_encoded_stream_that_was_stored_in_part_is_refused(url):
         read_ids(f"{url}/labelled/b.txt", "string")
 
 
-@pytest.mark.parametrize("way", ["usual", "terse"])
+@pytest.mark.parametrize("way", ["tagged", "terse"])
 def test_a_server_with_ranges_needs_no_room_on_the_disk(url, way, monkeypatch):
     monkeypatch.delattr(web_files.tempfile, "TemporaryFile")
     assert read_ids(f"{url}/{way}/a.txt", "string").to_pylist() == NAMES
@@ -187,3 +188,13 @@ def test_a_store_that_is_out_of_reach_is_no_bad_input(monkeypatch, error):
 def test_a_list_that_is_replaced_meanwhile_is_refused(url):
     with pytest.raises(BadRequest, match="has changed"):
         read_ids(f"{url}/republished/a.txt", "string")
+
+
+def test_a_file_with_neither_tag_nor_time_is_not_mixed_with_its_successor(server, url):
+    def faults():
+        yield from [None] * 2  # its size, and its first part
+        text("a.txt", NAMES[::-1])
+
+    server.faults = faults()
+    with pytest.raises(BadRequest, match="has changed"):
+        read_ids(f"{url}/usual/a.txt", "string")

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import io
 import os
+import shutil
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from medoid.rows.selection import Selection
 from tests.client.helpers import cli, cli_json, refusal
 from tests.data.helpers import coordinator
 from tests.support.cluster import eventually, team_client
+from tests.support.exports import Steps
 
 ROWS = 600
 IDS = np.arange(ROWS)
@@ -260,3 +262,36 @@ def test_a_detached_export_outlives_its_driver_and_a_node(cluster, client, name,
         cluster.up()
     assert (ended["rows"], ended["resumed"], len(os.listdir(shared))) == (ROWS, 0, 1000)
     assert np.array_equal(to_matrix(pq.read_table(shared).sort_by("id")["vector"]), X)
+
+
+@WRITERS
+def test_a_folder_is_taken_over_only_once_its_transfer_has_ended(cluster, client, name, shared, go_on, by):
+    folder = shared / "out"
+    running = Steps(lambda contents: Folder(str(folder), contents, run=name), 0)
+    running.write(running.destination.begin())
+    second = client if by == "nodes" else team_client(cluster, "read")
+    with pytest.raises(medoid.Conflict, match="another export is writing"):
+        second.export(name, folder, snapshot="v1", write_by=by)
+    assert len(list(folder.glob("_unfinished/*.parquet"))) == 3
+    client.transfer(name).cancel()
+    assert second.export(name, folder, snapshot="v1", write_by=by).rows == len(pq.read_table(folder)) == ROWS
+
+
+@pytest.mark.parametrize("choice", [{"where": "day < 5"}, {"where": "text = '3'"}, {"columns": "day"}])
+def test_a_check_notices_a_file_that_its_neighbour_has_replaced(client, name, points, tmp_path, choice):
+    client.export(name, tmp_path, **choice)
+    least, *_, most = sorted(tmp_path.iterdir(), key=lambda path: pq.read_metadata(path).num_rows)
+    shutil.copy(least, most)
+    with pytest.raises(medoid.Conflict, match=most.name):
+        client.export(name, tmp_path, **choice)
+
+
+@WRITERS
+def test_a_file_url_is_decoded_once(client, name, points, tmp_path, by):
+    (place := tmp_path / "our data").mkdir()
+    client.allow_location(place.as_uri(), team="admin", write=True)
+    client.export(name, url := (place / "é %20").as_uri(), write_by=by)
+    assert os.listdir(tmp_path) == ["our data"] and os.listdir(place) == ["é %20"]
+    assert client.import_files(f"{name}-2", url, read_by=by).rows == ROWS
+    with pytest.raises(medoid.BadRequest, match="NUL"):
+        client.export(name, f"{url}%00")

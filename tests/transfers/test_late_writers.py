@@ -59,3 +59,18 @@ def test_a_folder_that_is_half_published_cannot_be_read(steps, tmp_path, monkeyp
     assert "the export is unfinished" in refusal("select", "--from", tmp_path, "-k", 1)
     assert export.run().resumed == len(export.rows)
     assert len(os.listdir(tmp_path)) == 3 and export.is_in(pq.read_table(tmp_path))
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_a_node_that_begins_late_takes_over_no_later_run(tmp_path, seed):
+    def of(run, seed):
+        return Steps(lambda contents: Folder(str(tmp_path), contents, None, run, "earlier".__eq__), seed)
+
+    of("earlier", 2).destination.begin()
+    late, later = of("late", 0), of("later", seed)
+    later.write(later.destination.begin())
+    with pytest.raises(medoid.Conflict, match="another export is writing"):
+        late.destination.begin()
+    assert later.destination.holder() == "later"
+    later.destination.publish()
+    assert len(os.listdir(tmp_path)) == 3 and later.is_in(pq.read_table(tmp_path))

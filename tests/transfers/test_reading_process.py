@@ -72,3 +72,17 @@ def test_a_sound_file_is_read_again_if_its_process_fails(cluster, client, name, 
     go_on.set()
     eventually(lambda: client.transfer(transfer.id).info.state != "running", 180)
     assert transfer.wait().rows == 100
+
+
+def test_a_reader_that_is_killed_twice_is_not_taken_for_a_damaged_file(cluster, client, name, web, tmp_path):
+    write_points(tmp_path / "shared/a.parquet", range(100))
+    kills = iter([True, True])
+
+    def kill(_):
+        readers = [child for node in nodes(cluster) for child in node.children()]
+        for each in readers if next(kills, False) else ():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                each.kill()
+
+    web.intercept = kill
+    assert client.import_files(name, f"{web.url}/shared/a.parquet", read_by="nodes").rows == 100

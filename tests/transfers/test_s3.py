@@ -3,8 +3,10 @@
 from functools import partial
 from unittest import mock
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 import medoid
 from medoid.exporting.bucket import Bucket
@@ -98,3 +100,57 @@ def test_an_unfinished_export_in_a_bucket_is_neither_read_nor_mixed_with_another
     with mock.patch.object(first.destination, "_is_marked", replaced), pytest.raises(medoid.Conflict):
         first.write()  # it was paused just before its upload
     assert other.is_in(pq.read_table(root, filesystem=s3))
+
+
+@pytest.mark.parametrize("partitions", [2, 3])
+def test_an_export_whose_marker_lands_late_leaves_the_other_one_whole(s3, name, partitions):
+    root = f"bucket/{name}"
+    other = Steps(partial(Bucket, root, store=s3, root=root), 1)
+    late = Steps(
+        lambda contents: Bucket(root, replace(contents, partitions=partitions), s3, root), 0
+    ).destination
+    create = late._create
+    late._create = lambda *arguments: other.run() and create(*arguments)
+    with pytest.raises(medoid.Conflict, match="no part of this export"):
+        late.begin()
+    assert len(s3.ls(root)) == 3 and other.is_in(pq.read_table(root, filesystem=s3))
+
+
+def test_a_file_that_is_listed_and_named_is_read_once(s3, name, tmp_path):
+    np.save(tmp_path / "a.npy", np.random.default_rng(0).normal(size=(40, 8)))
+    s3.put_file(tmp_path / "a.npy", f"bucket/{name}/a.npy")
+    assert (
+        cli_json("select", "--from", f"s3://bucket/{name}", f"s3://bucket/{name}/a.npy", "-k", 2)["points"]
+        == 40
+    )
+
+
+@pytest.mark.parametrize("given", ["s3://bucket/{}/a.parquet", "s3a://bucket/{}", "s3://bucket/{}/*.parquet"])
+def test_an_input_in_a_bucket_is_not_written_over(s3, name, tmp_path, given):
+    write_points(path := tmp_path / "a.parquet", range(40))
+    s3.put_file(path, key := f"bucket/{name}/a.parquet")
+    for out in f"s3://{key}", f"s3://bucket/{name}//a.parquet":
+        assert "is also an input" in refusal("select", "--from", given.format(name), "-k", 2, "--out", out)
+    assert s3.cat_file(key) == path.read_bytes()
+
+
+@pytest.mark.parametrize("by", ["nodes", "client"])
+def test_a_url_with_a_spare_slash_is_read_where_it_was_written(client, name, s3, tmp_path, by):
+    write_points(tmp_path / "a.parquet", range(40))
+    client.import_files(name, tmp_path)
+    client.allow_location(f"s3://bucket/{name}", team="admin", write=True)
+    client.export(name, url := f"s3://bucket/{name}//v1", write_by=by)
+    assert client.import_files(f"{name}-2", url).rows == 40
+
+
+@pytest.mark.parametrize("mark", "#?")
+def test_a_bad_row_deletes_only_its_own_id_whatever_the_folder_is_called(client, name, s3, tmp_path, mark):
+    for version in range(2):
+        for shard in range(2):
+            vectors = np.random.default_rng([version, shard]).normal(size=(20, 8))
+            vectors[7] *= (version, shard) != (1, 0)
+            np.save(tmp_path / "a.npy", vectors)
+            s3.put_file(tmp_path / "a.npy", f"bucket/{name}/run{mark}3/emb_{shard}.npy")
+        pattern = f"s3://bucket/{name}/*/*.npy"
+        client.import_files(name, pattern, id_from_path="p", replace=True, on_bad_row="skip")
+    assert client.collection(name).snapshot().rows == 39

@@ -120,6 +120,8 @@ class Contents(msgspec.Struct, frozen=True):
         found = rows_digest(self.schema, self.partitions, count.rows, count.checksum)
         if self.is_whole and found != self.stamp.digest:
             raise Conflict(f"the rows in {folder} do not have the snapshot's digest; use a new folder")
+        if self.stamp.partitions and count.rows != self.stamp.rows:
+            raise Conflict(f"{folder} has {count.rows:,} rows, and not {self.stamp.rows:,}; use a new folder")
 
 
 def _digest(value: object) -> str:

@@ -5,6 +5,7 @@ GET  /v1/locations         ?Whose -> list[LocationInfo]; an admin gets every tea
 POST /v1/locations/revoke  Revoke -> list[LocationInfo]
 """
 
+import os
 import posixpath
 import re
 from collections.abc import Container
@@ -50,6 +51,17 @@ class LocationInfo(msgspec.Struct, frozen=True, kw_only=True):
     write: bool
 
 
+def decoded(path: str) -> str:
+    """A user's `file://` URL with escapes becomes a plain path, so nothing is ever decoded twice."""
+    url = re.fullmatch(r"file://(localhost)?(/.*)", path)
+    return unquote(url[2]) if url and (url[1] or "%" in path) else path
+
+
+def local_path(path: str | os.PathLike[str]) -> str:
+    """What a user's path or `file://` URL names on this machine."""
+    return os.path.expanduser(decoded(os.fspath(path)).removeprefix(LOCAL))
+
+
 def plain_url(path: str) -> str | None:
     """The one spelling of a URL or an absolute path, without a query. None if it may lead elsewhere."""
     if not (match := _URL.fullmatch(LOCAL + path if path.startswith("/") else path)):
@@ -84,7 +96,7 @@ def origin_of(url: str) -> str:
 def location_url(given: str) -> str:
     if without_credentials(given) != given:
         raise BadRequest(f"{given} has a user or a query, but the nodes use their own credentials")
-    if (url := plain_url(given)) is None:
+    if (url := plain_url(decoded(given))) is None:
         raise BadRequest(
             f"{given!r} cannot be a location: give a URL without '..' or '::', such as file:///shared/folder "
             f"or s3://bucket/prefix. The protocols are {', '.join(SCHEMES)}"

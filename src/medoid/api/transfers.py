@@ -4,6 +4,7 @@ POST   C/transfers/import          ImportFiles -> TransferInfo
 POST   C/transfers/export          ExportRows -> TransferInfo
 GET    /v1/transfers               -> list[TransferInfo], without their notes and bad rows
 GET    /v1/transfers/{transfer}    ?Watch -> TransferInfo
+GET    /v1/transfers/{transfer}/running -> bool, for any team
 DELETE /v1/transfers/{transfer}    -> TransferInfo; it is cancelled, and what it has written stays
 GET    C/known-files               -> KnownFiles
 POST   C/imports/{import_id}/files KnownFiles -> null; they are known once that import is finished
@@ -12,10 +13,12 @@ POST   C/imports/{import_id}/files KnownFiles -> null; they are known once that 
 from typing import Annotated, Any, Literal
 
 import msgspec
+from msgspec.structs import force_setattr
 
 from medoid.api.collections import ImportsSeen
 from medoid.api.export import Selecting
 from medoid.api.jobs import Failure
+from medoid.api.locations import decoded
 from medoid.errors import BadRequest, Conflict
 
 MAX_FILES = 100_000
@@ -45,6 +48,10 @@ class ImportFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     expected_rows: _Count | None = None
     placement_key: _Count | None = None
 
+    def __post_init__(self) -> None:
+        force_setattr(self, "paths", list(map(decoded, self.paths)))
+        force_setattr(self, "metadata", self.metadata and list(map(decoded, self.metadata)))
+
     @property
     def places(self) -> list[str]:
         return [*self.paths, *(self.metadata or ())]
@@ -58,6 +65,9 @@ class ExportRows(Selecting, frozen=True, kw_only=True):
     snapshot: _Text | None = None
     """By default a fresh one."""
     partial: bool = False
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "folder", decoded(self.folder))
 
     def check(self) -> None:
         if self.partial and self.snapshot is not None and not self.with_:

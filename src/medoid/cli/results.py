@@ -43,7 +43,7 @@ class Destinations:
 
     def spare(self, inputs: Iterable[File]) -> None:
         """Refuse to write over any of the files that are read."""
-        writers.refuse_inputs(self.files, (path for file in inputs if (path := file.on_disk)))
+        writers.refuse_inputs(self.files, inputs)
 
     @property
     def files(self) -> list[str]:

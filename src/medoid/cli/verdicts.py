@@ -115,7 +115,7 @@ def _run_here(
 
 
 def _spare(inputs: list[File], out: str | None) -> None:
-    writers.refuse_inputs([out] if out else [], (path for file in inputs if (path := file.on_disk)))
+    writers.refuse_inputs([out] if out else [], inputs)
 
 
 def deliver(verdicts: Verdicts, out: str | None, as_json: bool, is_saved: bool = False) -> None:

@@ -275,7 +275,14 @@ class Client:
                 and other.folder == folder_url(for_nodes(asked.folder))
             ):
                 raise folder_taken(other)
-        return export(self.collection, name, asked, self._transport.patience * PATIENCE_FACTOR, tell)
+        patience = self._transport.patience * PATIENCE_FACTOR
+        return export(self.collection, self._is_running, name, asked, patience, tell)
+
+    def _is_running(self, transfer: str) -> bool:
+        try:
+            return self._transport.call("GET", path_of("transfers", transfer, "running"), bool)
+        except NotFound:  # an earlier release
+            return False
 
     def submit_export(self, name: str, folder: PathLike, **options: Unpack[ExportOptions]) -> Transfer:
         """Start `export` on the nodes, and return at once."""

@@ -1,5 +1,6 @@
 """An export that this process writes. Run again, it keeps the files that it had finished."""
 
+import secrets
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, fields, replace
@@ -11,6 +12,7 @@ import pyarrow as pa
 
 from medoid.api import collections as api
 from medoid.api.export import UNFINISHED, Contents, Count, listed
+from medoid.api.locations import local_path
 from medoid.api.transfers import ExportRows, TransferInfo
 from medoid.client.collection import Collection
 from medoid.client.options import path_list
@@ -26,6 +28,7 @@ from medoid.rows.annotating import joined_schema
 from medoid.rows.selection import Selection
 
 _WRITERS = 8
+_OF_A_CLIENT = "the export of a client "  # longer than any transfer's name
 _LEAST_REQUESTS = 64
 _ROWS_A_REQUEST = 1 << 16
 
@@ -77,7 +80,12 @@ def export_request(folder: PathLike, options: Mapping[str, Any]) -> ExportRows:
 
 
 def export(
-    find: Callable[[str], Collection], name: str, asked: ExportRows, patience: float, progress: Progress
+    find: Callable[[str], Collection],
+    is_running: Callable[[str], bool],
+    name: str,
+    asked: ExportRows,
+    patience: float,
+    progress: Progress,
 ) -> Exported:
     def take(collection: Collection, snapshot: str | None) -> api.SnapshotInfo:
         if snapshot is None:
@@ -88,6 +96,10 @@ def export(
         return collection.read_some(
             own.name, api.Export(partition=some.start, count=len(some), **choice), patience
         )
+
+    def has_ended(run: str) -> bool:
+        """A client that still ran would have the folder's lock."""
+        return run.startswith(_OF_A_CLIENT) or not is_running(run)
 
     store = store_at(asked.folder) if is_remote(asked.folder) else None
     own = take(collection := find(name), asked.snapshot)
@@ -110,7 +122,7 @@ def export(
     destination = (
         Bucket(asked.folder, contents, *store)
         if store
-        else Folder(asked.folder.removeprefix("file://"), contents)
+        else Folder(local_path(asked.folder), contents, None, _OF_A_CLIENT + secrets.token_hex(8), has_ended)
     )
     state = Exported(name, own.name, own.digest, shown(asked.folder), own.partitions, contents.stamp.rows)
     state.annotations = annotations

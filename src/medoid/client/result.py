@@ -2,7 +2,6 @@
 
 import logging
 import math
-import os
 from collections.abc import Iterable
 from typing import Any, Self
 
@@ -11,6 +10,7 @@ import pyarrow as pa
 import xxhash
 
 from medoid.api import jobs
+from medoid.api.locations import local_path
 from medoid.api.results import json_values, list_size, read_result, reissued, to_json
 from medoid.client.pages import write_page
 from medoid.client.writers import PathLike, write_tables
@@ -67,7 +67,7 @@ class Result(jobs.Result, dict=True):
         import pyarrow.parquet as pq
 
         try:
-            with open(os.path.expanduser(path), "rb") as file:
+            with open(local_path(path), "rb") as file:
                 # A thread of Arrow's that frees Python's bytes during the exit aborts the process.
                 table = pq.ParquetFile(file, pre_buffer=False).read(use_threads=False)
         except (OSError, pa.ArrowException) as error:

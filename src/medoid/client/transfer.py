@@ -6,6 +6,7 @@ import os
 import re
 from collections.abc import Callable
 
+from medoid.api.locations import decoded
 from medoid.api.transfers import TransferInfo
 from medoid.client.transport import Transport, path_of
 from medoid.errors import Cancelled, Error, from_status
@@ -80,7 +81,7 @@ class Transfer:
 
 def for_nodes(path: str) -> str:
     """The path as any machine would spell it. One that has no such spelling is left as it is."""
-    if "://" in path or not path:
+    if "://" in (path := decoded(path)) or not path:
         return path
     path = os.path.expanduser(path).removeprefix("./")
     # The name of the current folder is no pattern.

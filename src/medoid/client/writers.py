@@ -7,17 +7,19 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from medoid.api.locations import local_path
 from medoid.api.results import json_lines, to_json
 from medoid.errors import BadRequest
 from medoid.exporting.stores import draft_name, is_remote, plain_errors, store_at, store_errors, upload
+from medoid.readers import listing
 from medoid.readers.datacomp import to_subset
-from medoid.readers.files import shown
+from medoid.readers.files import File, shown
 from medoid.readers.id_files import refuse_other_text
 from medoid.readers.spreadsheet import escape_text
 from medoid.rows.attributes import is_text
@@ -49,7 +51,7 @@ def check_writable(path: PathLike) -> None:
 def resolved(path: PathLike) -> Path:
     if is_remote(path):
         return Path(path)
-    return Path(os.path.realpath(os.path.expanduser(os.fspath(path).removeprefix("file://"))))
+    return Path(os.path.realpath(local_path(path)))
 
 
 @contextlib.contextmanager
@@ -62,15 +64,23 @@ def _uploaded(url: PathLike) -> Iterator[BinaryIO]:
             upload(store, draft.name, key)
 
 
-def refuse_inputs(outputs: Iterable[PathLike], inputs: Iterable[PathLike]) -> None:
-    """By whatever names they are given. `inputs` is looked at only if an output exists."""
+def refuse_inputs(outputs: Iterable[PathLike], inputs: Iterable[File]) -> None:
+    """By whatever names they are given. `inputs` is looked at only if an output may exist."""
     existing = {identity: path for path in outputs if (identity := _identity(path))}
-    for identity in map(_identity, inputs if existing else ()):
+    for file in (each.outermost for each in (inputs if existing else ())):
+        identity = _identity(file.path) if file.is_local else _in_store(file.filesystem, file.path)
         if identity in existing:
             raise BadRequest(f"{existing[identity]} is also an input, which writing it would destroy")
 
 
-def _identity(path: PathLike) -> tuple[int, int] | None:
+def _in_store(store: Any, key: str) -> tuple[object, ...]:
+    store = listing.uncached(store)
+    return type(store), getattr(store, "host", None), listing.tidied(store._strip_protocol(key))
+
+
+def _identity(path: PathLike) -> tuple[object, ...] | None:
+    if is_remote(path):
+        return _in_store(*store_at(path))
     with plain_errors(path), contextlib.suppress(FileNotFoundError, NotADirectoryError):
         found = resolved(path).stat()
         return found.st_dev, found.st_ino

@@ -8,6 +8,7 @@ import posixpath
 import tempfile
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import islice
 from typing import Any, BinaryIO
 
 from medoid.api.export import MARKER, Contents
@@ -38,9 +39,16 @@ class Bucket(Destination):
         self._create(MARKER, lambda file: file.write(self._marker), lambda: True)
         with store_errors(self.shown):
             # An export may have begun meanwhile, or even been published.
-            if self._is_marked() and self._has_all(names := self._names()):
+            is_marked, names = self._is_marked(), self._names()
+            try:
+                found = self._own_among(names)
+            except Conflict:
+                numbers = (number for number in map(self._number, names) if number is not None)
+                if is_marked and not any(map(self._is_ours, islice(numbers, 1))) and not found:
+                    self._unmark()  # it would keep readers from the other's files
+                raise
+            if is_marked and self._has_all(names):
                 self._unmark()
-                return self._own_among(names)
         return found
 
     def add(self, partition: int, write: Callable[[BinaryIO], None]) -> None:
@@ -52,8 +60,9 @@ class Bucket(Destination):
 
     def publish(self) -> None:
         with store_errors(self.shown):
-            if not self._has_all(self._names()):
+            if not self._has_all(names := self._names()):
                 raise self._lost()
+            self._own_among(names)
             if self._is_marked():
                 self._unmark()
 

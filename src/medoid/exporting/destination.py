@@ -27,6 +27,10 @@ class Destination(ABC):
         """Keeps other exports out, where that can be done, while one process writes all of this one."""
         return nullcontext()
 
+    def holder(self) -> str:
+        """The run that has claimed the place, if another may take it over once that one has ended."""
+        return ""
+
     @abstractmethod
     def begin(self) -> set[int]:
         """Claims the place, unless it holds anything else. Gives the partitions whose files are there."""

@@ -2,6 +2,7 @@
 
 That subfolder is the fence. It holds one export's claim, writers reach it by descriptor, and it is removed
 when that export ends or another takes its place. Nothing can be created in a folder that has been removed.
+The claim names the run that holds it, a client's or a transfer. Only a run that has ended is taken over.
 """
 
 import errno
@@ -29,17 +30,33 @@ _SWEEPS = 5
 
 
 class Folder(Destination):
-    def __init__(self, path: str, contents: Contents, check: Callable[[str], None] | None = None) -> None:
+    def __init__(
+        self,
+        path: str,
+        contents: Contents,
+        check: Callable[[str], None] | None = None,
+        run: str = "",
+        has_ended: Callable[[str], bool] = lambda _: True,
+    ) -> None:
         """On a node, `check` refuses what lies outside the team's locations."""
         super().__init__(path, contents)
         self._path = os.path.expanduser(path)
-        self._check = check
+        self._check, self._run, self._has_ended = check, run, has_ended
         self._claim = _CLAIM + contents.tag
 
     @contextmanager
     def alone(self) -> Iterator[None]:
         with self._opened(create=True) as folder, self._locked(folder, fcntl.LOCK_EX):
             yield
+
+    def holder(self) -> str:
+        with (
+            self._opened(create=True) as folder,
+            suppress(FileNotFoundError),
+            _descriptor(DRAFTS, _FOLDER, folder) as drafts,
+        ):
+            return _holder(drafts, os.listdir(drafts))
+        return ""
 
     def begin(self) -> set[int]:
         with self._opened(create=True) as folder:
@@ -114,18 +131,29 @@ class Folder(Destination):
             names = os.listdir(drafts)
             for name in (name for name in names if not (name.startswith(".") or _DRAFT.fullmatch(name))):
                 raise self.stranger(f"{DRAFTS}/{name}")
+            if (holder := _holder(drafts, names)) not in ("", self._run) and not self._has_ended(holder):
+                raise self._is_taken()
             if _claims(names) == [self._claim]:
+                if holder != self._run:
+                    self._sign(drafts)
                 return names
             if names and not _remove(folder, drafts):
                 raise self._is_taken()
         self._make(folder, DRAFTS)
         with _descriptor(DRAFTS, _FOLDER, folder) as drafts:
-            with suppress(FileExistsError):
-                self._create(drafts, self._claim, lambda _: None)
+            if not _claims(os.listdir(drafts)):
+                self._sign(drafts)
             if _claims(names := os.listdir(drafts)) != [self._claim]:
-                os.unlink(self._claim, dir_fd=drafts)
+                with suppress(FileNotFoundError):
+                    os.unlink(self._claim, dir_fd=drafts)
                 raise self._is_taken()
             return names
+
+    def _sign(self, drafts: int) -> None:
+        """The claim is never seen without its run."""
+        draft = f".marker-{secrets.token_hex(8)}"
+        self._create(drafts, draft, lambda file: file.write(self._run.encode()))
+        os.replace(draft, self._claim, src_dir_fd=drafts, dst_dir_fd=drafts)
 
     def _remove_drafts(self, folder: int) -> None:
         with suppress(FileNotFoundError), _descriptor(DRAFTS, _FOLDER, folder) as drafts:
@@ -216,6 +244,13 @@ def _descriptor(name: str, flags: int, parent: int | None) -> Iterator[int]:
 
 def _claims(names: list[str]) -> list[str]:
     return [name for name in names if name.startswith(_CLAIM)]
+
+
+def _holder(drafts: int, names: list[str]) -> str:
+    for name in sorted(_claims(names)):
+        with _descriptor(name, os.O_NOFOLLOW | os.O_NONBLOCK, drafts) as claim:
+            return os.read(claim, 128).decode(errors="replace")
+    return ""
 
 
 def _remove(folder: int, drafts: int) -> bool:

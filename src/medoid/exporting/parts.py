@@ -24,6 +24,7 @@ _GROUP_ROWS = 1 << 15
 _GROUP_VALUES = 1 << 23
 _CHECKSUM = "$checksum"
 _COUNT = b"medoid.export.count"
+_PARTITION = b"medoid.export.partition"
 
 Read = Callable[[range], Iterable[pa.Table]]
 """The rows of those partitions, in order."""
@@ -77,6 +78,7 @@ class Parts:
                     count += Count(len(rows), total(rows[_CHECKSUM].to_numpy()))
                     self._tell(len(rows), False)
                 writer.note(_COUNT, msgspec.json.encode(count))
+                writer.note(_PARTITION, b"%d" % partition)
 
         self._tell(0, False)
         try:
@@ -94,7 +96,8 @@ class Parts:
             self._destination.open(partition) as source,
             pq.ParquetFile(source, pre_buffer=False) as file,
         ):
-            if stamp_in(file.schema_arrow) != stamp:
+            own = b"%d" % partition  # the files of earlier releases do not say, so their rows must
+            if stamp_in(file.schema_arrow) != stamp or file.metadata.metadata.get(_PARTITION, own) != own:
                 raise self._destination.stranger(name)
             noted = msgspec.json.decode(file.metadata.metadata.get(_COUNT, b"null"), type=Count | None)
             if is_trusted and noted:
@@ -103,6 +106,8 @@ class Parts:
                 rows = file.read_row_group(group, use_threads=False).rename_columns(names)
                 stored = [each.cast(pa.float64()) if each.type == pa.float32() else each for each in rows]
                 rows = self._hashed(pa.table(stored, rows.column_names))
+                if (partition_of(rows[HASH].to_numpy(), self._contents.partitions) != partition).any():
+                    raise Conflict("its rows have been changed; use a new folder")
                 count += Count(len(rows), total(rows[_CHECKSUM].to_numpy()))
                 self._tell(len(rows), True)
             if count != noted and not self._contents.is_whole:  # a whole one has the snapshot's digest

@@ -9,17 +9,22 @@ import secrets
 from collections.abc import Container, Iterator
 from typing import Any
 
+from medoid.api.locations import decoded
 from medoid.errors import BadRequest, Error, Unavailable
-from medoid.readers.files import PathLike, cause_of, may_pass, shown
+from medoid.readers.files import PathLike, cause_of, shown
+from medoid.readers.listing import tidied
+from medoid.readers.outages import may_pass
 
 OF_ONE_MACHINE = errno.EIO, errno.ESTALE, errno.ENOTCONN, errno.ETIMEDOUT, errno.EMFILE, errno.ENOMEM
 UPLOAD_MEMORY = 128 << 20
-_OUT_OF_REACH = re.compile("Connect|Timeout")  # botocore's are not of Python's classes
 _S3_UPLOAD = {"max_concurrency": 2}  # of parts of 50 MiB
 
 
 def is_remote(path: PathLike) -> bool:
-    return "://" in (text := os.fspath(path)) and not text.startswith("file://")
+    """Every path that is to be written is asked this first."""
+    if "\0" in decoded(text := os.fspath(path)):
+        raise BadRequest(f"cannot write {shown(path)!r}: a path cannot hold a NUL")
+    return "://" in text and not text.startswith("file://")
 
 
 def store_at(url: PathLike) -> tuple[Any, str]:
@@ -28,7 +33,8 @@ def store_at(url: PathLike) -> tuple[Any, str]:
 
     refuse_unwritable(url)
     with store_errors(url):
-        return url_to_fs(os.fspath(url))
+        store, path = url_to_fs(os.fspath(url))
+    return store, tidied(path)
 
 
 def refuse_unwritable(url: PathLike) -> None:
@@ -62,7 +68,7 @@ def store_errors(url: PathLike) -> Iterator[None]:
     except Error:
         raise
     except Exception as error:  # each protocol has errors of its own
-        kind = Unavailable if may_pass(error) or _OUT_OF_REACH.search(type(error).__name__) else BadRequest
+        kind = Unavailable if may_pass(error) else BadRequest
         raise kind(f"cannot write {shown(url)}: {cause_of(error, shown(url))}") from None
 
 

@@ -4,12 +4,13 @@ import asyncio
 import random
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from functools import lru_cache
-from typing import TypeVar
+from typing import Any, NoReturn, TypeVar
 from urllib.parse import urlsplit
 
 from medoid.errors import Busy, Unavailable
+from medoid.net.loops import first_of
 from medoid.net.peers import Peers, Unreachable
 
 T = TypeVar("T")
@@ -44,7 +45,7 @@ class Dealer:
 
     async def run(
         self,
-        work: Callable[[str], Awaitable[T]],
+        work: Callable[[str], Coroutine[Any, Any, T]],
         what: str,
         near: str = "",
         got_to: Callable[[], object] = tuple,
@@ -55,13 +56,13 @@ class Dealer:
         The nodes with the URLs `holders`, which have its rows, come before even those.
         Failures are counted anew whenever `got_to` shows that the work has moved on.
         """
-        failures, deaths = list[float](), 0
+        failures, deaths, cause = list[float](), 0, ""
         while True:
             url = await self._take(_host(near), *holders)
             began, was_up, position = time.monotonic(), False, got_to()
             try:
                 was_up = not deaths or await self._peers.probe(url)
-                result = await work(url)
+                result = await (first_of(work(url), self._deadline(cause)) if failures else work(url))
                 self.progressed()
                 return result
             except Unavailable as error:
@@ -74,13 +75,19 @@ class Dealer:
                         raise GivenUp(f"{deaths} nodes have ended while they worked on {what}") from None
                 elif not isinstance(error, Busy):
                     is_recent = failures and began - failures[-1] < _PATIENCE and position == got_to()
-                    failures = [*failures, now] if is_recent else [now]
+                    failures, cause = [*failures, now] if is_recent else [now], str(error)
                 is_hopeless = len(failures) >= _LEAST_TRIES and failures[-1] - failures[0] > _RETRIED_FOR
                 if is_hopeless or now > self._give_up:
                     raise GivenUp(error) from None
             finally:
                 self._give_back(url)
             await asyncio.sleep(_REST * min(len(failures), 4))
+
+    async def _deadline(self, cause: str) -> NoReturn:
+        """A first try may be long, as it fails by itself on a silent store. Later ones share the rest."""
+        while (left := self._give_up - time.monotonic()) > 0:
+            await asyncio.sleep(left)
+        raise GivenUp(cause)
 
     async def _take(self, *near: str | None) -> str:
         waiter = asyncio.get_running_loop().create_future()

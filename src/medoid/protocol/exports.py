@@ -19,6 +19,9 @@ class Target(msgspec.Struct, frozen=True):
     reach: Reach
     folder: str
     contents: Contents
+    transfer: str = ""
+    ended: str | None = None
+    """The only run whose claim it may take over, however late it comes. None stands for any."""
 
 
 class WriteParts(msgspec.Struct, frozen=True, kw_only=True):
@@ -33,6 +36,7 @@ class WriteParts(msgspec.Struct, frozen=True, kw_only=True):
 
 SELECTED = Rpc("export.selected", Selected, type(None))
 """The reply's bulk is their table."""
+HOLDER = Rpc("export.holder", Target, str)
 BEGIN = Rpc("export.begin", Target, set[int])
 WRITE_PARTS = Rpc("export.write", WriteParts, Count)
 PUBLISH = Rpc("export.publish", Target, type(None))

@@ -15,6 +15,7 @@ from fsspec.implementations.local import LocalFileSystem
 from medoid.api.locations import LOCAL, is_inside, not_allowed, origin_of, plain_url
 from medoid.errors import Forbidden
 from medoid.protocol.transfers import Reach
+from medoid.readers.outages import in_time
 from medoid.readers.web_files import WebFileSystem
 
 # What tells the folder of a node, a box, an etcd member, a machine's credentials and a local cluster.
@@ -103,7 +104,10 @@ def _store(scheme: str, allowed: frozenset[str], barred: frozenset[str]) -> Any:
 
     def checked(method: Callable[..., Any], path: str, *arguments: Any, **named: Any) -> Any:
         check(path)
-        return method(path, *arguments, **named)
+        result = in_time(method, path, *arguments, **named)
+        if blocks := getattr(result, "cache", None):  # an open file fetches all its bytes through this
+            blocks.fetcher = partial(in_time, blocks.fetcher)
+        return result
 
     for name in "info", "ls", "find", "open":
         setattr(filesystem, name, partial(checked, getattr(filesystem, name)))

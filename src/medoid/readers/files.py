@@ -1,7 +1,6 @@
 """Files, on this machine or wherever fsspec reaches."""
 
 import csv
-import errno
 import io
 import math
 import os
@@ -23,8 +22,10 @@ from urllib.parse import unquote
 import pyarrow as pa
 import xxhash
 
+from medoid.api.locations import decoded
 from medoid.errors import HIDDEN, BadRequest, Forbidden, NotFound, Unavailable, without_credentials
 from medoid.readers import listing, tar_files
+from medoid.readers.outages import may_pass
 
 PathLike = str | os.PathLike[str]
 UrlToFs = Callable[[str], tuple[Any, str]]
@@ -39,7 +40,7 @@ _VERSION_KEYS = (
     *("mtime", "LastModified", "Last-Modified", "last_modified", "updated", "modify", "modificationTime"),
     *("ETag", "etag", "Content-MD5", "Digest", "sha", "blob_id", "CRC"),
 )
-_BUSY = errno.EBUSY, getattr(errno, "EREMOTEIO", errno.EIO)  # what s3fs makes of 503 and 500
+_AN_END = 1 << 13
 # What the libraries raise on a file that is damaged or is not what its name says.
 _READ_ERRORS = (
     pa.ArrowException,
@@ -60,10 +61,15 @@ class File:
     filesystem: Any = field(repr=False)
     path: str = field(repr=False, compare=False)  # only for opening it: a URL may hold credentials
     name: str = field(compare=False)  # as the user would write it, less any credentials
-    size: int
-    changed: str  # differs once the file is rewritten
-    resolved: str = field(repr=False)  # the path, with any links to folders followed
+    size: int = field(compare=False)
+    changed: str = field(compare=False)  # differs once it is rewritten, but also by how a store was asked
+    resolved: str = field(repr=False, compare=False)  # the path, with any links to folders followed
     tag: str = field(default="", repr=False, compare=False)  # a store's own name for its content
+    ends: str = field(default="", repr=False, compare=False)  # `ends_now`, as another process found them
+    _spelling: str = field(init=False, repr=False)
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "_spelling", listing.unquoted(self.filesystem, self.resolved))
 
     @property
     def is_local(self) -> bool:
@@ -74,10 +80,20 @@ class File:
         return self.is_local and not os.path.exists(self.path)
 
     @property
+    def outermost(self) -> "File":
+        """The file that holds its bytes: itself, or its archive."""
+        archive = _archive(self.filesystem, self.name)
+        return archive.outermost if archive else self
+
+    @property
+    def versioned(self) -> "File":
+        """The file whose version stands for its bytes. A tar has no checksums, and often no real times."""
+        is_in_tar = tar_files.is_tar(listing.uncached(self.filesystem))
+        return self.outermost if is_in_tar else self
+
+    @property
     def on_disk(self) -> str | None:
-        """The file on this machine that holds its bytes: itself, or its archive."""
-        source = self.name.rpartition("::")[2].removeprefix("file://")
-        return self.path if self.is_local else source if "::" in self.name and "://" not in source else None
+        return self.outermost.path if self.outermost.is_local else None
 
     @property
     def place(self) -> str:
@@ -136,6 +152,17 @@ class File:
     def start(self) -> str:
         return xxhash.xxh3_64_hexdigest(self.first(1 << 16))
 
+    @cached_property
+    def ends_now(self) -> str:
+        """A digest of a web file's first and last bytes, on which its mirrors agree as their tags do not."""
+        if not listing.is_web(self.filesystem):
+            return ""
+        if self.size <= 2 * _AN_END:  # or its server gives no size, and it is downloaded anyway
+            return self.content
+        with reading(self.name):
+            ends = (self.filesystem.cat_file(self.path, at, at + _AN_END) for at in (0, self.size - _AN_END))
+            return xxhash.xxh3_64_hexdigest(b"".join(ends))
+
     @property
     def has_version(self) -> bool:
         """A server may give neither a time nor a tag."""
@@ -157,7 +184,10 @@ class File:
             self.filesystem.invalidate_cache(self.path)
             now = _file(self.filesystem, self.path, self.name)
         # A store may give a file's time in one way when it lists it, and in another when it is asked.
-        if now.size != self.size or (now.tag != self.tag if self.tag else now.changed != self.changed):
+        is_same_version = now.tag == self.tag if self.tag else now.changed == self.changed
+        if self.ends and not (is_same_version and self.has_version):
+            is_same_version = now.size == self.size and self.ends_now == self.ends
+        if now.size != self.size or not is_same_version:
             raise BadRequest("it has changed while it was read")
         # An archive's members are listed once, so they never seem to change.
         if archive := _archive(self.filesystem, self.name):
@@ -175,7 +205,7 @@ class File:
         return io.TextIOWrapper(self.stream(), encoding="utf-8-sig", newline="")
 
     def _split_name(self) -> tuple[str, str]:
-        name = posixpath.basename(self.place)
+        name = listing.unquoted(self.filesystem, posixpath.basename(self.place))
         return posixpath.splitext(posixpath.splitext(name)[0] if self.compression else name)
 
 
@@ -255,10 +285,6 @@ def reading(name: str) -> Iterator[None]:
         raise kind(f"{name} cannot be read: {cause_of(error, name)}") from None
 
 
-def may_pass(error: BaseException) -> bool:
-    return isinstance(error, ConnectionError | TimeoutError) or getattr(error, "errno", 0) in _BUSY
-
-
 def cause_of(error: BaseException, name: str) -> str:
     """A library may quote any piece of a URL in any spelling, so words that quote are not passed on."""
     may_quote = HIDDEN in name and re.search(r"['\"/@?=]", str(error))
@@ -276,7 +302,7 @@ def find_files(path: PathLike, confinement: UrlToFs | None = None) -> list[Found
     """A file or a folder, or each that a pattern matches."""
     from medoid.readers.web_files import url_to_fs  # slow to import, and most commands read no file
 
-    given, name = os.fspath(path), shown(path)
+    name = shown(given := "::".join(map(decoded, os.fspath(path).split("::"))))
     if not given:  # as an unset variable gives; fsspec would take the current folder
         raise BadRequest("a path is empty")
     if is_pipe(given):
@@ -289,17 +315,23 @@ def find_files(path: PathLike, confinement: UrlToFs | None = None) -> list[Found
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
         _archive(filesystem, name)
         literal = _untyped_parts(given) if listing.is_local(filesystem) else 0
-        is_pattern = listing.first_wild(filesystem, root.split("/"), literal) is not None
-        is_pattern &= not (listing.is_web(filesystem) and "?" in root)
         if tar_files.is_tar(filesystem) and not filesystem.isfile(root):
             tar_files.check_end(filesystem)
-        # A file's own name may hold a "[". A server may answer anything to a "*".
-        may_be_a_name = listing.is_local(filesystem) or not (is_pattern and "*" in root)
-        if may_be_a_name and (listing.is_there if is_pattern else listing.look_up)(filesystem, root):
-            return [_found(filesystem, root, name)]
-        if is_pattern and (found := find_matches(filesystem, root, literal)):
-            return found
+        # A key may really have two slashes, but what medoid writes under such a URL has one.
+        for spelling in dict.fromkeys([root, root if listing.is_web(filesystem) else listing.tidied(root)]):
+            if found := _named_by(filesystem, spelling, name, literal):
+                return found
     raise NotFound(f"there is no file or folder {name}")
+
+
+def _named_by(filesystem: Any, root: str, name: str, literal: int) -> list[Found]:
+    is_pattern = listing.first_wild(filesystem, root.split("/"), literal) is not None
+    is_pattern &= not (listing.is_web(filesystem) and "?" in root)
+    # A file's own name may hold a "[". A server may answer anything to a "*".
+    may_be_a_name = listing.is_local(filesystem) or not (is_pattern and "*" in root)
+    if may_be_a_name and (listing.is_there if is_pattern else listing.look_up)(filesystem, root):
+        return [_found(filesystem, root, name)]
+    return find_matches(filesystem, root, literal) if is_pattern else []
 
 
 def _untyped_parts(given: str) -> int:
@@ -359,7 +391,9 @@ def found_at(filesystem: Any, path: str) -> Found:
 
 
 def name_of(filesystem: Any, path: str) -> str:
-    return path if listing.is_local(filesystem) else shown(filesystem.unstrip_protocol(path))
+    name = path if listing.is_local(filesystem) else shown(filesystem.unstrip_protocol(path))
+    archive = _archive(filesystem, name)
+    return f"{name}::{name_of(archive.filesystem, archive.resolved)}" if archive else name
 
 
 def _found(filesystem: Any, root: str, name: str) -> Found:

@@ -8,6 +8,7 @@ import msgspec
 import pyarrow as pa
 
 from medoid.api.export import Kinds, Stamp
+from medoid.errors import BadRequest, encodable
 from medoid.readers.files import File, reading
 from medoid.readers.formats import Open, open_reader
 from medoid.readers.reader import Columns, Reader
@@ -25,19 +26,31 @@ class FileHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
     changed: str
     resolved: str
     etag: str
+    ends: str = ""
 
     @classmethod
     def of(cls, file: File) -> Self:
         """Of a file on a confined filesystem."""
-        origin = file.filesystem.origin
-        return cls(origin, file.path, file.name, file.size, file.changed, file.resolved, file.tag)
+        origin, paths = file.filesystem.origin, file.path + file.resolved
+        if encodable(paths) != paths:
+            raise BadRequest(f"{file.name}: its name is not UTF-8; rename it")
+        return cls(origin, file.path, file.name, file.size, file.changed, file.resolved, file.tag, file.ends)
 
     @property
     def files(self) -> list[Self]:
         return [self]
 
     def on(self, at: FilesystemAt) -> File:
-        return File(at(self.origin), self.path, self.name, self.size, self.changed, self.resolved, self.etag)
+        return File(
+            at(self.origin),
+            self.path,
+            self.name,
+            self.size,
+            self.changed,
+            self.resolved,
+            self.etag,
+            self.ends,
+        )
 
 
 class _Facts(msgspec.Struct, array_like=True):
@@ -79,7 +92,10 @@ class ReaderHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
         how = reader.how if isinstance(reader, _Described) else how
         assert how
         facts = _Facts(*(getattr(reader, name) for name in _Facts.__struct_fields__))
-        return cls(FileHeader.of(reader.file), how, facts)
+        file = FileHeader.of(reader.file)
+        if not isinstance(reader, _Described):
+            file = msgspec.structs.replace(file, ends=reader.file.ends_now)
+        return cls(file, how, facts)
 
     @property
     def files(self) -> list[FileHeader]:
@@ -142,10 +158,16 @@ class _Described(Reader):
     @cached_property
     def _opened(self) -> Reader:
         try:
-            return open_reader(self.file, self.how.vector_column, self.how.has_vectors)
-        finally:
-            with reading(self.file.name):
-                self.file.check_unchanged()  # or these facts are another file's
+            reader = open_reader(self.file, self.how.vector_column, self.how.has_vectors)
+        except BadRequest:
+            self._check_facts()
+            raise
+        self._check_facts()
+        return reader
+
+    def _check_facts(self) -> None:
+        with reading(self.file.name):
+            self.file.check_unchanged()  # or they are another file's
 
     def is_empty(self, name: str) -> bool:
         return self._opened.is_empty(name)

@@ -17,8 +17,9 @@ Known = Mapping[str, str]
 
 def marks_of(files: Sequence[File], options: "ReadOptions") -> dict[str, str]:
     """The entries of a file of vectors, which is followed by any file of its metadata."""
-    first = files[0]  # whose path may not say in which archive it is
-    place = name_of(first.filesystem, first.resolved), first.name.partition("::")[2]
+    first, files = files[0], [file.versioned for file in files]
+    behind_cache = first.name.partition("::")[2] if first.outermost is first else ""
+    place = name_of(first.filesystem, first.resolved), behind_cache
     # Loading machines may keep different shares under one path, and a URL may hide what tells files apart.
     starts = [(file.is_local or HIDDEN in file.name) and file.start for file in files]
     versions = [(file.size, file.tag or file.changed) for file in files], starts
@@ -34,8 +35,8 @@ def version_known(files: Sequence[File], marks: Known, known: Known) -> tuple[st
     """A file's version, and the one of which the collection has the rows, if that can be told."""
     (place, own), *others = marks.items()
     had = known.get(place)
-    is_sure = all(known.get(key, had) == had for key, _ in others) and all(each.has_version for each in files)
-    return own, had if is_sure else None
+    is_sure = all(known.get(key, had) == had for key, _ in others)
+    return own, had if is_sure and all(each.versioned.has_version for each in files) else None
 
 
 def half_written(version: str) -> str:

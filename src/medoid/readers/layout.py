@@ -276,7 +276,7 @@ def _siblings(arrays: list[File]) -> list[File]:
         if file.place != file.path:  # a signature is good for one file only
             continue
         parent, name = posixpath.split(file.folder)
-        own = posixpath.join(file.folder, file.stem + ".parquet")
+        own = posixpath.join(file.folder, listing.quoted(file.filesystem, file.stem) + ".parquet")
         filesystems[posixpath.join(parent, "metadata") if name in _LAION_FOLDERS else own] = file.filesystem
     found = []
     for path, filesystem in filesystems.items():

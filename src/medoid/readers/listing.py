@@ -10,7 +10,7 @@ import re
 import secrets
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
-from urllib.parse import unquote
+from urllib.parse import quote, unquote
 
 from medoid.errors import BadRequest, Unavailable
 from medoid.readers import tar_files
@@ -45,6 +45,10 @@ def uncached(filesystem: Any) -> Any:
 def unquoted(filesystem: Any, path: str) -> str:
     """As on the server's disk. A link may spell `lang=en` as `lang%3Den`."""
     return unquote(path) if is_web(filesystem) else path
+
+
+def quoted(filesystem: Any, name: str) -> str:
+    return quote(name, safe="=:@+,") if is_web(filesystem) else name
 
 
 def without_query(filesystem: Any, path: str) -> str:
@@ -95,6 +99,11 @@ def with_single_slashes(filesystem: Any, pattern: str, literal: int) -> str:
     fixed = 0 if is_local(filesystem) else first_wild(filesystem, parts, literal) or 0
     start = "/".join(parts[:fixed]).rstrip("/")
     return start + re.sub("/+", "/", pattern.removeprefix(start))
+
+
+def tidied(key: str) -> str:
+    """A store's key as it is written. Some stores drop spare slashes by themselves, and others do not."""
+    return re.sub(r"/(\.?(/|$))+", "/", key)
 
 
 def matches(filesystem: Any, pattern: str, literal: int = 0) -> list[str]:

@@ -12,6 +12,7 @@ from medoid.readers.folders import FirstRows, Points
 from medoid.readers.formats import Open
 from medoid.readers.guessed_types import Check, LooksNarrower
 from medoid.readers.headers import Header, ShardHeader
+from medoid.readers.known import digest
 from medoid.readers.outdated import Stems
 from medoid.readers.overlaps import Hashes, Keys
 from medoid.readers.recipe import Recipe
@@ -85,6 +86,14 @@ class ReadPart(msgspec.Struct, frozen=True, kw_only=True):
     number: int = 0
     batch: BatchOrder | None = None
     """None if it has been written before."""
+    earlier: str = ""
+    """A digest of the parts before it."""
+
+    def after(self, part: "Part") -> "ReadPart":
+        """The next order, once this one has given that part."""
+        return msgspec.structs.replace(
+            self, number=self.number + 1, earlier=digest([self.earlier, part.name])
+        )
 
 
 class Part(msgspec.Struct, frozen=True, kw_only=True):

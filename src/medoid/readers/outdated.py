@@ -57,10 +57,10 @@ class Outdated:
         """Each with its request ID. In every run an ID falls to the same one, and so is deleted only once."""
         bad = defaultdict(list)
         for row in skipped:
-            bad[row.file].append(row.row)
-        for stem, (name, _) in self._stems.items():
+            bad[str(row.id).rpartition("/")[0]].append(row.row)  # as shown, files may have one name
+        for stem in self._stems:
             step = max(min(_MOST_IDS, _MOST_BYTES // len(ascii(self._prefix + stem))), 1)
-            own = np.sort(np.array(bad[name], np.int64))
+            own = np.sort(np.array(bad[f"{self._prefix}/{stem}"], np.int64))
             blocks = ((-1 - start, own[start : start + step]) for start in range(0, len(own), step))
             for block, rows in chain(blocks, self._past_end(stem, step)):
                 yield digest([import_id, stem, block]), ids_from_path(self._prefix, stem, rows)

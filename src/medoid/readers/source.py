@@ -172,10 +172,10 @@ class Source:
     def keep_only(self, shards: list[Shard]) -> None:
         """Pass over the other files, and the rows that these leave out. The IDs must not be row numbers."""
         own, columns = (
-            {(each.name, each.rows) for each in shards},
+            {(each.vectors.file.stem, each.name, each.rows) for each in shards},
             {name for each in shards for name in each.columns},
         )
-        self.stems = {stem: file for stem, file in self.stems.items() if file in own}
+        self.stems = {stem: file for stem, file in self.stems.items() if (stem, *file) in own}
         self.files, self.expected_rows = shards, sum(shard.rows_kept for shard in shards)
         attributes = {name: kind for name, kind in self.schema.attributes.items() if name in columns}
         self.schema = msgspec.structs.replace(self.schema, attributes=attributes)

@@ -22,11 +22,11 @@ from xxhash import xxh3_64_digest as digest
 
 from medoid.errors import BadRequest, Unavailable
 from medoid.readers import web_pages
+from medoid.readers.outages import PASSING_STATUSES
 
 T = TypeVar("T")
 
 RETRY = urllib3.Retry(total=5, backoff_factor=0.5, retry_after_max=15)
-_PASSING = {408, 425, 429, 500, *range(502, 600)}
 _VERSION = {"ETag", "Last-Modified"}
 _SMALL = 1 << 22  # bytes that may be fetched again and again from a server without ranges
 _COMPRESSED = re.compile(r"(?i)[^?]*\.(t?gz|bz2|zstd?|lz4)($|\?)")
@@ -72,7 +72,7 @@ def fetch(
                 if reply.status < 300 or reply.status == 416:
                     return take(reply)
             cause, busy = f"the server answered {reply.status}", reply
-            if reply.status not in _PASSING:
+            if reply.status not in PASSING_STATUSES:
                 raise (FileNotFoundError if reply.status in (404, 410) else PermissionError)(cause)
         except (ProtocolError, SSLError, TimeoutError) as error:
             cause, busy = str(error), None
@@ -83,6 +83,18 @@ def fetch(
             retry.sleep(busy)
         except InvalidHeader:  # a Retry-After that is no time
             retry.sleep()
+
+
+def _shows_cuts(reply: Reply) -> bool:
+    return "Content-Length" in reply.headers or bool(reply.chunked)
+
+
+def _whole_page(reply: Reply) -> web_pages.Page:
+    if (page := web_pages.Page(reply)).may_go_on and not _shows_cuts(reply):
+        raise ProtocolError(
+            "its page has neither a length nor a closing tag, so it may be cut; name each URL"
+        )
+    return page
 
 
 class _Remote:
@@ -99,7 +111,9 @@ class _Remote:
         self.info = self._ask()
 
     def check(self) -> None:
-        if not self._copy and self._ask() != self.info:
+        """With neither a tag nor a time, only the whole file shows that its parts belong together."""
+        is_unproven = len(self._digests) > 1 and _VERSION.isdisjoint(self.info)
+        if not self._copy and (is_unproven or self._ask() != self.info):
             self.download()
 
     def read(self, start: int, end: int) -> bytes:
@@ -146,7 +160,7 @@ class _Remote:
         return reply.read(end)[start:] if is_whole and start < _SMALL else None
 
     def _save(self, reply: Reply) -> int:
-        if "Content-Length" not in reply.headers and not reply.chunked:
+        if not _shows_cuts(reply):
             raise BadRequest("its server sends no length, so a cut would not show; download the file first")
         with tempfile.TemporaryFile() as copy:
             # urllib3's own decoding would not notice that a stream is cut short.
@@ -182,7 +196,7 @@ class WebFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             self._remote(path).check()
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[dict[str, Any]]:
-        return web_pages.entries_at(path, partial(fetch, take=web_pages.Page, check=self.check))
+        return web_pages.entries_at(path, partial(fetch, take=_whole_page, check=self.check))
 
     def cat_file(self, path: str, start: int, end: int, **_: Any) -> bytes:
         return self._remote(path).read(start, min(end, self.size(path) or end))

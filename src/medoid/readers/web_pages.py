@@ -25,11 +25,13 @@ class Page(HTMLParser):
         marked = re.findall(r"""<([^>]*)>[^<]*rel=["']?next""", reply.headers.get("Link", ""))
         self.links: list[tuple[str, str]] = [(link, "next") for link in marked]
         self._open: str | None = None
-        if re.search("html|text/plain", reply.headers.get("Content-Type", "html")):
+        self.may_go_on = bool(re.search("html|text/plain", reply.headers.get("Content-Type", "html")))
+        if self.may_go_on:
             self.feed(str(reply.read(decode_content=True), errors="replace"))
             self.close()
 
     def handle_starttag(self, tag: str, attrs: list[tuple[str, str | None]]) -> None:
+        self.may_go_on |= tag == "a"  # a page may quote another whole one above its links
         given = {name: (value or "").strip() for name, value in attrs}
         marks = " ".join(given.get(name, "") for name in ("rel", "class", "title", "aria-label"))
         is_next = bool(re.search(r"(?i)\bnext\b", marks))
@@ -43,6 +45,8 @@ class Page(HTMLParser):
     def handle_endtag(self, tag: str) -> None:
         if tag in ("a", "button"):
             self._open = None
+        elif tag in ("body", "html"):
+            self.may_go_on = False
 
     def handle_data(self, data: str) -> None:
         if self._open is not None:

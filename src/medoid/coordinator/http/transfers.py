@@ -10,7 +10,7 @@ from medoid.api import transfers as api
 from medoid.api.collections import NAME_PATTERN
 from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
 from medoid.catalog.data import DROPPED
-from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, Transfer
+from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, Transfer
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import owned
 from medoid.coordinator.http.downloads import chosen
@@ -41,6 +41,7 @@ class TransferRoutes:
             Route("POST", of + "/transfers/export", self.export_rows, "read", info, body=api.ExportRows),
             Route("GET", "/v1/transfers", self.list_transfers, "read", reply=list[api.TransferInfo]),
             Route("GET", one, self.get_transfer, "read", query=api.Watch, reply=info),
+            Route("GET", one + "/running", self.transfer_is_running, "read", reply=bool),
             Route("DELETE", one, self.cancel_transfer, "read", reply=info),
             Route("GET", of + "/known-files", self.list_known_files, "write", reply=api.KnownFiles),
             Route("POST", of + "/imports/{import_id}/files", self.note_files, "write", body=api.KnownFiles),
@@ -93,6 +94,10 @@ class TransferRoutes:
         """Show how far a transfer is."""
         info = await self._transfers.get((await self._own(call)).transfer, call.query.wait)
         return await _told(call, await self._transfers.with_report(info))
+
+    async def transfer_is_running(self, call: Call) -> bool:
+        """Say only whether a transfer of any team runs, as an export asks if it finds its folder claimed."""
+        return await RUNNING.get(self._data.context.etcd, call.path["transfer"]) is not None
 
     async def cancel_transfer(self, call: Call) -> api.TransferInfo:
         """Stop a transfer. What it has written stays, and the same request resumes it."""

@@ -9,13 +9,24 @@ import msgspec
 from medoid.api.export import UNFINISHED, Contents, Count
 from medoid.api.jobs import Cited
 from medoid.api.locations import origin_of
+from medoid.catalog.transfers import RUNNING
 from medoid.coordinator.data.export import runs, selected
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.transfers.run import Run
-from medoid.errors import BadRequest, Error, NotFound, Unavailable
+from medoid.coordinator.upgrade import is_finished
+from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
 from medoid.net.loops import all_of, first_of
 from medoid.net.wire import Rpc
-from medoid.protocol.exports import BEGIN, DISCARD, PUBLISH, WRITE_PARTS, Target, WriteParts, table_bytes
+from medoid.protocol.exports import (
+    BEGIN,
+    DISCARD,
+    HOLDER,
+    PUBLISH,
+    WRITE_PARTS,
+    Target,
+    WriteParts,
+    table_bytes,
+)
 from medoid.protocol.fetching import deadline
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.transfers import Reach
@@ -44,7 +55,7 @@ class ExportRequest(msgspec.Struct, frozen=True, tag=True):
 async def run_export(run: Run, request: ExportRequest, reach: Reach) -> None:
     snapshots, target = (
         run.data.snapshots,
-        Target(reach.at([origin_of(request.folder)]), request.folder, request.contents),
+        Target(reach.at([origin_of(request.folder)]), request.folder, request.contents, run.info.transfer),
     )
 
     async def read() -> Snapshot:
@@ -83,7 +94,7 @@ class _Export:
 
     async def run(self) -> None:
         await self._locate()
-        found = await _on_any_node(self._run, BEGIN, self._target)
+        found = await self._begin()
 
         async def found_first() -> set[int]:
             return found
@@ -99,6 +110,22 @@ class _Export:
             raise
         self._request.contents.check(self._count, self._request.folder)
         await _on_any_node(self._run, PUBLISH, self._target)
+
+    async def _begin(self) -> set[int]:
+        """A folder may have several names, so its own claim says who has it."""
+        if not await is_finished(self._context):  # a node of 0.5.0 cannot tell
+            return await _on_any_node(self._run, BEGIN, self._target)
+        holder = await _on_any_node(self._run, HOLDER, self._target)
+        while True:
+            ended = "" if holder and await RUNNING.get(self._context.etcd, holder) else holder
+            try:
+                return await _on_any_node(
+                    self._run, BEGIN, msgspec.structs.replace(self._target, ended=ended)
+                )
+            except Conflict:
+                earlier, holder = holder, await _on_any_node(self._run, HOLDER, self._target)
+                if holder == earlier:
+                    raise
 
     async def _locate(self) -> None:
         """It fails once a purge has retired a snapshot."""

@@ -108,7 +108,7 @@ class Feeds:
                 # In a task of its own, with whose end its claim on the quota ends.
                 part = await asyncio.create_task(self._part(url, feed, order))
                 self._count(part, is_new=order.number not in self._landed[feed])
-                order = None if part.is_last else replace(order, number=order.number + 1)
+                order = None if part.is_last else order.after(part)
 
         await self._run.dealer.run(
             read_on, files[0].name, near=files[0].origin, got_to=lambda: order and order.number

@@ -9,7 +9,7 @@ from typing import Any, get_type_hints
 import msgspec
 
 from medoid.api.transfers import MAX_FILES
-from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, TooLarge
+from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, TooLarge, encodable
 from medoid.net.dealing import Dealer
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers, patiently
@@ -113,7 +113,7 @@ def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[
         stamp=source.stamp,
         marks=planned.marks,
         ignored_columns=source.ignored_columns,
-        notes=[source.summary, *source.notes],
+        notes=list(map(encodable, [source.summary, *source.notes])),
         plan=planned.plan,
     )
     return Examined(planned.known_files, new)

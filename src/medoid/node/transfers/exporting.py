@@ -39,6 +39,9 @@ class Exporter:
         tables = [each async for each in _Rows(self._shelf, order).within(Span(), order.partitions.rows)]
         return WithBulk(None, [await self._shelf.work(encode_table, pa.concat_tables(tables))])
 
+    async def holder(self, target: Target, _: memoryview) -> str:
+        return await in_background(lambda: self._destination(target).holder())
+
     async def begin(self, target: Target, _: memoryview) -> set[int]:
         return await in_background(lambda: self._destination(target).begin())
 
@@ -87,7 +90,9 @@ class Exporter:
     def _destination(self, target: Target) -> Destination:
         store, root = self._worker.confinement(target.reach)(target.folder)
         if is_local(store):
-            return Folder(root, target.contents, store.check)
+            return Folder(
+                root, target.contents, store.check, target.transfer, lambda run: target.ended in (None, run)
+            )
         return Bucket(target.folder, target.contents, store, root, self._spool)
 
 

@@ -10,6 +10,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.transfers import MAX_LISTED, SkippedRow
+from medoid.errors import BadRequest
 from medoid.node.batches import write_batch
 from medoid.node.shelf import Shelf
 from medoid.node.transfers.readers import Readers
@@ -53,7 +54,7 @@ def _make(
         if time.monotonic() - since > _KEPT_OPEN and key[0] != order.feed:
             _open.pop(key, None)
     left = _open.pop((order.feed, order.number), None)
-    parts = left[0] if left else islice(_parts(order, confined()), order.number, None)
+    parts = left[0] if left else _reopened(order, confined())
     part, rows = next(parts)
 
     def checked(schema: Schema) -> pa.Table:
@@ -63,6 +64,16 @@ def _make(
     if not part.is_last:
         _open[order.feed, order.number + 1] = parts, time.monotonic()
     return part, prepared, file and (PickleBuffer(file.data), file.digest)
+
+
+def _reopened(order: ReadPart, confinement: Confinement) -> _Parts:
+    """From the order's part on. Tags may not show a change, so the earlier parts must be those written."""
+    parts, again = _parts(order, confinement), replace(order, number=0, earlier="")
+    for part, _ in islice(parts, order.number):
+        again = again.after(part)
+    if order.earlier not in ("", again.earlier):
+        raise BadRequest(f"{named(order.shards)}: it has changed while it was read")
+    return parts
 
 
 def _parts(order: ReadPart, confinement: Confinement) -> _Parts:

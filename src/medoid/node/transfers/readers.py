@@ -6,7 +6,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
-from medoid.errors import BadRequest, Error, Forbidden
+from medoid.errors import BadRequest, Error, Forbidden, Unavailable
 from medoid.net.loops import in_background
 from medoid.node.box.board import Board, Turn
 from medoid.node.transfers.reading_process import Ended, ReadingProcess, Work
@@ -38,10 +38,14 @@ class _Watched:
             self._turns.remove(turn)
             self.awaited[""] = time.monotonic() + _KEPT_IDLE
 
-    def refusal(self, what: str) -> Error:
-        if not self._was_too_large:
+    async def refusal(self, what: str) -> Error:
+        if self._was_too_large:
+            return Forbidden(
+                f"{what} unfolds to more than the {self._most >> 20:,} MiB that a node has for it"
+            )
+        if await self.process.has_crashed():
             return BadRequest(f"{what} cannot be read: it has crashed its reader twice, so it may be damaged")
-        return Forbidden(f"{what} unfolds to more than the {self._most >> 20:,} MiB that a node has for it")
+        return Unavailable(f"the process that reads {what} was stopped twice: its machine may lack memory")
 
     async def _keep_within_turns(self) -> None:
         allowed = 0.0  # it never falls, since freed pages are not given back at once
@@ -112,6 +116,6 @@ class Readers:
         try:
             return await watched.call(None, work, answer)
         except Ended:
-            raise watched.refusal(what) from None
+            raise await watched.refusal(what) from None
         finally:
             watched.process.kill()

@@ -32,6 +32,8 @@ Work = Callable[[Ask], Any]
 NICENESS = 14  # as a long task
 _COMMAND = sys.executable, "-Pm", "medoid.cli.launcher.reader"
 _LENGTH = 8
+_TO_EXIT = 5.0  # seconds
+_CRASHES = signal.SIGSEGV, signal.SIGABRT, signal.SIGFPE, signal.SIGBUS, signal.SIGILL
 _SHRINK_AFTER = 3.0  # seconds without a call
 
 
@@ -69,6 +71,12 @@ class ReadingProcess:
         self._calls.close()
         self._child.kill()
         threading.Thread(target=self._child.wait, daemon=True).start()  # a dead mount may keep it for long
+
+    async def has_crashed(self) -> bool:
+        """Whether it has ended by its own fault. A kill, as for the machine's memory, shows nothing."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return -await asyncio.to_thread(self._child.wait, _TO_EXIT) in _CRASHES
+        return False
 
     async def call(self, work: Work, answer: Callable[[Any], Awaitable[Any]] | None = None) -> Any:
         loop, (line, its) = asyncio.get_running_loop(), socket.socketpair()

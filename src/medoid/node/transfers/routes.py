@@ -26,6 +26,7 @@ def add_transfer_routes(app: web.Application, config: NodeConfig, shelf: Shelf, 
     worker = Worker(config, board)
     exporter = Exporter(shelf, worker, str(config.data_dir))
     serve(app, exports.SELECTED, exporter.selected)
+    serve(app, exports.HOLDER, exporter.holder)
     serve(app, exports.BEGIN, exporter.begin)
     serve(app, exports.WRITE_PARTS, exporter.write)
     serve(app, exports.PUBLISH, exporter.publish)

@@ -1,0 +1,11 @@
+# A transfer from a silent store ran on for 21 minutes
+
+- **Found by** an earlier tester (a model).
+- **Showed** as a transfer that was still "running" after 11 minutes, with no row moved.
+- **Cause.** The clock was read only when a try had failed, and within one try s3fs nests three loops of retries.
+- **Fix.** A node gives each call to a store nine minutes, with all its retries. Once a try has failed, later ones end at the transfer's deadline,
+  which only progress moves.
+- **Test.** `test_a_read_from_a_silent_store_ends` and `test_one_deadline_holds_for_all_tries` in `tests/transfers/test_unsteady_stores.py`.
+- **Cost.** A thread for each call to a store. A single read that takes over nine minutes fails.
+- **Not chosen.** Cutting first tries at ten minutes too would end the sound examination of a large input, which reports no progress. So a mount that
+  hangs without an error is still waited for.
