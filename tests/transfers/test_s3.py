@@ -143,7 +143,7 @@ def test_a_url_with_a_spare_slash_is_read_where_it_was_written(client, name, s3,
     assert client.import_files(f"{name}-2", url).rows == 40
 
 
-@pytest.mark.parametrize("mark", "#?")
+@pytest.mark.parametrize("mark", "#?", ids=["hash", "query"])
 def test_a_bad_row_deletes_only_its_own_id_whatever_the_folder_is_called(client, name, s3, tmp_path, mark):
     for version in range(2):
         for shard in range(2):
