@@ -113,12 +113,22 @@ def test_no_layout_keeps_the_fingerprint_of_a_purged_row(cluster, steward, tmp_p
             names += [name for name in held.files if "-layout-" in name]
             places = await whereabouts(data.context)
             files = [await read_named(data.context, data.replicas, name, places[name]) for name in names]
-            return [sum(map(len, decode_layout(content).outdated.values())) // 4 for _, content in files]
+            layouts = [decode_layout(content) for _, content in files]
+            return [
+                (
+                    any(segment.is_tail for segment, _ in each.stored()),
+                    sum(map(len, each.outdated.values())) // 4,
+                )
+                for each in layouts
+            ]
 
-    assert asyncio.run(count()) == [100, 100]
+    assert asyncio.run(count()) == [(True, 100)] * 2
     crowd.purge(crowd.names[:3])
     steward.until()
-    assert asyncio.run(count()) == [97, 97]
+    live, backed_up = asyncio.run(count())
+    assert backed_up == (True, 97)
+    # If the running coordinator seals the purge's delete first, it folds the tail of so few tablets.
+    assert live in [(True, 97), (False, 0)]
 
 
 @pytest.mark.xfail(
