@@ -10,3 +10,10 @@
 - **Test.** `test_under_auto_a_refusal_is_due_just_if_no_candidate_reaches_its_number` runs that request on 24 snapshots. The checker must allow the refusal on just those where medoid gives it.
 - **Also.** A failed run now prints its violations first, without the replays' warnings. `python -m tests.faults.rehearsal` holds the readers' requests against the checker in process, far past the end of a run.
 - **Cost.** None for the product.
+
+## Runs after the fix
+
+The test ran 30 times, two at a time, on 32 cores that other work held at a load of 130 to 280. All 30 passed, in 151 to 254 s. That was before the other fixes of this release.
+
+The rehearsal drew 600 requests for each of the three readers of the twelve seeds: 17,799 selects, 3,073 scores and 728 refusals, with no complaint. It draws from the readers' own dice,
+but a real run uses those for other choices too, so it samples the requests that a run may meet and does not list them. It leaves out annotations, verdicts and `--shrunk`.

@@ -2,13 +2,17 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 import medoid
 from medoid.api.jobs import Submit
+from medoid.catalog.jobs import JOBS
+from medoid.coordinator.jobs import saving
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
 from medoid.net.loops import running
@@ -58,7 +62,7 @@ async def test_no_part_is_saved_after_a_purge_has_searched_the_annotation(cluste
 
 
 @pytest.mark.parametrize("before", ["its annotation", "its end"])
-async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, name, before):
+async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, name, before, tmp_path):
     crowd, client = Crowd(cluster), cluster.client()
 
     async def cancel_first(*arguments):
@@ -77,6 +81,19 @@ async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, name, before)
     if before == "its end":
         with pytest.raises(medoid.Conflict, match="unfinished"):
             entries(client, name)
+        # The next job would drop what these had acknowledged.
+        with pytest.raises(medoid.Conflict, match="saved only a part"):
+            client.collection(name).insert(crowd.names[:1], reviewed=True)
+        (file := tmp_path / "reviewed.csv").write_text(f"id,reviewed\n{crowd.names[0]},true\n")
+        with pytest.raises(medoid.Conflict, match="saved only a part"):
+            client.import_files(name, file)
+        async with coordinator(cluster) as data:  # a later job has the cancelled one's ID
+            record = (await JOBS.get(data.context.etcd, name)).record
+            later = replace(record, info=replace(record.info, state="running", submitted=1.0))
+            with mock.patch.object(
+                saving, "JOBS", mock.Mock(get=mock.AsyncMock(return_value=mock.Mock(record=later)))
+            ):
+                assert (await saving.left_over(data, name, "admin")).name == name
     else:
         assert name not in [each.name for each in client.collections()]
     crowd.points.select(2, save_as=name)

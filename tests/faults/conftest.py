@@ -10,7 +10,7 @@ from tests.faults.faults import NEED_ISOLATION
 @pytest.fixture
 def survive(tmp_path, caplog):
     """Run a seeded schedule of faults under load, and require that the history keeps every promise."""
-    caplog.set_level(logging.ERROR, "medoid")  # the replays' warnings would bury the violations
+    caplog.set_level(logging.ERROR, "medoid.client")  # the replays' warnings would bury the violations
 
     def run(seed, faults, kinds, overlap=False, hold=0, more=()):
         if (NEED_ISOLATION.intersection(kinds) or "--racks" in more) and not network.can_isolate():

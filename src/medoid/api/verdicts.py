@@ -19,6 +19,8 @@ from medoid.jobs.match.against import MAX_PIECES
 
 VERDICTS_KEY = b"medoid.verdicts"
 """A table of verdicts has its Verdicts as JSON under this key."""
+PIECES_KEY = b"medoid.pieces"
+"""A stored result has the digests of the pieces that its match was sent, which are then deleted."""
 
 
 class SubmitVerdicts(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -61,7 +61,7 @@ from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, Unav
 from medoid.pool import Pool
 from medoid.readers import Source, read_ids
 from medoid.readers.files import shown
-from medoid.rows.attributes import attributes_of, merge_attributes
+from medoid.rows.attributes import attributes_of, decoded, merge_attributes
 from medoid.rows.batches import entries_from_arrays, from_arrays, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.describe import Description
@@ -151,6 +151,11 @@ class Collection:
                 "these are IDs with no column of values, so their entries would be erased. Give "
                 "insert(ids, NAME=values) or a table, such as series.reset_index(); or use delete"
             )
+        decimals = {
+            field.name for field in batch.schema if pa.types.is_decimal(decoded(batch[field.name][:0]).type)
+        }
+        if decimals - self.schema.attributes.keys():  # they go as floats, unless the attribute has integers
+            self.refresh()
         checked_by = self.schema
         rows = check_rows(batch, checked_by)
         if len(in_pieces(rows)) == 1:  # the cluster checks it again, as a whole
@@ -317,9 +322,8 @@ class Collection:
             attributes=dict(attributes or {}),
             request_id=new_id(),
         )
-        return Collection(
-            self._transport, self._transport.call("POST", "/v1/collections", CollectionInfo, message)
-        )
+        info = self._transport.call("POST", "/v1/collections", CollectionInfo, message, headers=self._headers)
+        return Collection(self._transport, info)
 
     def link(self, name: str, *, uid: str | None = None) -> None:
         """Say that this annotation's `nearest` holds that collection's IDs, so that its purges reach them."""
@@ -469,7 +473,8 @@ class Collection:
 
     def submit_match(self, against: Any, **options: Any) -> Job:
         """Start `match`, and wait only until the cluster has the rows to match against."""
-        against = against.name if isinstance(against, Collection) else against
+        if isinstance(against, Collection):
+            return self._submit_match_with(against, options)
         if isinstance(against, str) and self.names_collection(against):
             return self._submit_verdicts(SubmitMatch, against=against, **options)
         if isinstance(against, str | os.PathLike):
@@ -507,6 +512,15 @@ class Collection:
         if os.path.exists(text):
             raise BadRequest(f"{text!r} is both a path and a collection: write ./{text}, or {name}@SNAPSHOT")
         return True
+
+    def _submit_match_with(self, other: "Collection", options: dict[str, Any]) -> Job:
+        """The request has only its name, so the job must show that it reads this very collection."""
+        uid = other.refresh().uid
+        job = self._submit_verdicts(SubmitMatch, against=other.name, **options)
+        if any(each.role == "against" and each.uid != uid for each in job.info.reads or ()):
+            job.cancel()
+            raise NotFound(f"collection {other.name!r} has been dropped")
+        return job
 
     def _submit_verdicts(self, kind: type[SubmitVerdicts], **options: Any) -> Job:
         check_names(options, [name for name in kind.__struct_fields__ if name not in ("collection", "job")])

@@ -118,6 +118,8 @@ def _fields(schema: Schema, columns: Names) -> pa.Schema:
 
 
 def _as_table(rows: Ragged, fields: pa.Schema) -> pa.Table:
-    known = set((table := rows.table()).column_names)
+    table = rows.table()
+    # A column that only later versions fill may have the name of an annotation's, and any type.
+    known = {name for name in table.column_names if table[name].null_count < len(rows)}
     arrays = [table[each.name] if each.name in known else pa.nulls(len(rows), each.type) for each in fields]
     return pa.Table.from_arrays(arrays, schema=fields)

@@ -78,9 +78,11 @@ class Collections:
         heads = {stored.key: stored.record for stored in await HEADS.scan(self._etcd)}
         return [(each, heads[each.uid]) for each in found if each.uid in heads]
 
-    async def create(self, request: CreateCollection, owner: str) -> Collection:
+    async def create(
+        self, request: CreateCollection, owner: str, parent_uid: str | None = None
+    ) -> Collection:
         if request.annotates:
-            return await self._annotate(request, request.annotates, owner)
+            return await self._annotate(request, request.annotates, parent_uid, owner)
         if request.placement_key >= 1 << 64:
             raise BadRequest("the placement key must be below 2**64")
         shape = Schema(
@@ -105,13 +107,15 @@ class Collections:
         )
         return await self.add(new)
 
-    async def _annotate(self, request: CreateCollection, name: str, owner: str) -> Collection:
+    async def _annotate(
+        self, request: CreateCollection, name: str, uid: str | None, owner: str
+    ) -> Collection:
         own = {each: getattr(request, each) for each in ("name", "annotates", "attributes", "request_id")}
         if request != CreateCollection(**own):
             raise BadRequest(
                 "an annotation has no vectors, and its type of ID and its placement are its parent's"
             )
-        parent, request_id = (await self.get(name)).record, request.request_id or secrets.token_hex(8)
+        parent, request_id = (await self.get(name, uid)).record, request.request_id or secrets.token_hex(8)
         return await self.add(
             await self.draft_annotation(request.name, parent, owner, request_id, request.attributes)
         )

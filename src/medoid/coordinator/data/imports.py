@@ -34,6 +34,7 @@ from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, Abandoned
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data import claims, reruns
+from medoid.coordinator.data.half_saved import refuse_half_saved
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
 from medoid.coordinator.data.search import Search
@@ -123,6 +124,7 @@ class Imports:
         self, collection: Collection, request: BeginImport, id_columns: list[str] | None = None
     ) -> ImportInfo:
         """Or resume one. If another run has finished it since the request's `seen`, that is the answer."""
+        await refuse_half_saved(self._etcd, collection)
         with_rows = await self._with_stray_rows(collection, request.made_ids) if request.made_ids else set()
         # Each beginning makes all those under way start again, so many at once would swamp the catalog.
         async with self._turns.setdefault(collection.uid, asyncio.Lock()):

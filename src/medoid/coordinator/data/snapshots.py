@@ -3,7 +3,8 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -41,6 +42,7 @@ from medoid.coordinator.data.annotated import with_joins
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.collections import Collections
+from medoid.coordinator.data.half_saved import refuse_half_saved
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.locating import locate
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
@@ -52,6 +54,7 @@ from medoid.net.loops import breathing
 from medoid.protocol.files import PartitionRef
 from medoid.rows.annotating import joined_schema, names_of
 from medoid.rows.digest import rows_digest
+from medoid.rows.filters import columns_in
 from medoid.rows.schema import ID, Schema
 
 MAX_JOINED = 8
@@ -159,13 +162,8 @@ class Snapshots:
                 raise BadRequest(f"{name!r} is no annotation of {snapshot.collection!r}{but}")
             if any(each.uid == found.uid for each in others):
                 raise BadRequest(f"--with names {name!r} more than once")
-            # A row with no verdict yet would pass for one that the job has judged. Its import is the first.
-            unfinished = await IMPORTS.scan(self._etcd, found.uid + "/") if partial and not at else []
-            if any(each.record.fingerprint == found.request_id for each in unfinished):
-                raise Conflict(
-                    f"a job has saved only a part of {name!r}, which --partial does not cover: wait for that "
-                    "job, or run it again"
-                )
+            if partial and not at:  # a row with no verdict yet would pass for one that the job has judged
+                await refuse_half_saved(self._etcd, found)
             others.append(await self.take(name, version if at else None, partial, found.uid, team))
         return _joining(snapshot, others)
 
@@ -443,6 +441,18 @@ class Snapshots:
 def _look(uid: str, name: str) -> list[Op]:
     key = f"{uid}/{name}"
     return [HEADS.read(uid), SNAPSHOTS.read(key), RETIRED.read(key), IMPORTS.read_under(uid + "/", limit=1)]
+
+
+def refuse_shared_names(snapshot: Snapshot, filters: Iterable[str | None], columns: Iterable[str]) -> None:
+    """Of a column that several joined collections have. `id` and `vector` would else mean the row's own."""
+    having = Counter(name for each in snapshot.joined for name in each.schema.attributes)
+    if shared := {name for name, count in having.items() if count > 1}:
+        named = {*columns, *(name for each in filters if each for name in columns_in(each))}
+        for name in sorted(shared & named):
+            choices = (
+                f"'{each.collection}.{name}'" for each in snapshot.joined if name in each.schema.attributes
+            )
+            raise BadRequest(f"several columns are named {name!r}: write {' or '.join(choices)}")
 
 
 def _joining(own: Snapshot, others: list[Snapshot]) -> Snapshot:

@@ -21,6 +21,7 @@ from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, Hea
 from medoid.catalog.tables import Stored
 from medoid.coordinator import members
 from medoid.coordinator.data.dropped import stand_ins
+from medoid.coordinator.data.half_saved import refuse_half_saved
 from medoid.coordinator.data.intake import is_handed_over
 from medoid.coordinator.data.overtaking import UNSAID
 from medoid.coordinator.data.plane import Data
@@ -118,7 +119,7 @@ class _Handlers:
         call.means(f"{DROPPED.prefix}{call.body.name}/")
         if call.body.annotates:
             await require_finished(self._data.context, "an annotation", to=5)
-        return await self._info(await self._data.collections.create(_named(call), call.caller.team))
+        return await self._info(await self._data.collections.create(_named(call), call.caller.team, call.uid))
 
     async def list_collections(self, _: Call) -> list[api.CollectionInfo]:
         """List every team's collections."""
@@ -183,6 +184,7 @@ class _Handlers:
 
         async def insert(stored: Stored[Collection]) -> api.Written:
             stored, measure = owned(stored, call), unfolded_size if is_arrow else _unfolded_json
+            await refuse_half_saved(self._data.context.etcd, stored.record)
             is_small = len(body) <= _MEASURED_INLINE
             unfolded = measure(body) if is_small else await asyncio.to_thread(measure, body)
             memory = 0 if is_handed_over(check, unfolded) else _COPIES * unfolded

@@ -12,12 +12,13 @@ from medoid.api.export import Contents, Selecting, listed
 from medoid.coordinator.data.export import EVERYTHING, contents_of, export_memory, export_rows
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
-from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
 from medoid.coordinator.http.allowance import DOWNLOADS
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import Guard, rows_to_skip, stream_parquet, stream_tables
 from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest
+from medoid.rows.filters import all_of
 from medoid.rows.selection import Selection
 
 
@@ -31,6 +32,7 @@ async def chosen(
         return snapshot, EVERYTHING
     await require_finished(data.context, "an export of some rows or columns", to=5)
     snapshot = await data.snapshots.annotated(snapshot, listed(asked.with_) or [], partial, team)
+    await asyncio.to_thread(refuse_shared_names, snapshot, [all_of(asked.where)], listed(asked.columns) or ())
     return snapshot, await asyncio.to_thread(
         Selection.of, snapshot.schema, asked.where, listed(asked.columns)
     )

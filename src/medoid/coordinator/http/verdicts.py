@@ -10,9 +10,10 @@ from aiohttp import web
 
 from medoid.api.collections import Rows
 from medoid.api.jobs import ARROW, JobInfo
-from medoid.api.verdicts import SubmitDedup, SubmitDownsample, SubmitMatch
+from medoid.api.verdicts import PIECES_KEY, VERDICTS_KEY, SubmitDedup, SubmitDownsample, SubmitMatch
 from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import ROWS, JobRecord, job_blob, part_name, still_running
+from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.http.allowance import DOWNLOADS, UNFOLDING
@@ -20,12 +21,13 @@ from medoid.coordinator.http.messages import read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
 from medoid.coordinator.jobs.service import Jobs
-from medoid.errors import BadRequest, Conflict
+from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.jobs.match import against
 from medoid.net.wire import UNREADABLE
 from medoid.rows.batches import from_ipc, from_json_rows, from_table
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.ipc_limits import unfolded_size
+from medoid.storage.container import pack
 
 _Index = Annotated[int, msgspec.Meta(ge=0)]
 _COPIES = 4  # of a piece: decoded, checked, serialized and packed
@@ -59,10 +61,10 @@ class VerdictRoutes:
     async def _take_piece(self, call: Call) -> None:
         """Send a match one of its `against_pieces`: IDs and vectors, as JSON rows or an Arrow stream."""
         record, is_arrow = await self._own(call), call.request.content_type == ARROW
-        info, blobs = record.info, self._data.blobs
+        info = record.info
         if call.query.piece >= (info.against_pieces or 0):
             raise BadRequest(f"the job takes {info.against_pieces or 0} pieces, which are numbered from 0")
-        if info.state != "running":  # this may be a late copy, and the job tells how it ended
+        if info.state not in ("running", "done"):  # this may be a late copy, and the job tells how it ended
             return
         schema = (await self._data.snapshots.of_job(record)).schema
 
@@ -78,16 +80,29 @@ class VerdictRoutes:
             await asyncio.to_thread(unfolded_size, call.body) if is_arrow else _JSON_GROWTH * len(call.body)
         )
         async with UNFOLDING.turn(call.caller.team, _COPIES * size):
-            piece, name = (
-                await asyncio.to_thread(encode),
-                job_blob(info, against.piece_name(call.query.piece)),
-            )
+            if not await self._is_the_piece(info, call.query.piece, await asyncio.to_thread(encode)):
+                raise Conflict(
+                    f"piece {call.query.piece} has come before, with other rows: give this match another ID"
+                )
+
+    async def _is_the_piece(self, info: JobInfo, index: int, piece: pa.Buffer) -> bool:
+        """The first to come is stored. A job that has failed takes any."""
+        blobs, name = self._data.blobs, job_blob(info, against.piece_name(index))
+        if info.state == "running":
             others = await BLOBS.scan(self._etcd, job_blob(info, against.AGAINST))
             against.check_size(len(piece) + sum(each.record.size for each in others if each.key != name))
             await self._data.quota.reserve(info.team, jobs=len(piece))
-            stored = await blobs.put_if(still_running(info), name, piece)
-            if stored and pa.py_buffer(await self._data.replicas.read(stored)) != piece:
-                raise Conflict(f"piece {call.query.piece} has come before, with other rows")
+            if stored := await blobs.put_if(still_running(info), name, piece):
+                return pa.py_buffer(await self._data.replicas.read(stored)) == piece
+        try:
+            result = decode_table(await blobs.read(job_blob(info, "result")))
+        except NotFound:
+            return True
+        digest, metadata = (await asyncio.to_thread(pack, [piece])).digest, result.schema.metadata
+        if PIECES_KEY in metadata:
+            return msgspec.json.decode(metadata[PIECES_KEY])[index] == digest
+        # Release 0.5.0 kept one digest of them all.
+        return msgspec.json.decode(metadata[VERDICTS_KEY])["against_digest"] == digest_of([digest])
 
     async def _rows(self, call: Call) -> web.StreamResponse:
         """The verdicts of a finished dedup, downsample or match, as JSON lines or Arrow."""

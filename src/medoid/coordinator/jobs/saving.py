@@ -16,6 +16,7 @@ from medoid.catalog.jobs import JOBS, JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.catalog.tokens import permit_of
+from medoid.coordinator.data.half_saved import unfinished_save
 from medoid.coordinator.data.imports import import_id_of
 from medoid.coordinator.data.intake import ByNode
 from medoid.coordinator.data.plane import Data
@@ -36,11 +37,14 @@ async def left_over(data: Data, name: str, team: str) -> Collection | None:
     store = data.context.etcd
     if (known := await COLLECTIONS.get(store, name)) is None:
         return None
-    for each in await IMPORTS.scan(store, known.record.uid + "/") if known.record.owner == team else ():
-        if each.record.fingerprint == known.record.request_id and known.record.annotates:
-            job = await JOBS.get(store, each.record.source.removeprefix(_SOURCE))
-            if job is None or job.record.info.state in ("refused", "cancelled"):
-                return known.record
+    # Release 0.5.0 let other imports into it.
+    is_untouched = known.record.owner == team and known.record.imports == 1
+    if is_untouched and (begun := await unfinished_save(store, known.record)):
+        job = await JOBS.get(store, begun.source.removeprefix(_SOURCE))
+        if job is None or job.record.info.state in ("refused", "cancelled"):
+            return known.record
+        if _import_of(job.record.info).fingerprint != begun.fingerprint:  # a later job has its ID
+            return known.record
     raise Conflict(f"collection {name!r} exists already: drop it, or give --save-as another name")
 
 

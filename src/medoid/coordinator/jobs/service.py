@@ -35,7 +35,7 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
-from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
 from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests, set_aside
@@ -49,7 +49,7 @@ from medoid.jobs import id_lists
 from medoid.jobs.kinds import accept
 from medoid.jobs.parameter import with_number
 from medoid.jobs.plan import ALGORITHM_VERSION, largest_sure_stage
-from medoid.jobs.request import ID_LISTS, Request
+from medoid.jobs.request import ID_LISTS, Request, filters
 from medoid.jobs.tasks import Job
 from medoid.net.wire import Rpc
 from medoid.rows.annotating import NEAREST, names_of
@@ -309,6 +309,8 @@ class Jobs:
                 await self._executor.ids(team, snapshot, asked.given_where)
             )
         request = accept(Request(**fields), kind, snapshot.schema, several)
+        conditions = [*filters(request), asked.given_where or None]
+        await asyncio.to_thread(refuse_shared_names, snapshot, conditions, request.columns)
         for ids, refusal in id_lists.that_must_match(request, several):
             collection = (await self._data.collections.get(asked.collection, snapshot.uid)).record
             if await self._data.search.count_at(collection, ids, [snapshot.epoch]) == [0]:

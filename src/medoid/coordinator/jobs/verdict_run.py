@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 import pyarrow as pa
 
-from medoid.api.verdicts import VERDICTS_KEY, Verdicts
+from medoid.api.verdicts import PIECES_KEY, VERDICTS_KEY, Verdicts
 from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.jobs import ROWS, job_blob, part_name, still_running
@@ -71,9 +71,11 @@ class VerdictRun(Run):
             trace=self.info.trace,
             **figures(job, reports),
         )
-        if info.against_pieces:
-            verdicts.against_digest = digest_of([file.digest for file in pieces.values()])
-        return pa.table({}, metadata={VERDICTS_KEY: msgspec.json.encode(verdicts)})
+        sent = [file.digest for file in pieces.values()] if info.against_pieces else []
+        if sent:
+            verdicts.against_digest = digest_of(sent)
+        stored = {VERDICTS_KEY: verdicts, PIECES_KEY: sent}
+        return pa.table({}, metadata={key: msgspec.json.encode(value) for key, value in stored.items()})
 
     async def _against(self) -> dict[str, File]:
         """The pieces to match against, once all are stored."""
