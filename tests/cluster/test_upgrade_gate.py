@@ -96,15 +96,17 @@ async def test_an_earlier_coordinator_that_starts_at_the_last_moment_holds_the_g
     assert (await LEAST_RELEASE.get(context.etcd, "")).record == 4
 
 
-async def test_behind_the_gate_an_earlier_coordinator_can_do_nothing(context):
+@pytest.mark.parametrize("gate", [5, 6])
+async def test_behind_the_gate_an_earlier_coordinator_can_do_nothing(context, gate):
     store = context.etcd
-    assert await upgrade.is_finished(context)
-    assert await format_of(store, TIME) == 6  # at once, and after the next tick
+    await coordinators.announce(store, msgspec.structs.replace(EARLIER, release=gate))
+    assert await upgrade.is_finished(context, to=gate)
+    assert await format_of(store, TIME) == gate  # at once, and after the next tick
     await store.txn((), setting(Time("abcdef", 1)))
     steps = lambda: TIME.get(store, ""), JobCatalog(store).running, lambda: LEAST_RELEASE.get(store, "")
-    with mock.patch.object(records, "FORMAT", 5):
+    with mock.patch.object(records, "FORMAT", gate - 1):
         for step in steps:  # for any file, any job and any join
-            with pytest.raises(Error, match="format 6; this release reads up to 5"):
+            with pytest.raises(Error, match=f"format {gate}; this release reads up to {gate - 1}"):
                 await step()
     # What it requires before it stands for steward.
     assert not (await store.txn([etcd.leased_to(EARLIER_STEWARD.prefix, 0)], ())).succeeded
