@@ -1,6 +1,7 @@
 """The first step of a write: a whole batch goes to three nodes, and then into the catalog."""
 
 import asyncio
+import contextlib
 import secrets
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
@@ -37,6 +38,7 @@ from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.upgrade import is_finished, is_known_finished
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
+from medoid.net.loops import for_callers
 from medoid.protocol.files import Taken
 from medoid.protocol.transfers import BatchOrder
 from medoid.rows.attributes import attributes_of, merge_attributes
@@ -53,6 +55,7 @@ _MOST_GROWTH = 4  # of such a body as it unfolds
 _SMALL = 256 << 10  # bytes of a body that may share a batch
 _MOST_NOTED = 128 << 10  # bytes of a batch's fingerprints in the catalog
 _ATTEMPTS = 20
+_HOLDS_FLOOR = 10.0  # seconds, while a node reads a part
 _SEALED_KEY_BYTES = 24  # that a row has more in a segment than in its batch
 _RECEIPT_BYTES = 256  # in the catalog
 _OF_IMPORTS = PARTS, IMPORT_DELETES
@@ -209,11 +212,11 @@ class Intake:
             collection = stored.record
             shape = await self._shape(collection, size)
             shape = msgspec.structs.replace(shape, all_fingerprints=once.needs_fingerprints)
-            async with self._clock.stamp() as stamp:
-                taken = None
+            async with contextlib.AsyncExitStack() as stamping:
+                taken, stamp = None, await stamping.enter_async_context(self._clock.stamp())
                 if isinstance(check, ByNode):
                     once = once if attempt else await self._admit(collection, write, once, size)
-                    taken, name = await self._from_node(check, shape, stamp)
+                    taken, name, stamp = await self._from_node(check, shape, stamp, stamping)
                 elif is_handed_over(check, unfolded):
                     once = once if attempt else await self._admit(collection, write, once, size)
                     taken = await self._replicas.hand_over(uid, check, shape, stamp)
@@ -253,14 +256,32 @@ class Intake:
                 break
         raise Unavailable(f"the write was not made: {self._mismatch(expected, stored, stamp)}")
 
-    async def _from_node(self, rows: ByNode, shape: Shape, stamp: int) -> tuple[Taken | None, str]:
+    async def _from_node(
+        self, rows: ByNode, shape: Shape, stamp: int, stamping: contextlib.AsyncExitStack
+    ) -> tuple[Taken | None, str, int]:
+        """With the stamp that `stamping` holds afterwards.
+
+        Every purge waits for the floor, so a slow read gives up its stamp, and its batch gets a new one.
+        """
         targets = await self._replicas.targets_beside(rows.node)
-        taken, name = await rows.ask(BatchOrder(shape, self._clock.new_name("batch"), stamp, targets))
+        reading = for_callers(rows.ask(BatchOrder(shape, self._clock.new_name("batch"), stamp, targets)))
+        try:
+            _, is_slow = await asyncio.wait([reading], timeout=_HOLDS_FLOOR)
+            if is_slow:
+                await stamping.aclose()
+            taken, name = await reading
+        finally:
+            reading.cancel()
+        if is_slow:
+            stamp = await stamping.enter_async_context(self._clock.stamp())
         if taken:
             file = File(taken.name, taken.size, taken.digest, taken.holders)
-            file = await self._replicas.completed(file, stamp, targets, use_reserve=False)
+            if is_slow:
+                file = await self._replicas.restamped(file, stamp)
+            else:
+                file = await self._replicas.completed(file, stamp, targets, use_reserve=False)
             taken = msgspec.structs.replace(taken, holders=file.holders)
-        return taken, NAMED + name
+        return taken, NAMED + name, stamp
 
     def _mismatch(self, expected: Stored[Collection], found: Stored[Collection], stamp: int) -> str:
         """Why the last commit failed."""

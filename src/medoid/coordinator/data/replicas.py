@@ -97,6 +97,13 @@ class Replicas(Chooser):
         send = partial(self._copy_to, Copy(self.ref(file), stamp, use_reserve))
         return replace(file, holders=file.holders + await self._copier.add(send, file.size, others))
 
+    async def restamped(self, batch: File, stamp: int) -> File:
+        """A new batch whose first stamp was given up, with holders that have verified it under this one."""
+        targets = self.targets(batch.holders)
+        send = partial(self._copy_to, Copy(self.ref(batch), stamp, use_reserve=False))
+        holders = await self._copier.write(send, batch.size, targets, COPIES)
+        return await self.completed(replace(batch, holders=holders), stamp, targets, use_reserve=False)
+
     async def scatter(self, file: File, stamp: int, machines: int) -> None:
         """Have a new file on so many machines, or on all that take it. These copies are not listed."""
         if machines > len(file.holders):

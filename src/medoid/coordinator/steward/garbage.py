@@ -5,12 +5,14 @@ import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Container
+from itertools import chain
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.losses import CONTENTS, PRINTS_KIND
 from medoid.catalog.rolls import PUBLISHED, is_roll
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.generations import names_lost
+from medoid.coordinator.steward.graces import Graces
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
@@ -32,11 +34,11 @@ class Garbage:
         self._clock = clock
         self._held = held
         self._survey = survey
-        self._unlisted_since: dict[str, dict[str, float]] = {}
+        self._graces = Graces(context.etcd, clock)
 
     def forget(self) -> None:
-        """Start every grace period again, since a file may be listed while nobody looks."""
-        self._unlisted_since = {}
+        """Go by the catalog's note next time, since a file may be listed while nobody looks."""
+        self._graces.forget()
 
     async def collect(self, listing: Listing, spared_nodes: Container[str]) -> None:
         survey, now, wait = self._survey, time.monotonic(), grace(len(listing.files))
@@ -51,7 +53,7 @@ class Garbage:
         # Another catalog's files are not ours to judge, and nor is what an unread layout may list.
         ours = self._clock.time.catalog + "-"
         abandoned = tuple({f"{catalog}-" for catalog in listing.abandoned} - {ours})
-        before, self._unlisted_since, due = self._unlisted_since, {}, {}
+        unlisted, due, spared = dict[str, dict[str, str]](), {}, set[str]()
         # A silent disk may have an earlier roll. With the later ones gone from the nodes that it names, a
         # restore with no location would take it for the last, and not know that newer nodes are missing.
         is_silent = not all(held.answers for held in survey.holdings.values())
@@ -60,13 +62,15 @@ class Garbage:
             stray = (held.names - expected[node] - weak).union(set(held.damaged) - expected[node] - weak)
             if keeps_rolls:
                 stray = {name for name in stray if not is_roll(name)}
-            since = self._unlisted_since[node] = {
-                name: before.get(node, {}).get(name, now)
+            unlisted[node] = {
+                f"{node}/{name}" if name in listed else name: name  # an unlisted file's copies share a grace
                 for name in stray
                 if name.startswith((ours, *abandoned)) and not listing.may_have_missed(name)
             }
-            names = [name for name, first in since.items() if now - first >= wait]
-            if names and held.answers and node not in spared_nodes:
+        over = await self._graces.over(chain.from_iterable(unlisted.values()), now, wait)
+        async for node, its in breathing(unlisted.items(), lambda each: len(each[1])):
+            names = [name for key, name in its.items() if key in over]
+            if names and survey.holdings[node].answers and node not in spared_nodes:
                 due[node] = names
         if due and (held_files := await self._held_files()) is not None:
             spared = held_files - listed
@@ -81,6 +85,7 @@ class Garbage:
                     for prefix, floor in ((ours, listing.floor), (abandoned, ANY_STAMP))
                 )
             )
+        await self._graces.note(listing.floor, spared)
 
     async def _held_files(self) -> set[str] | None:
         """None while the recovery location lacks a mend, as a restore would then need what that replaced."""

@@ -122,6 +122,11 @@ async def _describe(
             f"These backups need files that have no copy within reach: {_some(broken)}. If the files are "
             "lost for good, make new backups until those are released, or run `medoid catalog release`."
         )
+    if backup := listing.unreadable_backup:
+        health.problems.append(
+            f"The list of the files of backup {backup} is out of reach, so no file is deleted and no purge "
+            "ends. If it is lost for good, run `medoid catalog release`."
+        )
     if unread := [collection.name for collection in listing.unreadable]:
         health.problems.append(f"The list of files cannot be read for {_some(unread)}.")
     if lag > _LAGGING:

@@ -1,5 +1,7 @@
 """The files that the nodes keep for backups."""
 
+import contextlib
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from medoid.catalog import records
@@ -12,6 +14,21 @@ from medoid.catalog.purges import UNHELD
 from medoid.catalog.segment_names import is_segment
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.replicas import Replicas
+from medoid.errors import Unavailable
+
+
+class HoldOutOfReach(Unavailable):
+    backup = ""
+
+
+@contextlib.contextmanager
+def _naming(backup: str) -> Iterator[None]:
+    try:
+        yield
+    except Unavailable as cause:
+        error = HoldOutOfReach(f"the list of the files of backup {backup} cannot be read: {cause}")
+        error.backup = backup
+        raise error from cause
 
 
 class Held(NamedTuple):
@@ -55,14 +72,16 @@ class HeldFiles:
         holds, mends, held, released, unneeded = {}, {}, [], set(unheld), set(self._segments)
         for stored in await BLOBS.scan(self._etcd, HOLDS):
             file, backup = stored.record, stored.key.removeprefix(HOLDS)
-            hold = holds[file.name] = self._holds.get(file.name) or decode_hold(
-                await self._replicas.read(file)
-            )
+            with _naming(backup):
+                hold = self._holds.get(file.name) or decode_hold(await self._replicas.read(file))
+            holds[file.name] = hold
             for uid, files in hold.files.items():
                 mend, since = Mend(backup=backup, uid=uid), min(stored.created, begun_at(backup))
                 if blob := blobs.pop(mend_name(backup, uid), None):
                     name = blob.record.name
-                    mend = mends[name] = self._mends.get(name) or await read_mend(self._replicas, blob.record)
+                    with _naming(backup):
+                        mend = self._mends.get(name) or await read_mend(self._replicas, blob.record)
+                    mends[name] = mend
                 released.discard(key := f"{backup}/{uid}")
                 if key not in unheld:
                     is_bare = uid != UNKNOWN and not any(map(is_segment, files))

@@ -1,9 +1,13 @@
 """Carrying every unfinished purge a step further."""
 
 import contextlib
+import itertools
 import logging
 import math
 import time
+from collections import Counter
+from collections.abc import Mapping
+from functools import partial
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -20,9 +24,10 @@ from medoid.coordinator import upgrade
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import former_purges, new_purge
+from medoid.coordinator.steward.duties import each_by_itself
 from medoid.coordinator.steward.entries import Entries
 from medoid.coordinator.steward.erasure import Erasure
-from medoid.coordinator.steward.held import Held, HeldFiles
+from medoid.coordinator.steward.held import Held, HeldFiles, HoldOutOfReach
 from medoid.coordinator.steward.orphans import add_orphans
 from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
 from medoid.coordinator.steward.remnants import Remnants
@@ -35,17 +40,26 @@ from medoid.rows.schema import ID
 log = logging.getLogger(__name__)
 
 _CACHED_BYTES = 256 << 20
+_PARTS_A_ROUND = 8
 _CHECK_EVERY = 20.0  # seconds, for what a late write has left in the recovery location
 
 
 class Purger:
-    def __init__(self, data: Data, survey: Survey, held: HeldFiles, stocktaker: Stocktaker) -> None:
+    def __init__(
+        self,
+        data: Data,
+        survey: Survey,
+        held: HeldFiles,
+        stocktaker: Stocktaker,
+        late: Mapping[str, set[str]],
+    ) -> None:
         self._data = data
         self._etcd = data.context.etcd
         self._survey = survey
         self._held = held
         self._stocktaker = stocktaker
-        self._remnants = Remnants(data.context, survey)
+        self._remnants = Remnants(data.context, survey, late)
+        self._turns, self._had_turn = itertools.count(), dict[str, int]()
         self._ids: Cache[pa.Table] = Cache(_CACHED_BYTES, lambda ids: ids.nbytes)
         self._clean: dict[str, set[str]] = {}
         self._checked = -math.inf
@@ -69,14 +83,14 @@ class Purger:
         uncounted = {stored.key for stored in purges if stored.record.is_uncounted}
         # A restore searches for such entries anew, with the list of the purge that was asked for.
         needed = {each.record.part_of for each in purges if each.record.scope and not each.record.ids_file}
-        for stored in purges:
-            purge = stored.record
-            if purge.part_of in uncounted:  # that one counts its rows too
-                continue
+
+        async def step(stored: Stored[Purge]) -> None:
+            nonlocal busy
+            purge, self._had_turn[stored.key] = stored.record, next(self._turns)
             try:
                 if purge.info.state == "erasing":
                     busy |= await self._erase(await self._bounded(stored))
-                    continue
+                    return
                 stored = replace(stored, record=replace(purge, erased=purge.erased or stored.revision))
                 holds = await self._held.read()
                 if not purge.ids_file and uncleared(stored.record, holds) and await self._erase(stored):
@@ -85,7 +99,21 @@ class Purger:
                     await self._remnants.step(stored, listing, holds, others, purge.key in needed)
             except Error as error:
                 log.warning("a purge of %s must wait: %s", purge.info.collection, error)
+
+        ready = [each for each in purges if each.record.part_of not in uncounted]  # which count their rows
+        await each_by_itself(partial(step, stored) for stored in self._in_turn(ready))
         return busy
+
+    def _in_turn(self, purges: list[Stored[Purge]]) -> list[Stored[Purge]]:
+        """All that were asked for. Of those that they started, a few for each collection, in rotation."""
+        self._had_turn = {each.key: self._had_turn.get(each.key, -1) for each in purges}
+        started, left_out = Counter[str](), set[str]()
+        for each in sorted(purges, key=lambda each: self._had_turn[each.key]):
+            if each.record.part_of and each.record.info.state == "erasing":
+                started[each.record.uid] += 1
+                if started[each.record.uid] > _PARTS_A_ROUND:
+                    left_out.add(each.key)
+        return [each for each in purges if each.key not in left_out]
 
     async def dry_run(self, collection: Collection, ids: pa.Array) -> PurgeInfo:
         await self._data.purges.check_allowed()
@@ -144,7 +172,7 @@ class Purger:
             try:
                 await self._data.sealer.seal(known.record)
             except Unavailable as error:
-                await self._retire_unsealed(stored.key, known.record, error)
+                await self._retire_in_reach(stored.key, known.record, error)
                 raise
         if (now := await PURGES.get(self._etcd, stored.key)) is None:
             raise NotFound("another steward has finished it")
@@ -152,13 +180,14 @@ class Purger:
             return now
         return replace(now, record=replace(now.record, through=EVERY_EPOCH))  # nothing followed the delete
 
-    async def _retire_unsealed(self, key: str, collection: Collection, obstacle: Unavailable) -> None:
+    async def _retire_in_reach(self, key: str, collection: Collection, obstacle: Unavailable) -> None:
         head = (await self._data.layouts.head(collection)).record  # first, so an unbounded delete comes later
         if head.layout and (stored := await PURGES.get(self._etcd, key)) and stored.record.reaches_live:
             purge = stored.record if stored.record.bounded else replace(stored.record, through=head.epoch)
             look = Look(self._data, purge, await self._wanted(stored), set(), stored.created)
             layout = await self._data.layouts.load(collection.uid, head)
             reach = await look.take_in_reach(self._stocktaker, layout, obstacle)
+            reach.unsearched = [obstacle.backup] if isinstance(obstacle, HoldOutOfReach) else []
             await Erasure(self._data, stored, reach).step()
 
     async def _wanted(self, stored: Stored[Purge]) -> pa.Table:
@@ -170,7 +199,14 @@ class Purger:
         return await self._ids.get(stored.key, read)
 
     async def _erase(self, stored: Stored[Purge]) -> bool:
-        purge, wanted, holds = stored.record, await self._wanted(stored), await self._held.read()
+        purge, wanted = stored.record, await self._wanted(stored)
+        try:
+            holds = await self._held.read()
+        except HoldOutOfReach as error:
+            known = await COLLECTIONS.get(self._etcd, purge.info.collection)
+            if known and known.record.uid == purge.uid and purge.is_uncounted:
+                await self._retire_in_reach(stored.key, known.record, error)
+            raise
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
         reach = await look.take(self._stocktaker, holds)
         if reach.obstacle:

@@ -6,7 +6,7 @@ Garbage collection deletes them. This only watches, and in the end deletes the p
 import asyncio
 import contextlib
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -48,7 +48,9 @@ class _Watch:
 
 
 class Remnants:
-    def __init__(self, context: Context, survey: Survey) -> None:
+    def __init__(self, context: Context, survey: Survey, late: Mapping[str, set[str]] = {}) -> None:
+        """`late` has, by node, the files that it is still copying for repair."""
+        self._late = late
         self._context = context
         self._etcd = context.etcd
         self._survey = survey
@@ -119,7 +121,8 @@ class Remnants:
         suspects, away = set(), []
         for node, held in self._survey.holdings.items():
             if held.answers:
-                there = held.names.union(held.damaged)
+                late = self._late.get(node, ())
+                there, stuck = held.names.union(held.damaged, late), {*held.stuck, *late}
                 if node not in watch.suspects:
                     watch.suspects[node] = {
                         name
@@ -132,8 +135,8 @@ class Remnants:
                 watch.suspects[node] = {
                     name for name in left if not listing.is_anothers(name, stored.record.uid)
                 }
-                suspects |= watch.suspects[node].difference(held.stuck)
-                if not watch.suspects[node].isdisjoint(held.stuck):
+                suspects |= watch.suspects[node].difference(stuck)
+                if not watch.suspects[node].isdisjoint(stuck):
                     away.append(node)
             elif watch.suspects.get(node, True):
                 away.append(node)

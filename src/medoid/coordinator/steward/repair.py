@@ -26,6 +26,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.targets import hash_of
 from medoid.coordinator.data.whereabouts import identify
+from medoid.coordinator.steward.copying import Copying
 from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.reach import uncleared
 from medoid.coordinator.steward.survey import Listed, Listing, Survey
@@ -33,8 +34,7 @@ from medoid.coordinator.steward.throttle import in_waves, pace
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES, QUORUM, copies_of
-from medoid.protocol.fetching import deadline
-from medoid.protocol.files import COPY, Copy
+from medoid.protocol.files import Copy
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +63,7 @@ class Repair:
         self._survey = survey
         self._failed: dict[tuple[str, str], float] = {}
         """When a node last failed to copy a file."""
+        self.copying = Copying(context.peers, _RATE / _LANES)
         self._placement = Placement([])
         self._draining: set[str] = set()
 
@@ -170,6 +171,8 @@ class Repair:
 
     def _urgency(self, file: File, nodes: Sequence[str]) -> tuple[float, int]:
         """What has just failed comes last, or it could use up every wave."""
+        if nodes[0] in self.copying.late:
+            return math.inf, 0
         return max(self._failed.get((name, file.name), -math.inf) for name in nodes), self._survey.copies(
             file
         )
@@ -189,7 +192,7 @@ class Repair:
         def in_order() -> Iterator[str]:
             failed, crowding = [], []
             for name in chain(homes, file.holders, spares()):
-                if (name, file.name) in self._failed:
+                if (name, file.name) in self._failed or name in self.copying.late:
                     failed.append(name)
                 elif len(wanted) >= COPIES - 1 and survey.domains.copies([*wanted.values(), name]) < COPIES:
                     crowding.append(name)  # it would leave them all in one rack
@@ -223,13 +226,12 @@ class Repair:
         survey, sources = self._survey, self._sources(file)
         members = self._context.members.nodes  # unlike the survey's, they are no older than the stamp
         nodes = [name for name in asked.nodes if name in members and not members[name].draining]
+        nodes = [name for name in nodes if name not in self.copying.late]
         order = Copy(self._replicas.ref(replace(file, holders=tuple(sources))), stamp)
 
         async def copy_to(name: str) -> bool:
             try:
-                await self._context.peers.call(
-                    survey.nodes[name].url, COPY, order, (), 2 * deadline(file.size)
-                )
+                await self.copying.order(survey.nodes[name], order)
             except Error as error:
                 if not await self._is_sealed(record):
                     log.warning("%s cannot copy %s: %s", name, file.name, error)

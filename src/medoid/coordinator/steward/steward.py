@@ -7,6 +7,7 @@ however late, so a steward that wakes from a pause finishes its round and does n
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from medoid.api.operations import Health
 from medoid.catalog import coordinators, etcd, foreign
@@ -18,6 +19,7 @@ from medoid.coordinator.data.lost_catalogs import lost_catalogs
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.absences import record_absences
 from medoid.coordinator.steward.compaction import Compaction
+from medoid.coordinator.steward.duties import Failures, each_by_itself
 from medoid.coordinator.steward.expiry import Expiry
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health, publish_blob_count, publish_health
@@ -31,7 +33,7 @@ from medoid.coordinator.steward.purger import Purger
 from medoid.coordinator.steward.repair import Repair
 from medoid.coordinator.steward.report import Reporter, basis_of
 from medoid.coordinator.steward.stock import Stocktaker
-from medoid.coordinator.steward.survey import Survey
+from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.coordinator.steward.unseen_disks import keep_unseen
 from medoid.errors import Unavailable
 from medoid.net.loops import Lingering, every
@@ -44,6 +46,14 @@ _NODES_A_SECOND, _MOST_FOR_NODES = 100, 8.0  # seconds of rest between surveys
 _REST = 5  # times as long as the looking took, so that a large catalog cannot keep a coordinator busy
 _LONGEST_REST = 20.0
 _LOOKING_SHARE = 0.02  # of a core, for finding that nothing needs compacting
+_DUTY_NAMES = {
+    "_mend": "repairing or deleting files",
+    "_compact": "merging",
+    "_expire": "counting usage or expiring records",
+    "_purge": "purging",
+    "_forget_dropped": "forgetting dropped collections",
+    "_migrate": "migrating",
+}
 
 
 class Steward:
@@ -67,17 +77,20 @@ class Steward:
         self._accountant = Accountant(context.etcd, clock, layouts)
         self._stocktaker = Stocktaker(context.etcd, blobs, snapshots.mirror)
         survey = Survey(context, clock, layouts, blobs, held=None)
-        self.purger = Purger(data, survey, held, self._stocktaker)
+        self.purger = Purger(data, survey, held, self._stocktaker, self._repair.copying.late)
         self._losses = LossWatch(data, self._survey)
         self._health_losses = LossWatch(data, self._health_survey)
         self.acceptor = Acceptor(data, Survey(context, clock, layouts, blobs, held=None))
         self._reporter = Reporter(context.etcd)
+        self._failures = Failures(context.etcd, clock, context.config.name, lambda: self.elected)
         self._ticked = time.monotonic()
         self._resigned_until = 0.0
         self.elected = False
 
     async def run(self) -> None:
-        await asyncio.gather(every(1, self._tick), *(every(*duty) for duty in self.duties()))
+        watched = self._failures.watched
+        rounds = (every(rest, watched(_DUTY_NAMES[duty.__name__], duty)) for rest, duty in self.duties())
+        await asyncio.gather(every(1, self._tick), *rounds)
 
     def duties(self) -> list[tuple[float, Callable[[], Awaitable[object]]]]:
         """Each with the least seconds between its rounds."""
@@ -122,7 +135,7 @@ class Steward:
 
     async def _completed(self, health: Health) -> Health:
         health.problems += await self._reporter.stalled() if health.passing else []
-        health.problems += await self.purger.problems()
+        health.problems += await self.purger.problems() + await self._failures.problems()
         health.notes += await self.purger.notes()
         return health
 
@@ -170,21 +183,35 @@ class Steward:
             rest = _rest_since(start + self._survey.asked_for, least)
             if await self._survey.has_misjudged():
                 listing = await self._survey.take()
-            store, now = self._context.etcd, await self._clock.now()
+            now = await self._clock.now()
             await record_absences(self._context, self._survey, now)
             await publish_health(self._reporter, self._survey, listing, now)
             if not self._survey.hears_enough:
                 return await self._resign()
-            await self._losses.tend(listing)
-            busy = await self._repair.run(listing)
-            unseen = await keep_unseen(self._data, self._held, self._survey, listing)
-            await self._garbage.collect(listing, spared_nodes={*unseen, *await self._missed.look()})
-            await publish_blob_count(store, self._survey, listing, await self._clock.now())
+            busy = await self._act_on(listing)
         except Unavailable:
             await asyncio.sleep(1)
             raise
         if not busy:
             await asyncio.sleep(rest)
+
+    async def _act_on(self, listing: Listing) -> bool:
+        """True if repair got anything done."""
+        busy = False
+
+        async def repair() -> None:
+            nonlocal busy
+            busy = await self._repair.run(listing)
+
+        async def collect() -> None:
+            unseen = await keep_unseen(self._data, self._held, self._survey, listing)
+            await self._garbage.collect(listing, spared_nodes={*unseen, *await self._missed.look()})
+
+        async def count() -> None:
+            await publish_blob_count(self._context.etcd, self._survey, listing, await self._clock.now())
+
+        await each_by_itself([partial(self._losses.tend, listing), repair, collect, count])
+        return busy
 
     async def _resign(self) -> None:
         """It may be this coordinator that is cut off, so let another one try."""
@@ -204,8 +231,8 @@ class Steward:
             await self._expiry.compact_history()
         if await self._is_on_duty():
             stock = await self._stocktaker.take()
-            await self._accountant.publish(stock, self._survey.free_disk)
-            await self._expiry.expire(stock)
+            count = partial(self._accountant.publish, stock, self._survey.free_disk)
+            await each_by_itself([count, partial(self._expiry.expire, stock)])
             await asyncio.sleep(_rest_since(start, 0))
 
     async def _migrate(self) -> None:

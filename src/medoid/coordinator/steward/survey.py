@@ -26,7 +26,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.whereabouts import identify
 from medoid.coordinator.safety import Domains
-from medoid.coordinator.steward.held import Held, HeldFiles
+from medoid.coordinator.steward.held import Held, HeldFiles, HoldOutOfReach
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import all_of, breathing
 from medoid.net.peers import Unreachable
@@ -74,6 +74,8 @@ class Listing:
     """See `Survey.short`."""
     holds_unreadable: bool = False
     """So some may be missing from `exposed`."""
+    unreadable_backup: str = ""
+    """The one that is to blame for that, if any is."""
     unread_holds: list[Held] = field(default_factory=list)
     """Their segments are not known, so those are missing from `exposed` too."""
 
@@ -151,10 +153,11 @@ class Survey:
         If `hurried`, a disk that has failed before gets little time.
         """
         holds: list[Held] | None
+        unreadable = ""
         try:  # first, so that the nodes already have every file that they name
             holds = await self._held.read() if blobs and self._held else []
-        except Unavailable:
-            holds = None
+        except Unavailable as error:
+            holds, unreadable = None, error.backup if isinstance(error, HoldOutOfReach) else ""
         listing = await self._list()
         if blobs:
             listing.blobs = [
@@ -182,7 +185,7 @@ class Survey:
         self.domains = Domains(nodes)
         self._shown = {name: held.names for name, held in holdings.items() if held.answers}
         self._anywhere = None
-        listing.holds_unreadable = holds is None
+        listing.holds_unreadable, listing.unreadable_backup = holds is None, unreadable
         if holds and self._held:
             holds = await self._completed(self._held, holds)
             listing.unread_holds = [each for each in holds if each.unread]
