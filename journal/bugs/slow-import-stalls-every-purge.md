@@ -10,4 +10,6 @@
 
 **Test.** tests/data/test_duties.py.
 
+**Not explained.** The original case ran twice with the fix. At a load of about 500 on the box it still failed, and the purge ended 34 s after the server sped up. That run left no logs. The second, with the catalog watched to find the cause, passed in 51 s: no mark held the floor. So the first failure may be a second bug.
+
 **Cost, and what is left.** A slow part is read once more from each of its three disks. A long seal or merge still holds the floor until it ends.
