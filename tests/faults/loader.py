@@ -14,6 +14,23 @@ from tests.faults.user import JOB_LIMIT, ending_of, until_done
 _SIZES = 40, 700, 5000  # the last is over 1 MiB, and takes another path
 
 
+def _winning(name, numbers, files):
+    """Those of a file's numbers that no later one of `files` has."""
+    later = {number for other in files if other > name for number in files[other]}
+    return [number for number in numbers if number not in later]
+
+
+def rows_due(new, files):
+    """A row is written and counted even if a later new file replaces it, but not if a known one does."""
+    known = {name: numbers for name, numbers in files.items() if name not in new}
+    return sum(len(_winning(name, numbers, known)) for name, numbers in new.items())
+
+
+def has_repeats(files):
+    """The rule against repeated IDs sees the known files too."""
+    return len(set().union(*files.values())) < sum(map(len, files.values()))
+
+
 class Loader(Tenant):
     """In the history each file is one atomic write. Each life has a new collection of the same name."""
 
@@ -51,9 +68,9 @@ class Loader(Tenant):
 
     def _import(self, rng, way, new, files):
         user, fields = self._user, {"way": way, "new_files": len(new), "all_files": len(files)}
-        fields["new_rows"], attempts = sum(map(len, new.values())), itertools.count()
+        fields["new_rows"], attempts = rows_due(new, files), itertools.count()
 
-        options = {"skip_known": True, "as_given": way != "resumed"}
+        options = {"skip_known": True, "as_given": has_repeats(files)}
 
         def submit():
             return user.client.submit_import(user.shape.collection, self._folder, **options)
@@ -87,9 +104,7 @@ class Loader(Tenant):
         with contextlib.ExitStack() as writes:
             versions = []
             for name, numbers in new.items():
-                # These must win, whether their files are new or known.
-                later = {number for other in files if other > name for number in files[other]}
-                winning = [number for number in numbers if number not in later]
+                winning = _winning(name, numbers, files)
                 version = writes.enter_context(user._operation("insert", numbers=winning, loading=True))["op"]
                 pq.write_table(user.table(user.shape.make(numbers, version)), self._folder / name)
                 versions.append(version)
