@@ -74,3 +74,14 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [promises-settled.md](promises-settled.md) | where the documents disagreed, and which hedges still excuse a loss or a leak |
 | [benchmarks.md](benchmarks.md), [judging-the-tree.md](judging-the-tree.md) | data on which a method can look bad |
 | [design-review.md](design-review.md), [library-review.md](library-review.md) | the system as a newcomer finds it; the code against its libraries |
+
+| The fixes of 0.6.0 | |
+|---|---|
+| [import-plans.md](import-plans.md), [one-way-to-read.md](one-way-to-read.md) | what an import is known by; one reader for rows, entries and lists |
+| [merges-and-room.md](merges-and-room.md), [outputs-on-disk.md](outputs-on-disk.md) | keeping the disk room that writes need |
+| [format-6.md](format-6.md) | a second gate for upgrades |
+
+| Shelved | |
+|---|---|
+| [shelved-work.md](shelved-work.md) | speed work that is kept as a patch, with an entry for each part |
+| [a-shorter-manual.md](a-shorter-manual.md), [readers-size.md](readers-size.md) | a rewritten manual; what the readers' lines pay for |
