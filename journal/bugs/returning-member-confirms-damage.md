@@ -5,7 +5,7 @@
 - **Cause.** Refusing seemed to stop a sound cluster whenever one member returned while another was away. But "may be a copy" had three meanings: the keeper was slow to answer, only the history is unchecked, or nothing is checked.
 - **Fix.** The keeper now says whether its database is a copy whose present records have not been compared with both others'. If the third member is silent, a coordinator asks both keepers, and does not believe a pair with such a copy.
   A member that restarts after the same lag is a learner with no vote, so this only treats a long pause alike.
-- **What I first overlooked.** After 30 s a spare would have taken the silent member's seat, and so thrown the only sound database away. It now waits while either of the others is such a copy. `status` shows the copy as catching up, so it is not safe meanwhile.
+- **What I first overlooked.** After 30 s a spare would have taken the silent member's seat, and so thrown the only sound database away. It now waits while either of the others is such a copy. `status` shows the copy as not trusted, so it is not safe meanwhile.
 - **Test.** `test_a_voters_fresh_copy_confirms_no_damage` now goes on to kill the third member.
-- **Cost.** If a member fails in the moment between another's return from a long pause and its comparison, requests wait until that member is back or replaced.
+- **Cost.** If a member fails at any time from the start of another's long pause to its comparison, [requests wait](woken-member-stops-catalog.md) until that member is back or replaced.
   If it is replaced by an empty disk, no sound database is left, and only the records' digests can show damage.

@@ -7,6 +7,7 @@ Partly open.
 - **Fix.** A seal that only age calls for can wait, and is published only if no row loses a copy by it.
 - **Test.** `test_merges_and_seals_wait_for_the_third_machine`.
 - **Cost.** During such an outage up to half an epoch stays unsealed, so the next snapshot takes longer, and `status` says that sealing lags.
+  A tester found three more: [row counts](outage-freezes-row-counts.md), [quotas](outage-keeps-quota-full.md) and [a full disk](full-disk-never-freed-by-deletes.md).
 
 ## What is left
 

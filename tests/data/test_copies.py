@@ -89,6 +89,12 @@ async def test_a_third_disk_that_takes_seconds_still_gets_every_copy():
     assert [await nodes.write(size) for size in SIZES] == [on("a1", "b1", "c1")] * 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-disk-paces-all-writes.md")
+async def test_writes_to_three_machines_soon_avoid_a_slow_disk():
+    nodes = Nodes(TARGETS[:4], slow={"b1"}, delay=2.5)
+    assert {"a1", "c1"} in [(await nodes.write(10))[1] for _ in range(4)]
+
+
 async def test_a_hung_disk_is_not_waited_for_again_until_it_has_stored_a_copy():
     nodes = Nodes(TARGETS[:4], hung={"b1"})
     await nodes.write(10)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import resource
 from unittest import mock
 
 import pytest
@@ -80,6 +81,72 @@ def test_a_snapshot_during_an_outage_takes_no_copy_away(start_cluster):
     cluster.kill("node-2")
     points.snapshot("v1")
     assert any(len(file.holders) == 3 for file in files_of(points))
+
+
+def test_rows_that_have_no_copy_to_lose_are_counted_during_an_outage(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    unsealed, sealed, new = (Tracked(cluster, partitions=1) for _ in range(3))
+    sealed.insert(range(10))
+    sealed.snapshot("v1")
+    unsealed.insert(range(10))
+    cluster.kill("node-2")
+    for points in unsealed, sealed, new:
+        points.insert(range(10, 30))
+    before = files_of(unsealed) | files_of(sealed)
+    steward.run_until(lambda: new.call("GET")["rows"] == 20, within=30)
+    new.delete(range(10, 15))
+    steward.run_until(lambda: new.call("GET")["rows"] == 15, within=30)
+    assert files_of(unsealed) | files_of(sealed) == before
+    new.check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outage-freezes-row-counts.md")
+def test_the_count_of_an_older_collection_moves_during_an_outage(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(10))
+    points.snapshot("v1")
+    cluster.kill("node-2")
+    points.insert(range(10, 30))
+    steward.run_until(lambda: points.call("GET")["rows"] == 30, within=30, what="the count")
+
+
+def delete_most_after(fault, start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1, dim=128)
+    points.insert(range(4000))
+    steward.run_until(lambda: not waiting(points))
+
+    def size():
+        return sum(file.size for file in files_of(points))
+
+    before = size()
+    fault(cluster)
+    points.delete(range(400, 4000))
+    steward.run_until(lambda: size() < before / 2, what="the room")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outage-keeps-quota-full.md")
+def test_deletes_free_room_during_an_outage(start_cluster):
+    delete_most_after(lambda cluster: cluster.kill("node-2"), start_cluster)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/full-disk-never-freed-by-deletes.md"
+)
+def test_deletes_free_room_while_a_disk_is_full(start_cluster):
+    def refuse_files(cluster):
+        resource.prlimit(cluster.pid("node-2"), resource.RLIMIT_FSIZE, (1000, resource.RLIM_INFINITY))
+
+    delete_most_after(refuse_files, start_cluster)
+
+
+def test_deletes_free_room_once_the_machine_is_back(start_cluster):
+    def restart(cluster):
+        cluster.kill("node-2")
+        cluster.up()
+
+    delete_most_after(restart, start_cluster)
 
 
 def test_a_drain_counts_only_living_machines_and_costs_no_write_a_copy(start_cluster):

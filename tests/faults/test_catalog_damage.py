@@ -247,8 +247,9 @@ async def test_a_copy_of_damaged_history_does_not_outvote_the_sound_member(tmp_p
         assert (await member_ids(store))[2] == before[2]
 
 
-async def send_damage_to_a_voter(machines, store, ids, pattern):
-    """A follower is paused until the leader's log has moved on. Returns the leader, and that follower."""
+@contextlib.asynccontextmanager
+async def long_pause(machines, store, ids):
+    """A follower is paused until the leader's log has moved on. Gives the leader, and that follower."""
 
     async def status(i):
         return await store.call_member(store.urls[i], "maintenance/status", {}, 60)
@@ -261,11 +262,30 @@ async def send_damage_to_a_voter(machines, store, ids, pattern):
     store.leave(store.urls[away])
     while int((await status((away + 1) % 3))["raftIndex"]) < 10_300:
         await asyncio.gather(*(store.call(*COMMIT, 60, confirm=False) for _ in range(200)))
-    leader = ids.index((await status((away + 1) % 3))["leader"])
-    flip_on_disk(machines.data_dir("etcd", leader), pattern)
+    yield ids.index((await status((away + 1) % 3))["leader"]), away
     for process in paused:
         process.resume()
+
+
+async def send_damage_to_a_voter(machines, store, ids, pattern):
+    async with long_pause(machines, store, ids) as (leader, away):
+        flip_on_disk(machines.data_dir("etcd", leader), pattern)
     return leader, away
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="journal/bugs/woken-member-stops-catalog.md")
+async def test_a_member_that_wakes_after_another_has_died_serves_with_the_third(tmp_path):
+    with Machines(tmp_path, count=3) as machines:
+        for i in range(3):
+            machines.start("etcd", i)
+        async with machines.etcd() as store:
+            ids, urls = await member_ids(store), store.urls
+            await store.txn((), [put("precious", b"the right value")])
+            async with long_pause(machines, store, ids) as (leader, away):
+                machines.kill("etcd", 3 - away - leader)
+            async with open_catalog(urls, load_security(machines.credentials, tls=True)) as catalog:
+                await until(partial(catalog.is_echo, urls[away]))
+                assert (await catalog.get("precious")).value == b"the right value"
 
 
 async def test_a_voter_that_is_sent_the_leaders_damage_does_not_outvote_the_sound_member(tmp_path):
@@ -312,6 +332,13 @@ async def test_a_voters_fresh_copy_confirms_no_damage(tmp_path):
                     await catalog.call("kv/txn", {"success": [read("precious")]}, patience=0)
 
                 machines.kill("etcd", 3 - away - leader)  # the only one that can say otherwise
-                with pytest.raises(Unavailable):
+                with pytest.raises(Unavailable, match=r"the catalog \(etcd\) cannot be reached"):
                     await catalog.get("precious")
+
+                async def names_the_copy():  # each try asks the next member, the dead one too
+                    with pytest.raises(Unavailable, match="cannot be reached") as refusal:
+                        await catalog.call("kv/txn", {"success": [read("precious")]}, patience=0)
+                    return "one may be the other's copy" in str(refusal.value)
+
+                await until(names_the_copy)
                 assert [await catalog.is_echo(urls[i]) for i in (leader, away)] == [False, True]

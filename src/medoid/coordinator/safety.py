@@ -42,6 +42,10 @@ class Domains:
         """The same, up to the three that are promised."""
         return min(self.copies(holders), COPIES)
 
+    def is_safer_than(self, copies: int, file: File | None) -> bool:
+        """Whether a file with so many copies in its place would be a step back."""
+        return bool(file and copies < COPIES and self.safety(file.holders) > copies)
+
     def require_as_safe(self, new: Iterable[File], replaced: Iterable[File]) -> None:
         had = max((self.safety(file.holders) for file in replaced), default=0)
         if any(self.safety(file.holders) < had for file in new):

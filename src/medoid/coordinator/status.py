@@ -90,7 +90,7 @@ class Prober:
                 await context.members.refresh()
                 self._coordinators = await coordinators.list_all(context.etcd)
         except (Error, TimeoutError):
-            health.problems.append("the catalog does not answer: at least two etcd members must be up")
+            health.problems.append("the catalog does not answer: two etcd members must be up and trusted")
         nodes, peers = list(context.members.nodes.values()), context.peers
         coordinating, heard = await asyncio.gather(
             all_of(map(self._coordinator, self._coordinators)), self._heard(nodes, ask_nodes)
@@ -152,12 +152,17 @@ class Prober:
         for url, reply in zip(urls, await asyncio.gather(*map(self._ask_member, urls)), strict=True):
             address = Address.parse(url)
             name = name_of(address)
-            up = bool(reply.get("leader")) and not reply.get("isLearner")
+            up = bool(reply.get("leader")) and not (reply.get("isLearner") or reply.get("isEcho"))
             members.append(Process(name=name, role="etcd", machine=address.host, url=url, up=up))
             errors = (_FULL if "NOSPACE" in error else error.strip() for error in reply.get("errors", ()))
             health.problems += [f"{name} reports: {error}" for error in dict.fromkeys(errors)]
             if reply.get("isLearner"):
                 health.notes.append(f"{name} is catching up, and does not vote yet")
+            elif reply.get("isEcho"):
+                health.notes.append(
+                    f"{name} has copied the leader's database, and is not trusted until it has been compared "
+                    "with both other members: if one of them is down, start it"
+                )
             if "dbSize" in reply:
                 health.gauges.append(Gauge("catalog_bytes", int(reply["dbSize"]), {"member": name}))
         pair, when = store.disputed
@@ -179,7 +184,7 @@ class Prober:
             return {}
         with contextlib.suppress(Error, TimeoutError):
             if await asyncio.wait_for(store.is_echo(url), _ETCD_PATIENCE):
-                reply["isLearner"] = True  # it cannot stand in for another member yet either
+                reply["isEcho"] = True  # like a learner, it cannot stand in for another member
         return reply
 
 

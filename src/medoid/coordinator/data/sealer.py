@@ -7,6 +7,7 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import partial
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -103,8 +104,19 @@ class Sealer:
                 if self._backlog.is_due(stored.record, now) and stored.record.uid not in self._resting:
                     # A seal that only age calls for must not cost rows a copy.
                     can_wait = not self._backlog.is_due(stored.record)
-                    if not (can_wait and self._context.members.are_too_few()):
+                    if not (can_wait and await self._would_weaken(stored.record.uid)):
                         self._start(stored.record, can_wait)
+
+    async def _would_weaken(self, uid: str) -> bool:
+        """Whether a batch or the layout has more copies than new files can get. This only saves work."""
+        members = self._context.members
+        if not members.are_too_few():
+            return False
+        is_safer = partial(members.domains.is_safer_than, members.safety_in_reach())
+        if any(is_safer(batch.file) for batch in self._backlog.batches.get(uid, ())):
+            return True
+        head = await HEADS.get(self._etcd, uid)
+        return head is not None and is_safer(head.record.layout)
 
     def _start(self, collection: Collection, can_wait: bool = False) -> asyncio.Task[None]:
         """The step in progress, which outlives a caller that gives up."""

@@ -140,10 +140,7 @@ class Compaction:
         """`importing` only saves work. It is `imports` that keeps their parts in order."""
         uid, quiet = collection.uid, idle > _QUIET_AFTER
         domains = self._replicas.domains
-
-        def would_weaken(file: File | None) -> bool:
-            return bool(file and self._in_reach < COPIES and domains.safety(file.holders) > self._in_reach)
-
+        would_weaken = partial(domains.is_safer_than, self._in_reach)
         if would_weaken(head.layout):
             return False
         layout = await self._layouts.load(uid, head)
