@@ -7,4 +7,4 @@
 - **Considered.** Text wherever two spellings give one number. Scores from two writers, with `0.5` and `0.50`, would then be compared as text.
 - **Left.** Without `1.1` in the same import, nothing tells `1.10` from a price. Quotes do.
 - **Test.** `test_versions_that_would_be_one_number_stay_text` in `tests/readers/test_whole_input.py`.
-- **Cost.** Hand-typed prices with both `1.5` and `1.50` may become text. A reader's header between nodes has one more field at its end, which earlier releases pass over.
+- **Cost.** Hand-typed prices with both `1.1` and `1.10` [may become text](prices-become-text.md). A reader's header between nodes has one more field at its end, which earlier releases pass over.

@@ -118,3 +118,10 @@ def test_a_folder_of_lists_has_no_unread_or_stale_shard():
 def test_a_match_that_finds_nothing_excludes_nothing(path):
     medoid.match(X, -X[:1], above=0.999).write(path)
     assert medoid.select(X, 3, exclude=path).ids == medoid.select(X, 3).ids
+
+
+@pytest.mark.parametrize("caption", ["Sunset\nbeach,sea,sun", "Sofa\n1,200 USD"])
+def test_a_quoted_line_that_starts_unlike_the_ids_is_no_row(caption):
+    lines = [f'{name},"{caption}"' if name == NAMES[3] else f"{name},a dog" for name in NAMES]
+    text("a.csv", ["id,caption", *lines])
+    assert ids("a.csv", "string") == NAMES

@@ -323,3 +323,8 @@ def test_integers_in_pandas_spelling_do_not_miss_rows_whose_ids_are_texts():
     for dim in 0, 6:
         with pytest.raises(BadRequest, match="may mean"):
             open_source("a.csv", into=Schema(dim=dim, id_type="string"))
+
+
+@pytest.mark.parametrize("prices", [["1.5", "9.99", "10.25", "1.50"], ["0.5", "0.50", "0.75"]])
+def test_prices_in_two_spellings_are_numbers(prices):
+    assert column(prices) == list(map(float, prices))

@@ -20,3 +20,11 @@ def test_a_location_inside_a_table_brings_no_deleted_rows(client, name, tmp_path
         jsonl(tmp_path / f"table/{log}", {})
         with pytest.raises(medoid.BadRequest, match="deleted and outdated rows"):
             client.import_files(name, f"{url}/*.parquet", read_by="nodes")
+
+
+@pytest.mark.parametrize("link", ["data/.hoodie", "_delta_log", "metadata"])
+def test_a_link_in_place_of_a_log_tells_nothing_of_what_lies_outside(client, name, shared, tmp_path, link):
+    write_points(file := shared / "data/rows.parquet", range(5))
+    jsonl(tmp_path / "outside/1.metadata.json", {})
+    (shared / link).symlink_to(tmp_path / "outside")
+    assert client.import_files(name, file, read_by="nodes").rows == 5

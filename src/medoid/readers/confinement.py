@@ -54,7 +54,7 @@ class Confinement:
                 filesystem = _confined(origin, allowed, barred, self._reach.folders)
                 self._filesystems[origin] = filesystem
                 filesystem.origin, filesystem.most_read = origin, self._most_read
-                filesystem.above = partial(_above, origin)
+                filesystem.above = partial(_above, filesystem)
             return self._filesystems[origin]
 
 
@@ -78,8 +78,10 @@ def _confined(origin: str, allowed: frozenset[str], barred: frozenset[str], fold
     return _store(origin.partition("://")[0], allowed, barred)
 
 
-def _above(origin: str) -> Any:
+def _above(confined: Any) -> Any:
     """Only to ask whether a table's log lies above a file that may be read. It is given no user's path."""
+    if (origin := confined.origin) == LOCAL:
+        return _FoldersAbove(confined._allowed, [])
     if origin.startswith(WebFileSystem.protocol):
         return WebFileSystem(check=partial(_check, frozenset([origin + "/"]), frozenset()))
     return fsspec.filesystem(origin.partition("://")[0], use_listings_cache=False)
@@ -159,3 +161,15 @@ class _Folders(LocalFileSystem):  # type: ignore[misc]
 
     def open(self, path: str, mode: str, **_: Any) -> io.BufferedReader:
         return open(path, "rb", opener=lambda path, _: self.descriptor(path))
+
+
+class _FoldersAbove(_Folders):
+    """It leaves the locations, but not by a link that a team may have put into one."""
+
+    def check(self, path: str, leads_to: str | None = None) -> None:
+        are_inside = [
+            not self._allowed.isdisjoint([real, *real.parents])
+            for real in (Path(os.path.realpath(each)) for each in [Path(path), *Path(path).parents])
+        ]
+        if any(are_inside) and not are_inside[0]:
+            raise not_allowed(path)

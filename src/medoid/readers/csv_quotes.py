@@ -12,6 +12,8 @@ import pyarrow.compute as pc
 from medoid.readers.csv_blocks import BadQuotes
 from medoid.rows.vector_text import NUMBER
 
+_LEAST_CODES = 8  # fewer say too little about the cells that a quote may have swallowed
+
 
 class RunawayQuotes:
     """A file's quoted lines that look like rows, weighed against the cells that show a writer that quotes."""
@@ -49,10 +51,12 @@ class RunawayQuotes:
         return rf"{after}\r*\n[\r\n]*{before}(?:[^ ]|$)"
 
     def _shape(self, column: pa.Array) -> str:
-        """A number or a word, if the column has only those."""
+        """A number, a code such as img7, or a word, if the column has only those."""
         cells = pc.ascii_trim_whitespace(column)
         cells = cells.filter(pc.not_equal(cells, ""))
-        for shape in NUMBER, rf"[^\s{self._gap}]+":
+        sign = rf"[^\s{self._gap}]"
+        code = rf"{sign}*(?:[A-Za-z]{sign}*[0-9]|[0-9]{sign}*[A-Za-z]){sign}*"
+        for shape in NUMBER, *([code] if len(cells) >= _LEAST_CODES else []), f"{sign}+":
             if len(cells) and not pc.match_substring_regex(cells, f"^{shape}$").false_count:
                 return shape if len(cells) == len(column) else f"(?:{shape})?"
         return rf"(?:[^ \r\n{self._gap}][^\r\n{self._gap}]*)?"

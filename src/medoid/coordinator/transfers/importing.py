@@ -8,11 +8,11 @@ import pyarrow as pa
 from msgspec.structs import asdict, replace
 
 from medoid.api import importing
-from medoid.api.collections import BeginImport, CreateCollection, ImportInfo, Sent, Write
+from medoid.api.collections import BeginImport, CreateCollection, ImportInfo, ImportPlan, Sent, Write
 from medoid.catalog.data import COLLECTIONS, DROPPED, FINISHED_IMPORTS, IMPORT_ENDS, IMPORTS, Collection
 from medoid.catalog.etcd import Fence, Fenced
 from medoid.catalog.tables import Stored
-from medoid.catalog.transfers import RUNNING
+from medoid.catalog.transfers import RUNNING, Transfer
 from medoid.coordinator.data import reruns
 from medoid.coordinator.data.export import export_rows
 from medoid.coordinator.data.imports import still_writing
@@ -56,7 +56,7 @@ class _Import:
         if not (running := await RUNNING.get(self._etcd, self._info.transfer)):
             return
         self._submitted = running.created
-        info, found = self._info, await self._run.decided("files", Examined, self._examine)
+        info, found = self._info, await self._run.decided("files", Examined, self._examine_in_turn)
         info.known_files = found.known_files
         if (files := found.new) is None:
             return
@@ -79,9 +79,7 @@ class _Import:
         while step := await imports.last_step(collection, plan.import_id, Sent(info.rows)):
             await self._count(collection, step.done)
             # An earlier one that has yet to list the files might find others, and write these again too.
-            earlier = await with_same_request(
-                self._data, info, await beside(self._data, info, only_earlier=True)
-            )
+            earlier = await self._earlier_runs()
             key = f"{plan.uid}/{plan.import_id}"
             ops = [IMPORT_ENDS.put(reruns.end_key(plan.uid, each.transfer), key) for each in earlier]
             if await self._run.end(replace(info, state="done"), step.when, step.ops + ops):
@@ -101,6 +99,34 @@ class _Import:
             if importing.supersedes(done, other):
                 await self._data.imports.abandon(collection, other.import_id)
                 info.notes += [importing.closed_note(other)] if other.rows else []
+
+    async def _earlier_runs(self) -> list[Transfer]:
+        running = await beside(self._data, self._info, only_earlier=True)
+        return await with_same_request(self._data, self._info, running)
+
+    async def _examine_in_turn(self) -> Examined:
+        """An earlier run that found other files would write its rows over the corrections in these."""
+        while True:
+            plans = await self._plans_under_way()  # one of these may end while the files are examined
+            found = await self._examine()
+            plans |= await self._plans_under_way()
+            others = {transfer for transfer, plan in plans.items() if found.new and plan != found.new.plan}
+            if not others:
+                return found
+            self._info.notes = [f"waiting for transfer {min(others)}, which found other files in these paths"]
+            await self._run.report()
+            while await RUNNING.get_many(self._etcd, list(others)):
+                await asyncio.sleep(0.5)
+            self._info.notes = []
+
+    async def _plans_under_way(self) -> dict[str, ImportPlan]:
+        """Those of this command's earlier transfers, by the transfers' names."""
+        begun = [each for each in await self._earlier_runs() if each.import_id]
+        if not begun or not (collection := await self._existing()):
+            return {}
+        plans = {each.key: each.record.plan for each in await IMPORTS.scan(self._etcd, collection.uid + "/")}
+        found = {each.transfer: plans.get(f"{collection.uid}/{each.import_id}") for each in begun}
+        return {transfer: plan for transfer, plan in found.items() if plan}
 
     async def _examine(self) -> Examined:
         asked, collection = self._request.asked, await self._existing()

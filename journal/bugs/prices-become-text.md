@@ -1,0 +1,9 @@
+# Prices with both `1.5` and `1.50` became text
+
+- **Found by** a tester of imports (a model). It came with [the fix for versions](versions-become-one-number.md), and was never released.
+- **Showed** as a refusal of `price > 5`, after two writers' shards were imported together.
+- **Cause.** Any such pair among few values was taken for versions.
+- **Fix.** In versions, what follows the point counts up from 0. A column in which those numbers leave a gap of more than 20 is read as numbers, as in 0.5.0.
+- **Left.** The bytes do not always tell. Versions `1.5` and `1.50` with none between them are one number unless they are quoted, and prices of just `1.1` and `1.10` are text, with a note.
+- **Test.** `test_prices_in_two_spellings_are_numbers` in `tests/readers/test_whole_input.py`.
+- **Cost.** None.
