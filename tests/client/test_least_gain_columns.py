@@ -31,4 +31,4 @@ def test_the_columns_of_other_rows_are_refused():
     scored = snapshot.run(snapshot.job("score", columns=("row",)), ids=[3, 4])
     stored = medoid.Points(snapshot.vectors, snapshot.ids).score([snapshot.ids[4], snapshot.ids[3]])
     with pytest.raises(medoid.Error, match="not the result's picks"):
-        rescored(stored.to_arrow(), scored)
+        rescored(stored.to_arrow(), scored, snapshot.job("score").schema)

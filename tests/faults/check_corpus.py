@@ -174,7 +174,10 @@ def check_export(op):
 
 def check_extract(rows, op):
     due = np.column_stack([rows.numbers, rows.versions])[model.passing(op["request"]["where"], rows)]
-    if op["pairs"] != due.tolist() or op["names"] != ["$id", *op["request"]["columns"]]:
+    if op.get("no_match"):
+        if len(due) or op["published"]:
+            yield f"it was refused as matching no row: {len(due)} pass, and it left {op['published']}"
+    elif op["pairs"] != due.tolist() or op["names"] != ["$id", *op["request"]["columns"]]:
         yield f"its {len(op['pairs'])} rows of {op['names']} are not the {len(due)} that were asked for"
 
 

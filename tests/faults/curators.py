@@ -1,5 +1,6 @@
 """Users of annotations, of the jobs that give verdicts and of exports by the nodes."""
 
+import contextlib
 import functools
 import os
 import time
@@ -107,11 +108,26 @@ class Curator(User):
         def submit():
             return self.client.submit_export(self.shape.collection, folder, **options)
 
+        @contextlib.contextmanager
+        def noting_no_match(reply):
+            """The checker holds this refusal against the snapshot's rows."""
+            try:
+                yield
+            except medoid.BadRequest as error:
+                if not request or "matches no row" not in str(error):
+                    raise
+                reply |= {"no_match": True, "published": [each.name for each in folder.glob("*.parquet")]}
+            if request:
+                reply["reads"] = [["with", *request["with_"].split("@"), None]] if "with_" in request else []
+
         def attempt():
             fields = {"request": request, "asked": snapshot} if request else {"files": True}
-            with self._operation(
-                "extract" if request else "export", snapshot=snapshot, way=way, **fields
-            ) as reply:
+            with (
+                self._operation(
+                    "extract" if request else "export", snapshot=snapshot, way=way, **fields
+                ) as reply,
+                noting_no_match(reply),
+            ):
                 if way == "resumed" and not listings:
                     transfer = submit()
                     while transfer.info.state == "running" and not transfer.info.rows:
@@ -136,9 +152,6 @@ class Curator(User):
                         "pairs": sorted(map(list, zip(*pairs, strict=True))),
                         "names": table.column_names,
                     }
-                    reply["reads"] = (
-                        [["with", *request["with_"].split("@"), None]] if "with_" in request else []
-                    )
                 else:
                     self._record_rows(reply, table.rename_columns({"vector": "$vector"}))
                     reply["snapshot_digest"] = self._access.digest(folder)

@@ -138,6 +138,7 @@ def dropped_first(found):
         ("downsample", lambda op: op["request"].update(keep=0.26), "downsample", "not a share"),
         ("downsample", lambda op: op.update(assigned_value=400), "downsample", "assigned_value"),
         ("extract", lambda op: op["pairs"].pop(), "export", "its 99 rows"),
+        ("extract", lambda op: op.update(no_match=True, published=[]), "export", "100 pass"),
         ("extract", lambda op: op["names"].append("vector"), "export", "that were asked for"),
         ("extract", lambda op: op.update(listing=PARTS[:1]), "transfer", "its folder has"),
         ("extract", lambda op: op.update(listings=[PARTS[:1]]), "transfer", "looked whole"),

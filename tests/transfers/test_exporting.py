@@ -124,6 +124,13 @@ def test_a_folder_takes_only_the_same_choice_again(client, name, points, shared,
 
 
 @WRITERS
+def test_a_filter_that_matches_no_row_is_refused(client, name, points, shared, by):
+    assert "matches no row" in refusal("export", name, shared, "--write-by", by, "--where", "day < 0")
+    assert not list(shared.glob("*.parquet"))
+    assert client.export(name, shared, where="day >= 5", write_by=by).rows == ROWS // 2
+
+
+@WRITERS
 def test_a_bad_choice_makes_no_folder(client, name, points, shared, by):
     client.create_collection(f"{name}-2", 5)
     for *choice, cause in [

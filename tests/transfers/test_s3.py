@@ -74,6 +74,8 @@ def test_an_export_to_a_bucket_imports_to_the_same_digest(client, name, s3, tmp_
     for taken in url, f"s3://bucket/{by}":
         with pytest.raises(medoid.Conflict, match="no part of this export"):
             client.export(name, taken, where="day < 7", write_by=by)
+    with pytest.raises(medoid.BadRequest, match="matches no row"):
+        client.export(name, f"{url}-not", where="day < 0", write_by=by)
     assert client.export(name, f"{url}-not", where="day < 7", write_by=by).rows == 7
     for outside in f"{by}-old", f"{by}/../old":
         with pytest.raises(medoid.Forbidden):

@@ -124,6 +124,10 @@ class Contents(msgspec.Struct, frozen=True):
             raise Conflict(f"{folder} has {count.rows:,} rows, and not {self.stamp.rows:,}; use a new folder")
 
 
+def no_row_passes(where: str) -> BadRequest:
+    return BadRequest(f"the filter {where!r} matches no row, so nothing was exported")
+
+
 def _digest(value: object) -> str:
     return xxh3_128_hexdigest(msgspec.json.encode(value, order="sorted"))
 

@@ -34,7 +34,8 @@ from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.attributes import Column, as_list
 from medoid.rows.filters import columns_in
-from medoid.rows.schema import to_matrix
+from medoid.rows.origins import labelled
+from medoid.rows.schema import Schema, to_matrix
 
 R = TypeVar("R", bound=Result)
 Sliced = TypeVar("Sliced", pa.Table, pa.Array, pa.ChunkedArray)
@@ -81,7 +82,14 @@ def result_table(
         trace=list(trace),
         **msgspec.structs.asdict(summary),
     )
-    return with_public_names(picks).replace_schema_metadata(_metadata(result))
+    return _as_shown(picks, job.schema).replace_schema_metadata(_metadata(result))
+
+
+def _as_shown(picks: pa.Table, schema: Schema) -> pa.Table:
+    """The columns say what they were written as, so that filters read a file of the picks alike."""
+    origins = {name: origin for name in picks.column_names if (origin := schema.origin(name))}
+    picks = labelled(picks, origins)
+    return with_public_names(picks)
 
 
 def _metadata(result: Result) -> dict[bytes, bytes]:
@@ -122,16 +130,15 @@ def picks_alone(table: pa.Table) -> pa.Table:
     return reissued(copy, repeatable=False, map=MapPoints(), examples=Examples(), groups={})
 
 
-def rescored(table: pa.Table, scored: Output) -> pa.Table:
+def rescored(table: pa.Table, scored: Output, schema: Schema) -> pa.Table:
     """A result table with the columns of a job that has scored its picks, and their groups and examples."""
     summary, own = msgspec.msgpack.decode(scored.report, type=Summary), len(RESULT_COLUMNS)
     if not scored.table.column(0).equals(table.column(0)):
         raise Error("the rows that were scored are not the result's picks, so their columns are not given")
-    columns, named = scored.table.column_names[own:], with_public_names(scored.table)
+    columns, named = scored.table.column_names[own:], _as_shown(scored.table, schema)
+    fields = pa.schema([*table.schema][:own] + [*named.schema][own:], table.schema.metadata)
     return reissued(
-        pa.table(
-            table.columns[:own] + named.columns[own:], named.column_names, metadata=table.schema.metadata
-        ),
+        pa.Table.from_arrays(table.columns[:own] + named.columns[own:], schema=fields),
         request=replace(outline_of(table).request, columns=tuple(columns)),
         groups=summary.groups,
         examples=summary.examples,

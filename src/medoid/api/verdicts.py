@@ -12,6 +12,7 @@ from typing import Annotated, Any, ClassVar
 
 import msgspec
 from msgspec import UNSET, UnsetType
+from xxhash import xxh3_128_hexdigest
 
 from medoid.api.collections import Name
 from medoid.api.jobs import Cited, JobId, StageTrace, Timeout
@@ -110,3 +111,8 @@ class Verdicts(msgspec.Struct, kw_only=True, omit_defaults=True):
     rounds: int
     seconds: float
     trace: list[StageTrace]
+
+
+def digest_of_pieces(digests: list[str]) -> str:
+    """The `against_digest` of rows that came in pieces with these digests."""
+    return xxh3_128_hexdigest(msgspec.json.encode([digests]))

@@ -101,6 +101,8 @@ def medoid() -> None:
 def main() -> None:
     keep_pandas_out()
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its idle pool would spin on every core
+    if sys.stdout is None:  # closed from the start, as by `>&-`
+        sys.stdout = _pipe_without_reader()
     if isinstance(raw := getattr(sys.stdout, "buffer", None), io.RawIOBase):
         # With PYTHONUNBUFFERED, a write may take only some of its bytes and say nothing.
         sys.stdout = io.TextIOWrapper(
@@ -110,6 +112,13 @@ def main() -> None:
     if code == _INTERRUPTED:
         os._exit(code)  # an ordinary exit would wait for threads that are still sending
     sys.exit(code)
+
+
+def _pipe_without_reader() -> io.TextIOWrapper:
+    lowest, writer = os.pipe()
+    os.dup2(writer, lowest, inheritable=False)  # which closes the reader, and keeps files off stdout's number
+    os.close(writer)
+    return open(lowest, "w", encoding="utf-8")
 
 
 def run(arguments: list[str]) -> int:

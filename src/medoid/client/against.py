@@ -7,15 +7,18 @@ from typing import Any, cast
 
 import pyarrow as pa
 
+from medoid.api.verdicts import digest_of_pieces
 from medoid.client.options import FileOptions, is_table, open_files
 from medoid.client.writers import PathLike
 from medoid.jobs.match import against
 from medoid.readers import Source
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.columns import NoIdColumn
+from medoid.rows.ipc import encode_parts
 from medoid.rows.placement import last_of_each_id
 from medoid.rows.schema import Schema
 from medoid.rows.vector_columns import NoVectors, OtherVectors
+from medoid.storage.container import pack_in_blocks
 
 _log = logging.getLogger(__name__)
 
@@ -60,3 +63,9 @@ def rows_to_match(rows: Any, schema: Schema, of_rows: Mapping[str, Any] | None =
     checked = against.checked(batch, schema)
     against.check_size(checked.nbytes)
     return checked
+
+
+def against_digest(rows: pa.Table) -> str:
+    """As a cluster records it for rows that it is sent in one piece."""
+    stream = encode_parts(rows.combine_chunks())
+    return digest_of_pieces([pack_in_blocks([stream], 1, write=lambda _: None, after_block=lambda: None)])

@@ -308,6 +308,11 @@ class Client:
     ) -> Imported:
         """Copy a snapshot's rows into a new collection, by default with partitions to suit their number."""
         original, target = self.collection(name), self._find(to)
+        if parent := original.info.annotates:
+            raise BadRequest(
+                f"{name!r} is an annotation of {parent!r}, whose partitions it follows. "
+                "To copy its entries, export it, and import the files with --annotates"
+            )
         unfinished = target.imports() if target else []
         if snapshot is None:  # a copy that was stopped goes on with the snapshot that it began with
             begun = (re.match(rf"copy of {re.escape(name)}@(\S+)", each.source) for each in unfinished)

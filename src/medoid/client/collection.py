@@ -371,10 +371,10 @@ class Collection:
         self._call("DELETE", "snapshots", name)
 
     def describe(
-        self, snapshot: str | None = None, *, partial: bool = False, with_: str | Sequence[str] = ()
+        self, snapshot: str | None = None, *, partial: bool = False, with_: str | Sequence[str] | None = None
     ) -> Description:
         """Rows, attribute types, nulls and common values: of a snapshot, or of the rows as they are now."""
-        names = with_ if isinstance(with_, str) else ",".join(with_)
+        names = with_ if isinstance(with_, str | None) else ",".join(with_)
         query = {"snapshot": snapshot, "partial": partial or None, "with": names or None}
         return self._call("GET", "describe", reply=Description, query=query)
 

@@ -11,7 +11,7 @@ import msgspec
 import pyarrow as pa
 
 from medoid.api import collections as api
-from medoid.api.export import UNFINISHED, Contents, Count, listed
+from medoid.api.export import UNFINISHED, Contents, Count, listed, no_row_passes
 from medoid.api.locations import local_path
 from medoid.api.transfers import ExportRows, TransferInfo
 from medoid.client.collection import Collection
@@ -108,11 +108,12 @@ def export(
     source, *annotations = (f"{each.collection}@{each.name}" for each in taken)
     choice: dict[str, Any] = {"where": asked.where, "columns": asked.columns, "with_": annotations or None}
     schema = joined_schema({each.collection: each.schema for each in taken})
+    selection = Selection.of(schema, asked.where, listed(asked.columns))
     contents = Contents.of(
         source,
         schema,
         [each.digest for each in taken],
-        Selection.of(schema, asked.where, listed(asked.columns)),
+        selection,
         own.rows,
         own.partitions,
         collection.info.placement_key,
@@ -126,7 +127,7 @@ def export(
     )
     state = Exported(name, own.name, own.digest, shown(asked.folder), own.partitions, contents.stamp.rows)
     state.annotations = annotations
-    return _Export(destination, read, state, progress).run()
+    return _Export(destination, read, state, progress).run(selection.where)
 
 
 class _Export:
@@ -136,7 +137,7 @@ class _Export:
         self._lock = threading.Lock()
         self._stopped = False
 
-    def run(self) -> Exported:
+    def run(self, where: str | None) -> Exported:
         with self._destination.alone():
             found = self._destination.begin()
             try:
@@ -144,6 +145,9 @@ class _Export:
             except BaseException as error:
                 error.add_note(UNFINISHED)
                 raise
+            if where and not count.rows:
+                self._destination.withdraw()
+                raise no_row_passes(where)
             self._destination.contents.check(count, self._destination.shown)
             self._destination.publish()
         self._state.expected_rows = count.rows

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from medoid.api.jobs import StageTrace
 from medoid.api.results import list_digest, reissued, rescored, result_table, with_public_names
-from medoid.client.against import rows_to_match
+from medoid.client.against import against_digest, rows_to_match
 from medoid.client.options import (
     FileOptions,
     IdList,
@@ -110,7 +110,7 @@ class Points:
         )
         rows = with_attributes(check_rows(_in_chunks(batch), schema, self._map), schema)
         if not is_table(vectors):
-            is_bare = ids is None and not attributes
+            is_bare = ids is None and (attributes is None or not len(attributes))
             for doubt in doubts(to_matrix(rows[VECTOR][:MAX_DIM]), len(rows) if is_bare else None):
                 _log.warning(doubt)
         self.schema: Schema = after_write(unwritten(schema), schema.attributes, origins_in(rows))
@@ -209,6 +209,7 @@ class Points:
             request={"where": job.request.where, **job.options},
             seed=job.request.seed,
             parts=1,
+            against_digest=against_digest(pieces[piece_name(0)]) if pieces else None,
             seconds=time.monotonic() - trace.began,
             trace=trace.stages,
             **msgspec.msgpack.decode(output.report),
@@ -222,7 +223,7 @@ class Points:
         if is_picking(job.request) and last and last[0] == question and last[1].request.columns != columns:
             job = replace(job, kind="score", request=replace(last[1].request, columns=columns))
             picks = last[1].to_arrow()
-            table = rescored(picks, self._run(job, lists | {"ids": picks["id"]}, trace)[1])
+            table = rescored(picks, self._run(job, lists | {"ids": picks["id"]}, trace)[1], self.schema)
             table = reissued(table, job=name, seconds=time.monotonic() - trace.began, trace=trace.stages)
         else:
             job, output = self._run(job, lists, trace)

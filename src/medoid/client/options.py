@@ -190,7 +190,9 @@ def _is_list(kind: type) -> bool:
 
 
 def plain(value: Any) -> Any:
-    """A NumPy scalar as the Python one."""
+    """A NumPy scalar as the Python one, also in a list."""
+    if type(value) in (list, tuple):
+        return type(value)(map(plain, value))
     return value.tolist() if hasattr(value, "tolist") else value
 
 

@@ -73,6 +73,12 @@ class Bucket(Destination):
                     with suppress(FileNotFoundError):
                         self._store.rm_file(f"{self._root}/{self.name(number)}")
 
+    def withdraw(self) -> None:
+        self.discard()
+        with store_errors(self.shown):
+            if self._is_marked():
+                self._unmark()
+
     def _create(self, name: str, write: Callable[[BinaryIO], object], is_wanted: Callable[[], bool]) -> bool:
         with plain_errors(self._spool, _OF_THE_SPOOL), tempfile.TemporaryFile(dir=self._spool) as file:
             write(file)

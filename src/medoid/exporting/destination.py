@@ -50,6 +50,10 @@ class Destination(ABC):
     def discard(self) -> None:
         """Deletes the files of an export that can never be finished."""
 
+    def withdraw(self) -> None:
+        """Frees the place of a refused export, unless the next one can take it over as it is."""
+        return
+
     def name(self, partition: int) -> str:
         return f"part-{partition:05}-of-{self.contents.partitions:05}.parquet"
 

@@ -40,6 +40,7 @@ HOLDER = Rpc("export.holder", Target, str)
 BEGIN = Rpc("export.begin", Target, set[int])
 WRITE_PARTS = Rpc("export.write", WriteParts, Count)
 PUBLISH = Rpc("export.publish", Target, type(None))
+WITHDRAW = Rpc("export.withdraw", Target, type(None))
 DISCARD = Rpc("export.discard", Target, type(None))
 
 

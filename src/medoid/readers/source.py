@@ -88,6 +88,8 @@ def lay_out(
     confinement: UrlToFs | None = None,
 ) -> Layout:
     """The `pool` does whatever takes more than a glance at a file."""
+    if not paths:
+        raise BadRequest("the list of files to read is empty")
     has_vectors = into is None or into.dim > 0
     return Layout(paths, _many(options.metadata or []), options, pool, confinement, has_vectors)
 

@@ -130,8 +130,8 @@ def entries_from_arrays(ids: Any, attributes: Mapping[str, Any]) -> pa.Table:
 
 def _with_attributes(columns: dict[str, Any], attributes: Mapping[str, Any] | None) -> pa.Table:
     count, counted = (len(columns[VECTOR]), "vectors") if VECTOR in columns else (len(columns[ID]), "IDs")
-    for name, values in (attributes or {}).items():
-        if name in columns:
+    for name, values in () if attributes is None else attributes.items():
+        if not isinstance(name, str) or name in columns:
             raise BadRequest(f"{name!r} cannot name an attribute")
         try:
             if isinstance(values, datetime.date | np.datetime64):

@@ -53,7 +53,9 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def describe_share(share: pa.Table) -> Statistics:
-    attributes = {name: _summarise(share[name], kind) for name, kind in attributes_of(share.schema).items()}
+    # A column at a time: with its annotations, a share may have more than one collection can.
+    kinds = (each for field in share.schema for each in attributes_of(pa.schema([field])).items())
+    attributes = {name: _summarise(share[name], kind) for name, kind in kinds}
     return Statistics(rows=share.num_rows, attributes=attributes)
 
 

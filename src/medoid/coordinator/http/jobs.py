@@ -233,7 +233,7 @@ class JobRoutes:
 
     async def _with_columns(self, record: JobRecord, result: pa.Table, columns: Sequence[str]) -> pa.Table:
         (scored,) = [each async for each in await self._on_picks("score", record, result, columns)]
-        return rescored(result, scored)
+        return rescored(result, scored, (await self._data.snapshots.of_job(record)).schema)
 
     async def _on_picks(
         self, kind: str, record: JobRecord, result: pa.Table, columns: Sequence[str]

@@ -10,10 +10,16 @@ from aiohttp import web
 
 from medoid.api.collections import Rows
 from medoid.api.jobs import ARROW, JobInfo
-from medoid.api.verdicts import PIECES_KEY, VERDICTS_KEY, SubmitDedup, SubmitDownsample, SubmitMatch
+from medoid.api.verdicts import (
+    PIECES_KEY,
+    VERDICTS_KEY,
+    SubmitDedup,
+    SubmitDownsample,
+    SubmitMatch,
+    digest_of_pieces,
+)
 from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import ROWS, JobRecord, job_blob, part_name, still_running
-from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.http.allowance import DOWNLOADS, UNFOLDING
@@ -102,7 +108,7 @@ class VerdictRoutes:
         if PIECES_KEY in metadata:
             return msgspec.json.decode(metadata[PIECES_KEY])[index] == digest
         # Release 0.5.0 kept one digest of them all.
-        return msgspec.json.decode(metadata[VERDICTS_KEY])["against_digest"] == digest_of([digest])
+        return msgspec.json.decode(metadata[VERDICTS_KEY])["against_digest"] == digest_of_pieces([digest])
 
     async def _rows(self, call: Call) -> web.StreamResponse:
         """The verdicts of a finished dedup, downsample or match, as JSON lines or Arrow."""

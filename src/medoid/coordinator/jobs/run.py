@@ -279,7 +279,8 @@ class Run:
                 job = replace(
                     job, kind="score", request=request, attachments=job.attachments | {"ids": len(table)}
                 )
-                table = rescored(table, await self._execute(job, snapshot, lists | {"ids": blob}, "-columns"))
+                scored = await self._execute(job, snapshot, lists | {"ids": blob}, "-columns")
+                table = rescored(table, scored, job.schema)
         except (NotFound, Unavailable):
             return None
         return reissued(

@@ -7,11 +7,10 @@ from collections.abc import Callable
 import msgspec
 import pyarrow as pa
 
-from medoid.api.verdicts import PIECES_KEY, VERDICTS_KEY, Verdicts
+from medoid.api.verdicts import PIECES_KEY, VERDICTS_KEY, Verdicts, digest_of_pieces
 from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.jobs import ROWS, job_blob, part_name, still_running
-from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.driver import STUCK_SECONDS
 from medoid.coordinator.jobs.execution import Execution
@@ -73,7 +72,7 @@ class VerdictRun(Run):
         )
         sent = [file.digest for file in pieces.values()] if info.against_pieces else []
         if sent:
-            verdicts.against_digest = digest_of(sent)
+            verdicts.against_digest = digest_of_pieces(sent)
         stored = {VERDICTS_KEY: verdicts, PIECES_KEY: sent}
         return pa.table({}, metadata={key: msgspec.json.encode(value) for key, value in stored.items()})
 

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from medoid.api.export import UNFINISHED, Contents, Count
+from medoid.api.export import UNFINISHED, Contents, Count, no_row_passes
 from medoid.api.jobs import Cited
 from medoid.api.locations import origin_of
 from medoid.catalog.transfers import RUNNING
@@ -22,6 +22,7 @@ from medoid.protocol.exports import (
     DISCARD,
     HOLDER,
     PUBLISH,
+    WITHDRAW,
     WRITE_PARTS,
     Target,
     WriteParts,
@@ -108,6 +109,10 @@ class _Export:
         except Error as error:
             error.add_note(UNFINISHED)
             raise
+        if (where := self._request.selection.where) and not self._count.rows:
+            if await is_finished(self._context):  # a node of 0.5.0 lacks the step
+                await _on_any_node(self._run, WITHDRAW, self._target)
+            raise no_row_passes(where)
         self._request.contents.check(self._count, self._request.folder)
         await _on_any_node(self._run, PUBLISH, self._target)
 

@@ -51,6 +51,9 @@ class Exporter:
     async def discard(self, target: Target, _: memoryview) -> None:
         await in_background(lambda: self._destination(target).discard())
 
+    async def withdraw(self, target: Target, _: memoryview) -> None:
+        await in_background(lambda: self._destination(target).withdraw())
+
     async def write(self, order: WriteParts, _: memoryview) -> Count:
         target, first, size = (
             order.target,
