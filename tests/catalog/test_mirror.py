@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from medoid.catalog.etcd import Full
 from medoid.catalog.tables import InBackup, Mirror, Table
 
 
@@ -62,3 +63,17 @@ async def test_it_scans_again_if_the_history_is_gone_or_lacks_a_write(store):
     store.changes = forgetful
     await store.txn((), [table.put("missed", 3)])
     assert (await read(mirror), store.scans) == (model | {"new": 2, "missed": 3}, 3)
+
+
+async def test_it_scans_while_the_catalog_is_full(store):
+    table, model, mirror = await filled(store, "full/")
+    await store.txn((), [table.put("last", 1)])
+    send = store.call_unchecked
+
+    async def taking_no_put(url, path, body, timeout):
+        if "request_put" in str(body):
+            raise Full("database space exceeded")
+        return await send(url, path, body, timeout)
+
+    store.call_unchecked = taking_no_put
+    assert await read(mirror) == model | {"last": 1}

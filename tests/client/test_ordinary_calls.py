@@ -53,7 +53,6 @@ def test_a_stdout_that_was_never_open_is_a_closed_one(tmp_path):
     assert subprocess.run(command, check=False).returncode == 141
 
 
-@pytest.mark.xfail(strict=True, reason="the names do not fit into the request's line")
 def test_a_finished_job_gives_as_many_columns_as_select_does(client, wide):
     job = client.job(wide.select(2).job)
     assert list(job.result(columns=WIDE).columns) == WIDE

@@ -75,6 +75,10 @@ class Unreachable(Unavailable):
     """No member gave an answer that stands, for as long as the call would wait."""
 
 
+class Full(Unavailable):
+    """etcd takes no put until it has made room."""
+
+
 class LeaseEnded(Unavailable):
     """A write named a lease that has run out. A new one is on its way."""
 
@@ -145,6 +149,7 @@ class Fence:
         return only_if(self.conditions(), [*ops, *self.also], otherwise)
 
 
+_WAITS_FOR_ROOM = ContextVar("waits for room", default=True)
 _FENCE: ContextVar[tuple[object, Fence | None]] = ContextVar("fence", default=(None, None))
 _PERMIT: ContextVar[tuple[object, list[Entry] | None]] = ContextVar("permit", default=(None, None))
 
@@ -553,7 +558,11 @@ class Etcd:
         `cuts` are keys under the prefix, in order, between which the keys are counted a part at a time.
         """
         mark = prefix[:-1] + "."
-        revision = (await self.txn((), [put(mark, b"")])).revision
+        before = _WAITS_FOR_ROOM.set(False)  # the caller can scan instead
+        try:
+            revision = (await self.txn((), [put(mark, b"")])).revision
+        finally:
+            _WAITS_FOR_ROOM.reset(before)
         count = 0
         for start, stop in itertools.pairwise(
             [*map(_key, [prefix, *cuts]), _span(prefix, True)["range_end"]]
@@ -640,6 +649,8 @@ class Etcd:
             except LeaseEnded:
                 raise
             except Unavailable as error:
+                if isinstance(error, Full) and not _WAITS_FOR_ROOM.get():
+                    raise
                 failures += 1
                 if confirm:
                     self._answering.note(member, _LEAST_TIMEOUT / 4)
@@ -762,6 +773,8 @@ class Etcd:
             message = f"{url}: {reply.get('message') or reply['error']}"
             if "message larger than max" in message:
                 raise Overflow(message)
+            if "database space exceeded" in message:
+                raise Full(message)
             if "lease not found" in message:
                 raise LeaseEnded(message)
             # From 3.5 on a learner says "failed precondition", though any other member would answer.

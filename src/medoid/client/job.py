@@ -6,6 +6,7 @@ import math
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
+from urllib.parse import urlencode
 
 import pyarrow as pa
 
@@ -21,6 +22,7 @@ from medoid.rows.ipc import decode_table
 
 log = logging.getLogger("medoid")
 
+_LONGEST_QUERY = 8_000  # bytes, which leaves the path room in a request's line
 _POLL = 2.0  # seconds for which a coordinator holds a poll, if nothing happens
 
 
@@ -83,10 +85,7 @@ class Job:
             raise from_status(self.info.failure.status, self.info.failure.error)
         if self.info.state == "cancelled":
             raise Cancelled(f"job {self.id} was cancelled")
-        query = _asking_for(columns)
-        data = self._transport.request(
-            "GET", path_of("jobs", self.id, "result"), query=query, headers={"Accept": ARROW}, stays=True
-        ).data
+        data = self._fetch(_asking_for(columns))
         result = self._verdicts(data) if self.info.options else Result.of_job(decode_table(data))
         self.info.trace = result.trace  # a finished job keeps its trace only in its result
         if progress:
@@ -94,6 +93,13 @@ class Job:
         return result.announced() if isinstance(result, Result) else result
 
     result = wait
+
+    def _fetch(self, asked: dict[str, str | None]) -> bytes:
+        path, headers = path_of("jobs", self.id, "result"), {"Accept": ARROW}
+        if len(urlencode(asked)) <= _LONGEST_QUERY:  # every release knows this way
+            return self._transport.request("GET", path, query=asked, headers=headers, stays=True).data
+        body = json.dumps(asked).encode()
+        return self._transport.request("POST", path, body=body, headers=headers, stays=True).data
 
     def _verdicts(self, figures: bytes) -> Verdicts:
         def tables() -> Iterator[pa.Table]:

@@ -100,6 +100,7 @@ class JobRoutes:
             Route("POST", f"{one}/keep", self._keep, "read", reply=JobInfo),
             Route("POST", f"{one}/delete", self._delete, "read"),
             Route("GET", f"{one}/result", self._result, "read", query=Fetching, reply=Result),
+            Route("POST", f"{one}/result", self._query_result, "read", body=Fetching, reply=Result),
             Route("GET", f"{one}/assignments", self._assignments, "read"),
             Route("GET", f"{one}/report", self._report, "read", query=Reporting),
             Route("GET", described, self._describe, "read", query=Describing, reply=Description),
@@ -150,12 +151,20 @@ class JobRoutes:
 
     async def _result(self, call: Call) -> web.StreamResponse:
         """A finished job's result, as JSON or Arrow. Of a job that gives verdicts, its figures as JSON."""
-        record = await self._own(call, needs_picks=call.query.names() is not None)
+        return await self._send_result(call, call.query.names())
+
+    async def _query_result(self, call: Call) -> web.StreamResponse:
+        """The same, for more columns than a URL can name."""
+        call.request[NOTHING_TO_LOSE] = True
+        return await self._send_result(call, call.body.names())
+
+    async def _send_result(self, call: Call, columns: list[str] | None) -> web.StreamResponse:
+        record = await self._own(call, needs_picks=columns is not None)
         async with self._stored(record, call) as (stored, check):
             if record.info.options:
                 figures = decode_table(stored).schema.metadata[VERDICTS_KEY]
                 return web.Response(body=figures, content_type="application/json")
-            if (columns := call.query.names()) is None:
+            if columns is None:
                 return await send_result(call.request, stored, check)
             table = await self._with_columns(record, decode_table(stored), columns)
             with DOWNLOADS.hold(call.caller.team, 2 * table.nbytes):
