@@ -160,7 +160,7 @@ def test_large_piles_do_not_crowd_lone_rows_out_of_a_graph(monkeypatch, merge_ca
 
 @pytest.mark.parametrize("options", [{}, {"weight": "w", "given": [1]}])
 def test_rows_that_the_search_missed_take_the_places_of_idle_picks(monkeypatch, options):
-    def blind_to_small_clusters(problem, rows, weight, allowed):
+    def blind_to_small_clusters(problem, rows, weight, allowed, is_hurried=False):
         return rows[np.flatnonzero(LABELS[rows.ids.to_numpy()] < 5)[: problem.k]], None
 
     monkeypatch.setattr(root, "of_rows", blind_to_small_clusters)

@@ -5,6 +5,7 @@ import urllib3
 
 from medoid.coordinator.steward import entries as following
 from medoid.errors import NotFound
+from tests.support.annotating import annotated, entries
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
 from tests.support.purging import NODES, Crowd, holders, lose_catalog_without, refusal
@@ -19,22 +20,6 @@ def cluster(start_shared_cluster):
 def no_backup_is_left(cluster):
     yield
     cluster.up().transport().request("DELETE", "/v1/catalog/backups")
-
-
-def annotated(cluster, crowd, suffix, client=None):
-    """Its values count as the rows' own bytes."""
-    marks = (client or cluster.client()).collection(crowd.name).annotate(f"{crowd.name}-{suffix}")
-    values = [f"{suffix} of {name[::-1]}" for name in crowd.names]
-    marks.insert(crowd.names, **{suffix: values})
-    for name, value in zip(crowd.names, values, strict=True):
-        crowd.written[name].append(value.encode())
-    return marks
-
-
-def entries(cluster, name):
-    annotation = cluster.client().collection(name)
-    pieces = annotation.read_rows(annotation.snapshot().name)
-    return {row.pop("$id"): row for piece in pieces for row in piece.to_pylist()}
 
 
 def test_a_purge_reaches_entries_representatives_and_nearest_rows(cluster, steward, tmp_path):

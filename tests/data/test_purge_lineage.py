@@ -19,7 +19,7 @@ from medoid.rows.annotating import is_among
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.times import times_in_text
 from tests.data.helpers import coordinator
-from tests.data.test_purge_annotations import annotated, entries
+from tests.support.annotating import annotated, begin_purge, entries
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
 from tests.support.purging import NODES, Crowd, holders
@@ -34,11 +34,6 @@ def cluster(start_shared_cluster):
 def no_backup_is_left(cluster):
     yield
     cluster.up().transport().request("DELETE", "/v1/catalog/backups")
-
-
-def begin_purge(collection, ids):
-    collection._await_purge = lambda info, _: info  # the steward is the test's
-    collection.delete(ids, purge=True)
 
 
 def on_coordinator(cluster, act):

@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 
 from medoid.errors import Conflict, Forbidden
-from tests.data.test_purge_annotations import entries
-from tests.data.test_purge_lineage import begin_purge
+from tests.support.annotating import begin_purge, entries
 from tests.support.cluster import team_client
 from tests.support.purging import Crowd
 

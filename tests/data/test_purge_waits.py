@@ -12,7 +12,7 @@ from medoid.coordinator.data.whereabouts import read_named, whereabouts
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.errors import NotFound
 from tests.data.helpers import coordinator, copies
-from tests.data.test_purge_annotations import annotated, entries
+from tests.support.annotating import annotated, entries
 from tests.support.backups import back_up
 from tests.support.purging import Crowd, holders, scan, stop_without
 

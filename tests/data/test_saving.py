@@ -87,6 +87,8 @@ async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, name, before,
         (file := tmp_path / "reviewed.csv").write_text(f"id,reviewed\n{crowd.names[0]},true\n")
         with pytest.raises(medoid.Conflict, match="saved only a part"):
             client.import_files(name, file)
+        with pytest.raises(medoid.Conflict, match="saved only a part"):
+            client.export(crowd.name, tmp_path / "out", with_=name, partial=True)
         async with coordinator(cluster) as data:  # a later job has the cancelled one's ID
             record = (await JOBS.get(data.context.etcd, name)).record
             later = replace(record, info=replace(record.info, state="running", submitted=1.0))

@@ -13,20 +13,9 @@ from medoid.coordinator.data.quota import COLLECTION_BYTES
 from medoid.errors import TooLarge
 from tests.data.helpers import coordinator
 from tests.support.cluster import eventually, team_client
+from tests.support.quotas import DIM, filled, held, write
 
-DIM = 8
 CATALOG_ROOM, DISK_ROOM = 4 << 20, 200 << 20
-
-
-def filled(client, rows=50, dim=DIM, **attributes):
-    points = client.create_collection(f"c{secrets.token_hex(4)}", dim)
-    write(points, rows, **attributes)
-    return points
-
-
-def write(points, rows, first=0, **attributes):
-    vectors = np.random.default_rng().random((rows, points.schema.dim), np.float32)
-    points.insert(np.arange(first, first + rows), vectors, **attributes)
 
 
 def record_sizes(cluster):
@@ -35,12 +24,6 @@ def record_sizes(cluster):
             return {entry.key: len(entry.key) + len(entry.value) for entry in await store.scan("")}
 
     return asyncio.run(read())
-
-
-def held(cluster, team, kind):
-    gauges = cluster.transport().call("GET", "/v1/status")["gauges"]
-    wanted = {"team": team, "kind": kind}
-    return sum(each["value"] for each in gauges if (each["name"], each["labels"]) == ("team_bytes", wanted))
 
 
 def test_long_requests_and_wide_schemas_stay_out_of_jobs_and_snapshots_records(cluster):

@@ -6,10 +6,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from medoid.api.jobs import ARROW
-from medoid.errors import Forbidden, TooLarge
+from medoid.errors import Conflict, Forbidden, TooLarge
 from medoid.rows.ipc import encode_table
-from tests.operations.test_quotas import filled, held, write
 from tests.support.cluster import eventually, team_client
+from tests.support.quotas import filled, held, write
 
 SIZE = 3 * 1000 * 256 * 4
 
@@ -43,6 +43,17 @@ def test_an_automatic_snapshot_goes_once_all_that_took_it_let_go(cluster):
     assert [each.name for each in points.snapshots()] == ["v1"]
     assert third.snapshot().name == name
     third.delete_snapshot(name)
+
+
+def test_a_reader_cannot_let_go_of_the_snapshot_of_a_kept_job(cluster):
+    points = filled(team_client(cluster))
+    reader = team_client(cluster, "read").collection(points.name)
+    job = points.submit(1, snapshot=(name := reader.snapshot().name))
+    job.wait()
+    job.keep()
+    with pytest.raises(Conflict, match=job.id):
+        reader.delete_snapshot(name)
+    assert points.snapshot_info(name).rows == 50
 
 
 def test_rows_that_a_node_unfolds_count_by_their_real_size(start_cluster, tmp_path):

@@ -162,8 +162,8 @@ class Snapshots:
                 raise BadRequest(f"{name!r} is no annotation of {snapshot.collection!r}{but}")
             if any(each.uid == found.uid for each in others):
                 raise BadRequest(f"--with names {name!r} more than once")
-            if partial and not at:  # a row with no verdict yet would pass for one that the job has judged
-                await refuse_half_saved(self._etcd, found)
+            # A row with no verdict yet would pass for one that the job has judged.
+            await refuse_half_saved(self._etcd, found)
             others.append(await self.take(name, version if at else None, partial, found.uid, team))
         return _joining(snapshot, others)
 
@@ -349,9 +349,16 @@ class Snapshots:
                     "delete it"
                 )
             left = _taken_by(stored.record, [each for each in takers if each != team])
-            outcome = await self._etcd.txn([SNAPSHOTS.unchanged(stored)], [SNAPSHOTS.put(stored.key, left)])
+            pins = stored.key + "/"
+            outcome = await self._etcd.txn(
+                [SNAPSHOTS.unchanged(stored), *[PINS.none_under(pins)] * left.deleted],
+                [SNAPSHOTS.put(stored.key, left)],
+                [PINS.read_under(pins, limit=1)],
+            )
             if outcome.succeeded:
                 return
+            if left.deleted and (pin := PINS.one(outcome.reads[0])):
+                raise in_the_way(pin, f"snapshot {name!r}")
         raise _missing(collection.name, name)
 
     async def partitions(self, snapshot: Snapshot) -> list[PartitionRef]:
