@@ -85,3 +85,5 @@ Those that are still open say so, and are among the README's [known issues](../R
 |---|---|
 | [shelved-work.md](shelved-work.md) | speed work that is kept as a patch, with an entry for each part |
 | [a-shorter-manual.md](a-shorter-manual.md), [readers-size.md](readers-size.md) | a rewritten manual; what the readers' lines pay for |
+
+[leads-after-0.5.0.md](leads-after-0.5.0.md) lists the suspicions that nobody has followed up.

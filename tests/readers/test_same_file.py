@@ -1,6 +1,7 @@
 """A file is the same one, with the same name and the same failures, by whatever protocol it is reached."""
 
 import io
+import os
 import re
 import tarfile
 from pathlib import Path
@@ -75,6 +76,19 @@ def test_a_member_is_not_known_by_one_of_another_archive(second, member):
     assert own == had
     own, had = version_known(*packed(second, -X), known)
     assert own != had
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member's version is that of its tar")
+def test_a_member_stays_known_when_its_tar_grows(tmp_path):
+    def marks_after_adding(name):
+        np.save(data := io.BytesIO(), X)
+        with tarfile.open(tmp_path / "grown.tar", "a") as archive:
+            (entry := tarfile.TarInfo(name)).size = data.tell()
+            archive.addfile(entry, io.BytesIO(data.getvalue()))
+        os.utime(tmp_path / "grown.tar", (ord(name[0]),) * 2)
+        return marks_of(find_files(f"tar://a.npy::{tmp_path}/grown.tar")[0].files, ReadOptions())
+
+    assert marks_after_adding("a.npy") == marks_after_adding("b.npy")
 
 
 def answered(status):
