@@ -310,7 +310,7 @@ class Members:
                 raise NotFound(f"there is no node {min(unknown)!r}")
             if draining:
                 self._require_enough_without(set(names), heard)
-            some = left[: etcd.MAX_OPS - len(last)]
+            some = left[: max(etcd.MAX_OPS - len(last), 1)]
             if await self._mark([self.nodes[name] for name in some], draining, last if some == left else ()):
                 del left[: len(some)]
                 begun()
