@@ -9,7 +9,6 @@ Testers and authors of fixes (all models) left these. None is a confirmed bug, u
 - `--dropped` probably erases the live namesake's lists of bad rows too.
 - Over SFTP, two coordinators that first meet the recovery location together can overwrite each other's mark.
 - Only drain, undrain, remove and drop commit their answer with the change. `in_batches` does not raise on a failed compare.
-- Folders such as `top-10-of-2024/` are taken for a set with missing shards, and an annotation's folder with `train` and `test` is refused. Each was seen once.
 - Three small `coverage` jobs with `--min-gain` had 0.77 to 0.92 of greedy's value, in 0.5.0 too.
 - A purge beside a slow import stalled once after its fix, at a load of 500.
 - Not tried: late copies of create, drop, drain and submit; small, really full disks under the new rules for room; lost layouts; PyTorch's files; the limits on concurrent bodies.

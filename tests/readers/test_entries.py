@@ -109,6 +109,17 @@ def test_the_rules_for_a_folder_hold(names, cause):
         entries()
 
 
+@pytest.mark.parametrize("names", ["test.csv train.csv", "test/a.parquet train/a.parquet"])
+def test_the_splits_of_a_folder_annotate_their_own_rows(names):
+    first, second = names.split()
+    save(f"d/{first}", IDS[:6])
+    save(f"d/{second}", IDS[6:])
+    assert entries() == RIGHT
+    save(f"d/{second}", IDS[:6], score=SCORES[6:])
+    with pytest.raises(BadRequest, match=r"more than one set|would lose"):
+        entries()
+
+
 def test_a_shard_that_cannot_be_read_is_not_left_out():
     save("d/books.json")
     whole = json.dumps({"id": IDS, "score": SCORES}).encode()

@@ -125,3 +125,16 @@ def test_a_quoted_line_that_starts_unlike_the_ids_is_no_row(caption):
     lines = [f'{name},"{caption}"' if name == NAMES[3] else f"{name},a dog" for name in NAMES]
     text("a.csv", ["id,caption", *lines])
     assert ids("a.csv", "string") == NAMES
+
+
+@pytest.mark.parametrize(
+    "plain",
+    [
+        '"a dog"',
+        pytest.param("a dog", marks=pytest.mark.xfail(strict=True, reason="a stray quote gives these bytes")),
+    ],
+)
+def test_a_quoted_line_that_looks_like_a_row_is_text(plain):
+    lines = [f'{one},"Sofa\n1,200 USD"' if one == IDS[3] else f"{one},{plain}" for one in IDS]
+    text("a.csv", ["id,caption", *lines])
+    assert ids("a.csv") == IDS

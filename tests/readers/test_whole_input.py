@@ -110,6 +110,15 @@ def test_folders_that_count_their_set_must_all_be_there():
 
 
 @pytest.mark.parametrize(
+    "names",
+    ["top-10-of-2024 top-10-of-2025", "week-1-of-52 week-2-of-52", "q1_of_2024 q2_of_2024"],
+)
+def test_folders_that_count_no_shards_are_read(names):
+    shards(*(f"d/{name}/{n}.parquet" for name in names.split() for n in range(3)))
+    assert read()[ID] == IDS
+
+
+@pytest.mark.parametrize(
     "stems", ["emb1 emb2", "emb_7 emb_8", "emb9 emb10", "e_1999 e_2000", "train test", "run7/a run8/a"]
 )
 @pytest.mark.parametrize("order", [1, -1])
@@ -325,6 +334,22 @@ def test_integers_in_pandas_spelling_do_not_miss_rows_whose_ids_are_texts():
             open_source("a.csv", into=Schema(dim=dim, id_type="string"))
 
 
-@pytest.mark.parametrize("prices", [["1.5", "9.99", "10.25", "1.50"], ["0.5", "0.50", "0.75"]])
+_LOOK_ALIKE = pytest.mark.xfail(strict=True, reason="versions and prices may have the same bytes")
+
+
+@_LOOK_ALIKE
+def test_versions_that_are_far_apart_stay_text():
+    assert column(["1.5", "1.50"]) == ["1.5", "1.50"]
+
+
+@pytest.mark.parametrize(
+    "prices",
+    [
+        ["1.5", "9.99", "10.25", "1.50"],
+        ["0.5", "0.50", "0.75"],
+        ["0.1", "0.2", "0.3", "0.10", "0.20", "0.30"],
+        pytest.param(["1.1", "1.10"], marks=_LOOK_ALIKE),
+    ],
+)
 def test_prices_in_two_spellings_are_numbers(prices):
     assert column(prices) == list(map(float, prices))

@@ -81,7 +81,9 @@ def versions(cells: pa.Array, known: Set[str] = frozenset()) -> set[str] | None:
 def same_number(texts: Set[str]) -> list[str]:
     """Two of these versions that would be one float, if there are any."""
     minors = sorted({0, *(int(text.partition(".")[2] or 0) for text in texts)})
-    if any(later - earlier > _LONGEST_STEP for earlier, later in pairwise(minors)):
+    longer = [minor for minor in minors if minor >= 10]
+    are_padded = len(longer) > 1 and not any(minor % 10 for minor in longer)
+    if are_padded or any(later - earlier > _LONGEST_STEP for earlier, later in pairwise(minors)):
         return []
     return next(([text, f"{text}0"] for text in sorted(texts) if "." in text and f"{text}0" in texts), [])
 

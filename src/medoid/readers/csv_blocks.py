@@ -24,7 +24,7 @@ class BadQuotes(BadRequest):
     def at(cls, text: str) -> Self:
         return cls(
             f"a quote closes in the middle of a cell, or is never closed in its row, at {text[:60]!r}; save "
-            "the file with its text quoted and the quotes within it doubled (in Spark, with escape='\"')"
+            "the file with all its text quoted and the quotes within it doubled (in Spark, with escape='\"')"
         )
 
 

@@ -9,7 +9,8 @@ from collections import Counter
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.readers.csv_blocks import BadQuotes
+from medoid.readers.csv_blocks import BadQuotes, quoting
+from medoid.readers.csv_header import FirstLine
 from medoid.rows.vector_text import NUMBER
 
 _LEAST_CODES = 8  # fewer say too little about the cells that a quote may have swallowed
@@ -18,31 +19,35 @@ _LEAST_CODES = 8  # fewer say too little about the cells that a quote may have s
 class RunawayQuotes:
     """A file's quoted lines that look like rows, weighed against the cells that show a writer that quotes."""
 
-    def __init__(self, delimiter: str, is_padded: bool) -> None:
-        self._delimiter = delimiter
-        self._gap = re.escape(delimiter).replace("\\\t", "\t")
-        self._space = " *" * is_padded
+    def __init__(self, first: FirstLine) -> None:
+        self._first = first
+        self._gap = re.escape(first.delimiter).replace("\\\t", "\t")
+        self._space = " *" * first.padded
         self._suspects, self._sound = Counter[int](), Counter[int]()
         self._examples: dict[int, str] = {}
 
-    def weigh(self, columns: list[pa.Array]) -> None:
+    def weigh(self, columns: list[pa.Array], text: memoryview) -> None:
         for place, column in enumerate(columns):
             spans = pc.match_substring(column, "\n")
             if len(cells := column.filter(spans)):
                 breaks = pc.count_substring_regex(cells, self._between_rows(columns, place))
                 lines = pc.count_substring_regex(cells, r"\n[\r\n]*")
                 cells = cells.filter(pc.greater(pc.multiply(breaks, 2), lines))
+            if len(cells) and self._quotes_every_cell(column.filter(pc.invert(spans)), place, text):
+                cells = cells[:0]
             for example in cells[:1].to_pylist():
                 self._examples.setdefault(place, example)
             self._suspects[place] += pc.sum(pc.count_substring(cells, "\n"), min_count=0).as_py()
-            self._sound[place] += pc.or_(spans, pc.match_substring(column, self._delimiter)).true_count - len(
-                cells
-            )
+            need_quotes = pc.or_(spans, pc.match_substring(column, self._first.delimiter))
+            self._sound[place] += need_quotes.true_count - len(cells)
 
     def refuse(self) -> None:
         for place, example in self._examples.items():
             if self._suspects[place] >= self._sound[place]:
                 raise BadQuotes.at(example)
+
+    def _quotes_every_cell(self, others: pa.Array, place: int, text: memoryview) -> bool:
+        return pc.not_equal(others, "").true_count > 1 and (place, False) not in quoting(text, self._first)
 
     def _between_rows(self, columns: list[pa.Array], place: int) -> str:
         """The cells after this place, a line's end, and those before it. In prose a space follows a comma."""

@@ -119,7 +119,7 @@ class CsvReader(Reader):
 
     def _infer_schema(self) -> None:
         last, quotes = {}, set[tuple[int, bool]]()
-        runaways = RunawayQuotes(self._first.delimiter, self._first.padded)
+        runaways = RunawayQuotes(self._first)
         self._all_rows, self._up_to_the_last = 0 if self._first.cells else self._first.gaps, 0
         for whole, text in self._blocks():
             are_empty = _are_empty(whole)
@@ -134,7 +134,7 @@ class CsvReader(Reader):
             if self._vectors and self.dim is None:
                 self.dim = usual_length(self._vectors.lists(block))
             if not (self._has_vectors or self._is_metadata or self._is_result):
-                runaways.weigh(block.columns[:-1])
+                runaways.weigh(block.columns[:-1], text)
             known = len(self.kinds)
             for name in self.names:
                 self._refuse_swallowed_rows(block[name])

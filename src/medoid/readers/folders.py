@@ -31,11 +31,17 @@ _NAME_THEM = "name the files to read, for instance with a pattern such as '*.par
 _TABLE_ENDINGS = {ending for ending, kind in FORMATS.items() if kind != "arrays"} - {".json"}
 _COUNTED = re.compile(r"(?i)(.*?)([0-9]+)([-_. ]?of[-_. ]?([0-9]+))[^/]*?((?:\.[a-z][a-z0-9]*)*)")
 _COUNTED_FOLDER = re.compile(r"(?i).*[0-9][-_. ]?of[-_. ]?[0-9][^/]*")
+# A rank or a time, such as top-10-of-50, week-2-of-52 or q1-of-2024, promises no other folders.
+_NO_SHARD = re.compile(
+    r"(?i)((?<![a-z])(top|best|day|week|month)[-_. ]?[0-9]+[-_. ]?of"
+    r"|(?<![0-9])[1-9][0-9]?[-_. ]?of[-_. ]?20[1-3][0-9](?![0-9]))[^/]*$"
+)
 _BARE_ENDING = re.compile(r"(\.c?[0-9]+|\.gzip|\.snappy)?")
 # No content tells a shard from a split, or from the same points at another epoch. Only the name does.
+_SPLIT = r"(?:train(?:ing)?|test(?:ing)?|val(?:id|idation)?|dev|eval|query|queries)(?:sets?|data)?"
 _VARIANT = re.compile(
     r"(?i)(?<![a-z0-9])((?:ep|epoch|layer|ckpt|checkpoint|seed|version|v)[_=-]?[0-9]+(?![a-z0-9])"
-    r"|(?:train(?:ing)?|test(?:ing)?|val(?:id|idation)?|dev|eval|query|queries)(?:sets?|data)?(?![a-z])"
+    rf"|{_SPLIT}(?![a-z])"
     r"|model[0-9]+(?![a-z0-9])|(?:old|bak|backup|orig(?:inal)?)(?=[_-]?[0-9]*[./]))"
 )
 _SHARD_NUMBER = re.compile(
@@ -73,6 +79,8 @@ def one_set(folder: Found, readers: Sequence[Reader], named: str | None) -> list
     for reader in readers:
         file, kind = reader.file, format_of(reader.file)
         variants = _variants(file.name.removeprefix(folder.name))
+        if _held(reader) == "values":  # entries find their rows by ID, so no splits are mixed
+            variants = [each for each in variants if not re.fullmatch(_SPLIT, each)]
         series = kind == "arrays" and base_of(file) not in tables and _series(file, codes)
         sets[kind, series, has_splits and file.folder, *variants].append(reader)
     choices = [each for each in sets.values() if any(reader.rows for reader in each)]
@@ -139,6 +147,7 @@ def shortfall(paths: Iterable[str]) -> str | None:
 def with_counted_folders(files: Sequence[File]) -> dict[str, File]:
     """Their paths, and those of folders such as `shard-0-of-3` if there are several, each with a file."""
     above = {match[0]: file for file in files if (match := _COUNTED_FOLDER.match(file.folder))}
+    above = {folder: file for folder, file in above.items() if not _NO_SHARD.search(folder)}
     return {file.place: file for file in files} | (above if len(above) > 1 else {})
 
 
