@@ -165,8 +165,8 @@ def test_a_refusal_that_quotes_a_row_is_not_recorded_in_etcd(cluster):
 
 def running(cluster, collection, **facts):
     """A transfer that the test drives, and whose report quotes a row."""
-    facts = {"kind": "import", "team": "admin", **facts}
-    info = Transfer(transfer=f"of-{collection}", collection=collection, started=0, **facts)
+    facts = {"kind": "import", "team": "admin", "transfer": f"of-{collection}", **facts}
+    info = Transfer(collection=collection, started=0, **facts)
 
     async def begin(data):
         name = info.transfer

@@ -20,7 +20,7 @@ UNFINISHED = "the export is unfinished: run it again to complete it"
 
 _KEY = b"medoid.export"
 SOURCE_KEY = b"medoid.export.source"
-"""COLLECTION@SNAPSHOT, so that a match against the file knows whose IDs it gives."""
+"""COLLECTION@SNAPSHOT@UID, so that a match against the file knows whose IDs it gives."""
 _ATTRIBUTES = b"medoid.export.attributes"
 
 Kinds = dict[str, tuple[AttributeType, Origin | None]]
@@ -90,6 +90,8 @@ class Contents(msgspec.Struct, frozen=True):
     rows_read: int
     is_whole: bool
     """It has just the snapshot's rows and columns."""
+    uid: str = ""
+    """The collection's."""
 
     @classmethod
     def of(
@@ -101,6 +103,7 @@ class Contents(msgspec.Struct, frozen=True):
         rows: int,
         partitions: int,
         placement_key: int,
+        uid: str = "",
     ) -> Self:
         """`schema` and `digests` are those of the snapshot with its annotations."""
         result = selection.result(schema)
@@ -108,8 +111,13 @@ class Contents(msgspec.Struct, frozen=True):
         digest = digests[0] if is_whole else _digest([digests, selection, schema])
         counts = (0, 0) if selection.where else (rows, partitions)
         return cls(
-            source, result, Stamp.of(result, digest, *counts, placement_key), partitions, rows, is_whole
+            source, result, Stamp.of(result, digest, *counts, placement_key), partitions, rows, is_whole, uid
         )
+
+    @property
+    def origin(self) -> str:
+        """For `SOURCE_KEY`."""
+        return f"{self.source}@{self.uid}"
 
     @property
     def tag(self) -> str:

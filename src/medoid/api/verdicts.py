@@ -66,6 +66,8 @@ class SubmitMatch(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fiel
     """In its place: the job waits for so many requests with rows."""
     exported_from: Name | msgspec.UnsetType = msgspec.UNSET
     """The collection that those rows are from. Its purges then reach the answer."""
+    exported_uid: Name | msgspec.UnsetType = msgspec.UNSET
+    """That collection's. Without it, so do the purges of all that have had its name."""
     above: float | None = None
     """Only the rows with this cosine or more."""
     below: float | None = None
@@ -87,6 +89,7 @@ class Verdicts(msgspec.Struct, kw_only=True, omit_defaults=True):
     """Of the rows that were sent to be matched against."""
     exported_from: str | None = None
     """The collection that they were from, if the job was told."""
+    exported_uid: str = ""
     algorithm: int
     partitions: int
     request: dict[str, Any]

@@ -44,6 +44,8 @@ class Source(msgspec.Struct, frozen=True, array_like=True, gc=False):
     column: str
     through: str
     """The uid of what the job read them from: that collection, or an annotation. Empty for a file."""
+    uid: str = ""
+    """The collection's, if that is known. Release 0.5.0 records none."""
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):

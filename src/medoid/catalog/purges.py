@@ -1,6 +1,7 @@
 """The records of purges. Each is written with its delete, and then carried on by the steward."""
 
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -14,7 +15,7 @@ EVERY_EPOCH = 1 << 32
 RECORD_KEY = b"medoid.purge"
 """The file of a purge's IDs has its first record under this key, for a restore."""
 _ANYONES = "*"  # after a shared key: its last value by release 0.3.0
-_BY_NAME = "@"
+_BY_NAME, _BUT = "@", "!"
 
 
 class Remade(msgspec.Struct, frozen=True):
@@ -100,9 +101,24 @@ def mark_of(uid: str) -> str:
     return uid[:3]
 
 
-def name_mark(name: str, owner: str) -> str:
-    """The key of the mark for all of a team's collections of that name, which a released backup may have."""
-    return f"{_BY_NAME}{owner}/{name}"
+def name_mark(name: str, owner: str, spared: Iterable[str] = ()) -> str:
+    """The key of the mark for a team's collections of that name, but for those with the `spared` uids."""
+    return _BUT.join([f"{_BY_NAME}{owner}/{name}", *sorted(spared)])
+
+
+class NameMarks:
+    """They also cover the collections that a purge did not know of, such as those of a released backup."""
+
+    def __init__(self, marks: Mapping[str, int]) -> None:
+        self._marks = defaultdict[str, list[tuple[list[str], int]]](list)
+        for key, at in marks.items():
+            named, *spared = key.split(_BUT)
+            self._marks[named].append((spared, at))
+
+    def of(self, name: str, uid: str, owner: str) -> int:
+        """The collection's latest, or -1."""
+        marks = self._marks.get(name_mark(name, owner), ())
+        return max((at for spared, at in marks if uid not in spared), default=-1)
 
 
 def erased_by(marks: Mapping[str, int], uid: str) -> int:

@@ -479,8 +479,8 @@ class Collection:
             return self._submit_verdicts(SubmitMatch, against=against, **options)
         if isinstance(against, str | os.PathLike):
             against = open_against(against, {})
-        if isinstance(against, Source) and (name := exported_from(against)):
-            options.setdefault("exported_from", name)
+        if isinstance(against, Source) and "exported_from" not in options:
+            options |= exported_from(against)
         pieces = list(in_even_pieces([rows_to_match(against, self.schema)]))
         job = self._submit_verdicts(SubmitMatch, against_pieces=len(pieces), **options)
 

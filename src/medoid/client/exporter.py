@@ -117,6 +117,7 @@ def export(
         own.rows,
         own.partitions,
         collection.info.placement_key,
+        collection.info.uid,
     )
     if not contents.is_whole:
         list(read(range(0)))  # the cluster may refuse it, and then no folder is made

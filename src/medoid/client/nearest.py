@@ -19,10 +19,15 @@ from medoid.rows.annotating import NEAREST
 from medoid.rows.schema import ID
 
 
-def exported_from(source: Source) -> str | None:
-    """The one collection of which there is an export among the files."""
-    names = {each[SOURCE_KEY].partition(b"@")[0] for each in _metadata(source) if SOURCE_KEY in each}
-    return names.pop().decode(errors="replace") or None if len(names) == 1 else None
+def exported_from(source: Source) -> dict[str, str]:
+    """A match's options that name the one collection of which there is an export among the files."""
+    noted = [each.get(SOURCE_KEY, b"").decode(errors="replace").split("@") for each in _metadata(source)]
+    names, uids = ({each[at] for each in noted if len(each) == 3} for at in (0, 2))
+    if len(names) != 1:
+        return {}
+    return {"exported_from": names.pop()} | (
+        {"exported_uid": uids.pop()} if len(uids) == 1 and all(uids) else {}
+    )
 
 
 def links_of(transport: Transport, source: Source, parent: str) -> set[Link]:
@@ -41,7 +46,7 @@ def links_of(transport: Transport, source: Source, parent: str) -> set[Link]:
 def _links(figures: Verdicts) -> Iterator[Link]:
     yield from (Link(to=each.collection, uid=each.uid) for each in figures.reads if each.role == "against")
     if figures.exported_from:
-        yield Link(to=figures.exported_from)
+        yield Link(to=figures.exported_from, uid=figures.exported_uid)
 
 
 def _agreeing(transport: Transport, source: Source, parent: str) -> list[Verdicts]:

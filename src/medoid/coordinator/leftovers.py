@@ -1,6 +1,7 @@
 """What a lost catalog's roll names: its backups' holds and mends, and its purges."""
 
 import contextlib
+from functools import cached_property
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -12,7 +13,7 @@ from medoid.catalog.data import Relative
 from medoid.catalog.holds import HOLDS, Hold, Identity, decode_hold, latest, part_of
 from medoid.catalog.layout import decode_layout
 from medoid.catalog.mends import Mend, mend_kind, mend_name
-from medoid.catalog.purges import RECORD_KEY, Purge, erased_by, ids_name, name_mark
+from medoid.catalog.purges import RECORD_KEY, NameMarks, Purge, erased_by, ids_name
 from medoid.coordinator.data.purges import former_purges
 from medoid.coordinator.data.roll import COPIES, read_checked
 from medoid.coordinator.data.whereabouts import Whereabouts
@@ -89,11 +90,15 @@ class Leftovers:
                 for each in wider, *await former_purges(purge, ids, {former.uid: Identity.of(former)}):
                     self.purges[each[0].key] = FoundPurge(*each)
 
+    @cached_property
+    def _name_marks(self) -> NameMarks:
+        return NameMarks(self._last.roll.erased_by)
+
     def is_unmended(self, saved: Saved) -> bool:
         """Whether a purge may have passed the collection over, since the backup had been released."""
         backup, marks, collection = self._backup, self._last.roll.erased_by, saved.collection
         named = Relative.of(collection), *collection.relatives.values()
-        by_name = max(marks.get(name_mark(each.name, each.owner), -1) for each in named)
+        by_name = max(self._name_marks.of(each.name, each.uid, each.owner) for each in named)
         mark = max(erased_by(marks, collection.uid), by_name)
         if mark < int(backup.time.now) or not (saved.head.layout or saved.blobs):
             return False

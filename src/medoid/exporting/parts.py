@@ -71,7 +71,7 @@ class Parts:
         def write(file: BinaryIO) -> None:
             nonlocal count
             with ExitStack() as stack:
-                writer = ExportWriter(file, schema, self._contents.stamp, narrows, self._contents.source)
+                writer = ExportWriter(file, schema, self._contents.stamp, narrows, self._contents.origin)
                 stack.callback(writer.finish)  # or Arrow would try, after the file is closed
                 for rows in in_batches(tables, min(_GROUP_ROWS, _GROUP_VALUES // max(schema.dim, 1))):
                     writer.write(rows)

@@ -177,15 +177,19 @@ class Collections:
             raise BadRequest(f"{stored.key!r} is no annotation")
         if not (other := (await Lineage.read(self._etcd)).relative(name, uid)):
             raise NotFound(f"there is no collection {name!r}")
-        while not (linked := stored.record.matched_against):
-            new = replace(stored.record, matched_against=other)
+        while True:
+            linked = stored.record.matched_against or other
+            if (linked.name, linked.owner) != (other.name, other.owner):
+                raise Conflict(
+                    f"`nearest` in {stored.key!r} holds IDs of team {linked.owner!r}'s {linked.name!r}. "
+                    f"For purges to find them, those of {name!r} need an annotation of their own"
+                )
+            # With the IDs of two namesakes, it is spared by the purges of neither.
+            new = replace(stored.record, matched_against=other if other == linked else replace(other, uid=""))
+            if new == stored.record:
+                return
             await self._etcd.txn([COLLECTIONS.unchanged(stored)], [COLLECTIONS.put(stored.key, new)])
             stored = await self.get(stored.key, new.uid)
-        if (linked.name, linked.owner) != (other.name, other.owner):
-            raise Conflict(
-                f"`nearest` in {stored.key!r} holds IDs of team {linked.owner!r}'s {linked.name!r}. "
-                f"For purges to find them, those of {name!r} need an annotation of their own"
-            )
 
     async def drop(self, collection: Collection, also: Sequence[Op] = ()) -> None:
         """Forget the collection. Its files are then garbage."""

@@ -41,6 +41,7 @@ def contents_of(snapshot: Snapshot, selection: Selection) -> Contents:
         sum(snapshot.rows),
         len(snapshot.rows),
         snapshot.placement_key,
+        snapshot.uid,
     )
 
 

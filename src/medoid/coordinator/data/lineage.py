@@ -3,10 +3,12 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import starmap
 from typing import NamedTuple, Self
 
 from medoid.catalog.data import COLLECTIONS, DROPPED, Dropped, Relative
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.purges import Purge
 
 
 class Life(NamedTuple):
@@ -21,12 +23,24 @@ class Life(NamedTuple):
     made: int
     dropped: float
 
-    def families(self) -> set[tuple[str, str | None]]:
-        """The name and the owner of each collection whose purges reach it."""
-        return {(self.name, self.owner), *((each.name, each.owner) for each in self.relatives.values())}
+    def kin(self) -> set[tuple[str, str, str | None]]:
+        """The name, uid and owner of each collection whose purges reach it."""
+        return {(each.name, each.uid, each.owner) for each in self.relatives.values()} | {self[:3]}
 
-    def may_be_reached_by(self, name: str, owner: str) -> bool:
-        return not self.families().isdisjoint([(name, owner), (name, None)])
+
+class Aim(NamedTuple):
+    """The collections whose IDs a purge erases: all of the team's with that name, but for some."""
+
+    name: str
+    owner: str
+    spared: frozenset[str]
+
+    def takes(self, name: str, uid: str, owner: str | None) -> bool:
+        """Also if the uid or the owner is not known."""
+        return name == self.name and owner in (self.owner, None) and uid not in self.spared
+
+    def reaches(self, life: Life) -> bool:
+        return any(starmap(self.takes, life.kin()))
 
 
 class Lineage:
@@ -51,12 +65,21 @@ class Lineage:
                 lives.append(Life(name, "", None, {}, 0, drop.created))
         return cls(lives)
 
-    def relative(self, name: str, uid: str | None = None) -> Relative | None:
-        """The last collection with that name, and that uid if one is given."""
-        lives = (each for each in reversed(self._by_name.get(name, ())) if not uid or each.uid in (uid, ""))
-        return next((Relative(name, uid or each.uid, each.owner) for each in lives if each.owner), None)
+    def aim_of(self, purge: Purge, asked_at: float) -> Aim:
+        """Its own collection and the earlier ones. One that outlived that revision is a later one."""
+        name = purge.info.collection
+        later = {each.uid for each in self._by_name.get(name, ()) if each.dropped >= asked_at}
+        earlier = "", purge.uid, *purge.formers  # a restore may have brought one back
+        return Aim(name, purge.owner, frozenset({purge.successor, *later}.difference(earlier)))
 
-    def at(self, name: str, revision: int) -> Life | None:
-        """The collection that had the name then."""
+    def relative(self, name: str, uid: str | None = None) -> Relative | None:
+        """The last collection with that name, and that uid if one is given. An empty one stands for any."""
+        lives = (each for each in reversed(self._by_name.get(name, ())) if not uid or each.uid in (uid, ""))
+        return next(
+            (Relative(name, it.uid if uid is None else uid, it.owner) for it in lives if it.owner), None
+        )
+
+    def at(self, name: str, revision: int, or_by: float = 0) -> Life | None:
+        """The collection that had the name then, or else the next, if that was made by the other revision."""
         life = next((each for each in self._by_name.get(name, ()) if revision < each.dropped), None)
-        return life if life and life.made <= revision else None
+        return life if life and life.made <= max(revision, or_by) else None

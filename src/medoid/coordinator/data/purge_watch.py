@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from medoid.catalog.data import BLOBS, SNAPSHOTS
 from medoid.catalog.etcd import Entry, Op
-from medoid.catalog.purges import ERASED_BY, PURGES, name_mark
+from medoid.catalog.purges import ERASED_BY, PURGES, NameMarks
 from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.errors import NotFound, Unavailable
@@ -25,6 +25,7 @@ class PurgeWatch:
         self._etcd = data.context.etcd
         self._uids = uids
         self._lineage: Lineage | None = None
+        self._lineage_at = 0
         self._reads = reads
         self._is_there = is_there
         self._began = int(data.clock.time.now)
@@ -68,16 +69,20 @@ class PurgeWatch:
     async def _has_purged(self) -> bool:
         """By name and owner, since a purge after a drop has another uid."""
         # In this order, since a purge leaves its mark before its record goes.
-        purged = {
-            name_mark(each.info.collection, each.owner)
-            for each in (stored.record for stored in await PURGES.scan(self._etcd))
-            if each.info.state == "erasing" or each.at >= self._began
-        }
-        purged |= {each.key for each in await ERASED_BY.scan(self._etcd) if each.record >= self._began}
-        if not purged:
+        purges = [
+            each
+            for each in await PURGES.scan(self._etcd)
+            if each.record.info.state == "erasing" or each.record.at >= self._began
+        ]
+        marks = {it.key: it.record for it in await ERASED_BY.scan(self._etcd) if it.record >= self._began}
+        if not (purges or marks):
             return False
-        self._lineage = self._lineage or await Lineage.read(self._etcd)
+        if self._lineage is None or any(each.created > self._lineage_at for each in purges):
+            self._lineage_at, self._lineage = self._etcd.revision, await Lineage.read(self._etcd)
+        aims, named = [self._lineage.aim_of(each.record, each.created) for each in purges], NameMarks(marks)
         return any(
-            life is None or any(name_mark(name, owner or "") in purged for name, owner in life.families())
+            life is None
+            or any(aim.reaches(life) for aim in aims)
+            or any(named.of(name, uid, owner or "") >= 0 for name, uid, owner in life.kin())
             for life in map(self._lineage.by_uid.get, self._uids)
         )

@@ -1,5 +1,7 @@
 """A purge's way to the reports of transfers, whose bad rows and errors may quote the rows."""
 
+import math
+
 from medoid.catalog import etcd
 from medoid.catalog.data import BLOBS
 from medoid.catalog.purges import Purge
@@ -20,12 +22,14 @@ async def erase_reports(store: etcd.Etcd, purge: Stored[Purge]) -> None:
 
 
 def _may_quote(stored: Stored[Transfer], purge: Stored[Purge], lineage: Lineage) -> bool:
-    transfer, purged = stored.record, (purge.record.info.collection, purge.record.owner)
+    transfer, aim = stored.record, lineage.aim_of(purge.record, purge.created)
     if transfer.kind == "import":
         if stored.created > purge.created:  # its rows are new ones
             return False
-        if (transfer.collection, transfer.team) == purged:  # it may have made the collection
+        ended = math.inf if transfer.state == "running" else stored.revision
+        target = lineage.at(transfer.collection, stored.created, or_by=ended)  # it may have made that
+        if aim.takes(transfer.collection, target.uid if target else "", transfer.team):
             return True
     names = transfer.collection, *(each.partition("@")[0] for each in transfer.annotations)
     lives = (lineage.at(name, stored.created) for name in names)
-    return any(life and life.may_be_reached_by(*purged) for life in lives)
+    return any(life and aim.reaches(life) for life in lives)

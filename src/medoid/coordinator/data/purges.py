@@ -83,10 +83,9 @@ async def former_purges(
 ) -> list[tuple[Purge, pa.Table]]:
     """As `new_purge`, for each dropped collection that could have had any of the IDs."""
     tables = {uid: await asyncio.to_thread(ids_for, wanted[ID], former) for uid, former in formers.items()}
+    part = Purge(info=purge.info, uid="", owner=purge.owner, through=0, at=0, part_of=purge.key)
     return [
-        (Purge(info=purge.info, uid=uid, owner=purge.owner, through=0, at=0, part_of=purge.key), ids)
-        for uid, ids in tables.items()
-        if len(ids)
+        (replace(part, uid=uid, successor=purge.successor), ids) for uid, ids in tables.items() if len(ids)
     ]
 
 

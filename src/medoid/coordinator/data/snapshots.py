@@ -87,8 +87,8 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
 
     def sources(self, ids_as: str) -> list[Source]:
         """For a job whose answer has this snapshot's IDs in that column."""
-        return [Source(self.collection, self.owner, ids_as, self.uid)] + [
-            Source(relative.name, relative.owner, column, each.uid)
+        return [Source(self.collection, self.owner, ids_as, self.uid, self.uid)] + [
+            Source(relative.name, relative.owner, column, each.uid, relative.uid)
             for each in self.joined
             for column, relative in each.relatives
             if column != ID

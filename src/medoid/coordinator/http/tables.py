@@ -103,7 +103,7 @@ async def stream_parquet(
     response = web.StreamResponse(headers={"Content-Type": PARQUET})
     await response.prepare(request)
     unsent = io.BytesIO()
-    writer = ExportWriter(unsent, contents.schema, contents.stamp, source=contents.source)
+    writer = ExportWriter(unsent, contents.schema, contents.stamp, source=contents.origin)
 
     async def send_after(step: Callable[[], None]) -> None:
         await asyncio.to_thread(step)

@@ -105,7 +105,7 @@ async def _annotation(data: Data, record: JobRecord, nearest: IdType | None) -> 
         await data.collections.drop(failed)
     parent = (await data.collections.get(info.collection, record.collection_uid)).record
     columns: dict[str, AttributeType] = {"similarity": "float64"}
-    against = Relative(sent.name, "", sent.owner) if (sent := record.exported_from) else None
+    against = Relative(sent.name, sent.uid, sent.owner) if (sent := record.exported_from) else None
     for cited in (each for each in info.reads or () if each.role == "against"):
         against = Relative.of((await data.collections.get(cited.collection, cited.uid)).record)
     columns |= {NEAREST: nearest} if nearest else {"kept": "bool", REPRESENTATIVE: parent.schema.id_type}

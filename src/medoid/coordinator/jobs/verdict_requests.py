@@ -16,7 +16,13 @@ from medoid.jobs.kinds import accept_options
 from medoid.jobs.match import against
 from medoid.rows.annotating import NEAREST
 
-_NO_OPTIONS = (*SubmitVerdicts.__struct_fields__, "against", "against_pieces", "exported_from")
+_NO_OPTIONS = (
+    *SubmitVerdicts.__struct_fields__,
+    "against",
+    "against_pieces",
+    "exported_from",
+    "exported_uid",
+)
 
 
 def common_part(asked: SubmitVerdicts) -> Submit:
@@ -35,9 +41,12 @@ def own_fields(asked: SubmitVerdicts, snapshot: Snapshot) -> dict[str, Any]:
 
 async def sent_source(store: Etcd, asked: SubmitVerdicts | None) -> list[Source]:
     """That of the rows which are sent to a match, if this cluster knows it. No snapshot stands for them."""
-    name = getattr(asked, "exported_from", None)
-    found = name and (await Lineage.read(store)).relative(name)
-    return [Source(found.name, found.owner, NEAREST, "")] if found else []
+    name, uid = getattr(asked, "exported_from", None), getattr(asked, "exported_uid", None) or ""
+    if not name:
+        return []
+    lineage = await Lineage.read(store)
+    found = lineage.relative(name, uid) or lineage.relative(name, "")  # as for another cluster's export
+    return [Source(found.name, found.owner, NEAREST, "", found.uid)] if found else []
 
 
 async def take_against(

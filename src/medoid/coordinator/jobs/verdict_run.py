@@ -61,6 +61,7 @@ class VerdictRun(Run):
             snapshot_digest=snapshot.digest,
             reads=info.reads or [],
             exported_from=record.exported_from.name if record.exported_from else None,
+            exported_uid=record.exported_from.uid if record.exported_from else "",
             algorithm=record.algorithm,
             partitions=len(job.rows),
             request={"where": job.request.where, **job.options},

@@ -7,6 +7,7 @@ So an annotation's snapshots, jobs, files and backups need no code of their own.
 import asyncio
 import contextlib
 import logging
+import math
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -20,6 +21,7 @@ from medoid.catalog.holds import Identity
 from medoid.catalog.layout import Layout, digest_of
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, Scope, ids_name
 from medoid.catalog.tables import Stored
+from medoid.coordinator.data.lineage import Aim, Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list, ids_for
 from medoid.coordinator.data.whereabouts import whereabouts
@@ -63,7 +65,7 @@ class Entries:
     async def told(self, purge: Purge) -> PurgeInfo:
         """For a dry run: with the annotations that would lose entries, and those that cannot be searched."""
         losing, stuck = [], []
-        for each in sorted(await self._concerned(purge), key=lambda each: each.identity.name):
+        for each in sorted(await self._concerned(purge, math.inf), key=lambda each: each.identity.name):
             try:
                 losing += [each.identity.name] * bool(await self._find(each))
             except Unavailable:
@@ -75,7 +77,7 @@ class Entries:
 
         Call it once the snapshots with the rows are retired: from then on no job can save an entry of theirs.
         """
-        if not (concerned := await self._concerned(stored.record)):
+        if not (concerned := await self._concerned(stored.record, stored.created)):
             return stored, False
         parts = [each.record for each in await PURGES.scan(self._etcd) if each.record.part_of == stored.key]
         left, stuck = {each.uid for each in parts if each.info.state == "erasing"}, []
@@ -96,16 +98,17 @@ class Entries:
             stored = await self._note(stored, info=replace(stored.record.info, waits_for_annotations=stuck))
         return stored, bool(left or stuck)
 
-    async def _concerned(self, purge: Purge) -> list[_Annotation]:
+    async def _concerned(self, purge: Purge, asked_at: float) -> list[_Annotation]:
         if purge.part_of:
             return []
         live = {each.record.uid: each for each in await COLLECTIONS.scan(self._etcd)}
         known = {each.uid: its for each in self._holds if (its := each.label.collections.get(each.uid))}
         known |= {uid: Identity.of(each.record) for uid, each in live.items()}
+        aim = (await Lineage.read(self._etcd)).aim_of(purge, asked_at)
         return [
             _Annotation(uid, identity, columns, live.get(uid))
             for uid, identity in known.items()
-            if (columns := _columns_reached(identity, purge))
+            if (columns := _columns_reached(identity, aim))
         ]
 
     async def _find(self, annotation: _Annotation) -> list[_Part]:
@@ -202,9 +205,8 @@ class Entries:
         return stored
 
 
-def _columns_reached(annotation: Identity, purge: Purge) -> list[str]:
-    naming = annotation.columns_naming(purge.info.collection, purge.owner)
-    return [name for name in naming if annotation.relatives[name].uid != (purge.successor or None)]
+def _columns_reached(annotation: Identity, aim: Aim) -> list[str]:
+    return [column for column, its in annotation.relatives.items() if aim.takes(its.name, its.uid, its.owner)]
 
 
 def _others(naming: list[pa.Table], doomed: pa.Array) -> pa.Table:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from medoid.catalog import records
 from medoid.catalog.data import COLLECTIONS
-from medoid.catalog.purges import FINISHED_PURGES, PURGES, erased_by, ids_name, name_mark
+from medoid.catalog.purges import FINISHED_PURGES, PURGES, NameMarks, erased_by, ids_name
 from medoid.catalog.rolls import ASK_AGAIN, GAPS, Gap, Roll, is_roll
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import read_named
@@ -58,11 +58,10 @@ class MissedPurges:
             each.key for table in (PURGES, FINISHED_PURGES) for each in await table.scan(self._etcd)
         }
         unfinished = {key.partition("/")[0] for key in roll.under(ids_name("")).keys() - carried_on}
-        marks = roll.erased_by
+        marks, named = roll.erased_by, NameMarks(roll.erased_by)
         return [
             each.uid
             for each in (stored.record for stored in await COLLECTIONS.scan(self._etcd))
             if each.uid in unfinished
-            or max(erased_by(marks, each.uid), marks.get(name_mark(each.name, each.owner), -1))
-            >= int(gap.after[0])
+            or max(erased_by(marks, each.uid), named.of(each.name, each.uid, each.owner)) >= int(gap.after[0])
         ]

@@ -4,6 +4,7 @@ No snapshot is left to say whether they read the rows, so their own files are se
 """
 
 import asyncio
+import math
 from collections.abc import Iterator
 
 import pyarrow as pa
@@ -14,7 +15,7 @@ from medoid.api.results import outline_of, picks_alone
 from medoid.catalog.jobs import ERASED, REQUEST, Outline, Source, job_of_blob
 from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.lineage import Lineage
+from medoid.coordinator.data.lineage import Aim, Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.reach import Reach
 from medoid.coordinator.steward.stock import Stock
@@ -26,13 +27,20 @@ from medoid.rows.schema import ID
 
 
 async def add_orphans(
-    reach: Reach, data: Data, stock: Stock, purge: Purge, ids: pa.ChunkedArray, clean: set[str]
+    reach: Reach,
+    data: Data,
+    stock: Stock,
+    purge: Purge,
+    ids: pa.ChunkedArray,
+    clean: set[str],
+    asked_at: float = math.inf,
 ) -> None:
     """`clean` names the searches that found nothing, and gains more."""
     columns, gone = dict[str, set[str]](), dict[str, str]()
     lineage = await Lineage.read(data.context.etcd)
+    aim = lineage.aim_of(purge, asked_at)
     async for stored in breathing(stock.jobs):
-        for source in _sources(stored, purge, lineage):
+        for source in _sources(stored, aim, lineage):
             if source.through not in stock.heads and stored.key not in reach.gone:
                 info, gone[stored.key] = stored.record.info, source.through + "/"
                 if info.state == "refused" and info.failure != ERASED:
@@ -57,16 +65,30 @@ async def add_orphans(
                 clean.add(searched)
 
 
-def _sources(stored: Stored[Outline], purge: Purge, lineage: Lineage) -> Iterator[Source]:
+def _sources(stored: Stored[Outline], aim: Aim, lineage: Lineage) -> Iterator[Source]:
     """Those of the job's that are the purge's. Its record lists no annotation, and none before 0.5.0."""
-    job, name = stored.record, purge.info.collection
-    yield from (each for each in job.sources if (each.name, each.owner) == (name, purge.owner))
+    job = stored.record
+    for each in job.sources:
+        if each.name == aim.name and aim.takes(
+            each.name, each.uid or _uid_of(each, job, lineage), each.owner
+        ):
+            yield each
     unlisted = [(each.collection, each.uid) for each in job.info.reads if each.role == "with"]
-    for its_name, uid in unlisted + [(job.info.collection, job.collection_uid)] * (not job.sources):
-        if its_name == name:
+    for name, uid in unlisted + [(job.info.collection, job.collection_uid)] * (not job.sources):
+        if name == aim.name:
             life = lineage.at(name, stored.created)
-            if life is None or life.owner in (purge.owner, None):
-                yield Source(name, purge.owner, ID, uid)
+            if aim.takes(name, uid, life.owner if life else None):
+                yield Source(name, aim.owner, ID, uid)
+
+
+def _uid_of(source: Source, job: Outline, lineage: Lineage) -> str:
+    """For a source that release 0.5.0 recorded."""
+    if source.column == REPRESENTATIVE and source.name == job.info.collection:
+        return job.collection_uid
+    life = lineage.by_uid.get(source.through)
+    if life and life.name != source.name and source.column in life.relatives:
+        return life.relatives[source.column].uid
+    return source.through
 
 
 def _has_groups(table: pa.Table) -> bool:

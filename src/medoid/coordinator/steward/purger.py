@@ -218,5 +218,7 @@ class Purger:
         # Last, since an annotation may be dropped while its entries wait for their turn.
         if not (purge.erased or purge.part_of) and (purge.is_uncounted or not reach.in_catalog):
             stock = await self._stocktaker.take()
-            await add_orphans(reach, self._data, stock, purge, wanted[ID], self._clean[stored.key])
+            await add_orphans(
+                reach, self._data, stock, purge, wanted[ID], self._clean[stored.key], stored.created
+            )
         return await Erasure(self._data, stored, reach).step() or stored.record != purge

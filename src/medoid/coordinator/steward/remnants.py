@@ -28,7 +28,9 @@ from medoid.catalog.purges import (
 )
 from medoid.catalog.segment_names import is_anothers_segment
 from medoid.catalog.tables import Stored
+from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.steward.held import Held
 from medoid.coordinator.steward.reach import strangers, uncleared
 from medoid.coordinator.steward.survey import Listing, Survey
@@ -88,7 +90,7 @@ class Remnants:
         if ids and left <= {ids_file} and not (is_needed or backups or (away and unsearched)):
             marks = await ERASED_BY.scan(self._etcd, short := mark_of(purge.uid))
             new = marked({each.key: each.record for each in marks}, purge.uid, purge.at)
-            named = await ERASED_BY.get(self._etcd, by_name := name_mark(purge.info.collection, purge.owner))
+            named = await ERASED_BY.get(self._etcd, by_name := await self._name_mark(stored))
             new[by_name] = max(purge.at, named.record if named else 0)
             purge = replace(purge, ids_file=ids_file)
             when = [ERASED_BY.none_under(short, max((each.revision for each in marks), default=0))]
@@ -108,6 +110,11 @@ class Remnants:
         await self._record(stored, replace(purge, info=info), when, ops)
         if not ids:  # nothing reads it, so it needs no grace
             await asyncio.gather(*(self._remove(node, ids_file) for node in self._survey.holdings))
+
+    async def _name_mark(self, stored: Stored[Purge]) -> str:
+        """Release 0.5.0 would not see one that spares any collection."""
+        aim = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created)
+        return name_mark(aim.name, aim.owner, aim.spared if await upgrade.is_finished(self._context) else ())
 
     def _suspects(
         self, stored: Stored[Purge], listing: Listing, innocent: set[str]
