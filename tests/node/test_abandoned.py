@@ -10,17 +10,17 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from medoid.errors import Busy
+from medoid.errors import Busy, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Request
-from medoid.jobs.tasks import Job, Output, Task
+from medoid.jobs.tasks import Job, Output, Pull, Task
 from medoid.kernels import reference
 from medoid.kernels._native import loops
 from medoid.kernels.threads import map_in_threads
 from medoid.net.loops import running
 from medoid.node.box.board import Board, Need
 from medoid.node.tasks import runner
-from medoid.protocol.tasks import Done, Order, Start, pack_rows
+from medoid.protocol.tasks import Done, Lost, Order, Source, Start, pack_relays, pack_rows
 from medoid.rows.schema import Schema
 
 JOB = Job(kind="select", request=Request(k=1), schema=Schema(dim=2), rows=(1,))
@@ -33,7 +33,7 @@ ORDER = Order(
     stage="leaf",
     files={},
     rows=pack_rows(JOB.rows),
-    packed_relays=b"",
+    packed_relays=pack_relays(("n",)),
     keeper=None,
     quick=False,
     due=0,
@@ -129,3 +129,18 @@ async def test_a_box_that_long_work_fills_takes_a_second_attempt_only_if_it_is_b
         start = Start("n", Task(index=0, seconds=seconds), None, [], threads=1, spare=True)
         with pytest.raises(Busy) if seconds > 1 else contextlib.nullcontext():
             assert isinstance(await node.run(msgspec.structs.replace(ORDER, quick=True), start, print), Done)
+
+
+async def test_each_caller_of_a_shared_task_hears_only_of_its_own_inputs(node, monkeypatch):
+    async def silent(*_):
+        await asyncio.sleep(0)
+        raise Unavailable("paused")
+
+    def ask(hop, holder):
+        task = Task(index=0, pulls=(Pull(stage=hop, tasks=(0, 1)),))
+        return node.run(ORDER, Start("n", task, None, [Source([holder], [0], shared=True)], 1, False), print)
+
+    monkeypatch.setattr(runner.Broadcast, "obtain", silent)
+    places = [(f"leaf.1#{driver}", 0, f"holder-{driver}") for driver in "abc"]
+    outcomes = await asyncio.gather(*(ask(hop, holder) for hop, _, holder in places))
+    assert outcomes == [Lost([place]) for place in places]

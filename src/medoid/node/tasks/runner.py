@@ -7,7 +7,7 @@ import os
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from weakref import WeakValueDictionary
@@ -17,7 +17,7 @@ import psutil
 import pyarrow as pa
 from aiohttp import web
 
-from medoid.errors import Busy, NotFound, Unavailable
+from medoid.errors import Busy, Error, NotFound, Unavailable
 from medoid.jobs import bundles
 from medoid.jobs.plan import ALGORITHM_VERSION, run_task
 from medoid.jobs.slicing import Members
@@ -110,16 +110,35 @@ class Runner:
         start = with_needed_columns(order, start)
         key = output_key(order.digest, order.stage, start.task.index)
         with self._waiting_for(key):
-            if key in self._computing:
-                await asyncio.wait([self._computing[key]])
-            if output := self._cache.get(key, order.job):
-                return _done(output, cached=True)
-            is_brief = order.quick and start.task.seconds < _BRIEF
-            if start.spare and (self._board.has_quick_queue() if is_brief else self._board.is_full()):
-                raise Busy(f"the box of {name} has no core to spare")
-            outcome = await self._flights.run(key, lambda: self._with_room(key, order, start, tell))
+            outcome = None
+            while outcome is None:
+                if key in self._computing:
+                    await asyncio.wait([self._computing[key]])
+                if output := self._cache.get(key, order.job):
+                    return _done(output, cached=True)
+                is_brief = order.quick and start.task.seconds < _BRIEF
+                if start.spare and (self._board.has_quick_queue() if is_brief else self._board.is_full()):
+                    raise Busy(f"the box of {name} has no core to spare")
+                outcome = await self._shared(key, partial(self._with_room, key, order, start, tell))
         self._cache.get(key, order.job)  # makes the output last
         return outcome
+
+    async def _shared(self, key: str, attempt: Callable[[], Awaitable[Done | Lost]]) -> Done | Lost | None:
+        """None if it joined an equal job's attempt that failed. Each has its own hops, holders and files."""
+        is_own = False
+
+        def own() -> Awaitable[Done | Lost]:
+            nonlocal is_own
+            is_own = True
+            return attempt()
+
+        try:
+            outcome = await self._flights.run(key, own)
+        except Error:
+            if is_own:
+                raise
+            return None
+        return outcome if is_own or isinstance(outcome, Done) else None
 
     def move(self, order: Order, index: int, partition: PartitionRef) -> None:
         key = output_key(order.digest, order.stage, index)
