@@ -7,4 +7,4 @@
 - **Fix.** A member's name always holds its archive's resolved path. The version of a tar's member is that of the tar, since it has no checksum of its
   own.
 - **Test.** `test_a_member_is_not_known_by_one_of_another_archive` in `tests/readers/test_same_file.py`.
-- **Cost.** Members that 0.5.0 imported are read once more, and so are all members of a tar that has grown.
+- **Cost.** This fix broke [archives that 0.5.0 imported](upgrade-forgets-known-archives.md) and [tars that grow](grown-tar-revives-rows.md), so a member's version is now its own bytes.

@@ -5,4 +5,4 @@
 - **Cause.** Folders were decoded, and the file's own name was not.
 - **Fix.** The name is decoded, and encoded again where the URL of its metadata is made from it.
 - **Test.** `test_a_web_file_has_the_name_and_the_metadata_that_it_has_on_the_disk` in `tests/readers/test_same_file.py`.
-- **Cost.** Rows that 0.5.0 imported keep their encoded IDs, and must be deleted before such a file is imported again.
+- **Cost.** A file that 0.5.0 imported [keeps its encoded IDs](upgrade-doubles-web-file.md).

@@ -78,7 +78,6 @@ def test_a_member_is_not_known_by_one_of_another_archive(second, member):
     assert own != had
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member's version is that of its tar")
 def test_a_member_stays_known_when_its_tar_grows(tmp_path):
     def marks_after_adding(name):
         np.save(data := io.BytesIO(), X)

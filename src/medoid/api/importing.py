@@ -1,8 +1,11 @@
 """What an import decides in the same way, whether its client or a coordinator is in charge."""
 
 import hashlib
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any
+
+from xxhash import xxh3_64_hexdigest
 
 from medoid.api.collections import ImportInfo
 from medoid.api.export import Stamp
@@ -31,6 +34,16 @@ def files_in(fingerprint: str) -> str:
 def part_bytes_in(fingerprint: str) -> int:
     size = fingerprint.partition(_IN_PARTS)[2]
     return int(size) if size.isdecimal() else 0
+
+
+def claim_digest(name: str) -> str:
+    """Stands for a prefix or a file's name from which IDs were made."""
+    return xxh3_64_hexdigest(name.encode())
+
+
+def makes_ids_of_urls(paths: Sequence[str], options: Options) -> bool:
+    """Then it must know how earlier imports have spelled the files' names."""
+    return options.get("id_from_path") is not None and any(re.search("(?i)https?://", each) for each in paths)
 
 
 def lacks_rows(counted: int, sent: int) -> Conflict:

@@ -2,17 +2,20 @@
 
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
 from typing import Any
 
 from medoid.api.collections import BeginImport, ImportsSeen
-from medoid.api.importing import describe_input
+from medoid.api.importing import claim_digest, describe_input, makes_ids_of_urls
 from medoid.api.transfers import MAX_FILES
 from medoid.client.collection import Collection
 from medoid.client.importer import Import, Imported, Part, Progress
-from medoid.client.transport import Transport
+from medoid.client.stored_shards import stored_among
+from medoid.client.transport import Transport, path_of
+from medoid.errors import NotFound
 from medoid.pool import Pool
 from medoid.readers.cutting import feeds_of, parts_of
 from medoid.readers.files import shown
@@ -40,7 +43,7 @@ class FileImport:
         target: Target,
         progress: Progress | None,
     ) -> Imported:
-        seen, earlier = self._look_back(into)
+        seen, earlier = self._look_back(into, self._claimed(paths, options))
         try:
             with Pool(THREADS) as pool:
                 planned = plan_import(paths, read_options(options), self.replace, earlier, pool)
@@ -67,14 +70,23 @@ class FileImport:
         done.ignored_columns, done.known_files = source.ignored_columns, planned.known_files
         return done
 
-    def _look_back(self, into: Schema | None) -> tuple[ImportsSeen, Earlier]:
+    def _claimed(self, paths: Sequence[str], options: Mapping[str, Any]) -> set[str] | None:
+        if not (self.found and makes_ids_of_urls(paths, options)):
+            return set()
+        path = path_of("collections", self.name, "id-claims", claim_digest(options["id_from_path"]))
+        with suppress(NotFound):  # as a coordinator of 0.5.0 answers
+            return self.transport.call("GET", path, set[str])
+        return None
+
+    def _look_back(self, into: Schema | None, claimed: set[str] | None) -> tuple[ImportsSeen, Earlier]:
         if not self.found:
             return ImportsSeen(), Earlier(into)
         # In this order, so that an import which ends just now is seen in one or the other.
         unfinished = self.found.imports()
-        known = self.found.known_files() if self.skip_known else None
+        known = self.found.known_files() if self.skip_known or claimed else {}
         seen = ImportsSeen(self.found.info.imports_begun or 0, [each.import_id for each in unfinished])
-        return seen, Earlier(into, known, [each.plan for each in unfinished if each.plan])
+        plans = [each.plan for each in unfinished if each.plan]
+        return seen, Earlier(into, known, self.skip_known, plans, claimed, partial(stored_among, self.found))
 
 
 def _feed(source: Source, places: list[int], part_bytes: int) -> Iterator[Part]:

@@ -86,10 +86,16 @@ class File:
         return archive.outermost if archive else self
 
     @property
-    def versioned(self) -> "File":
-        """The file whose version stands for its bytes. A tar has no checksums, and often no real times."""
-        is_in_tar = tar_files.is_tar(listing.uncached(self.filesystem))
-        return self.outermost if is_in_tar else self
+    def is_in_tar(self) -> bool:
+        return tar_files.is_tar(listing.uncached(self.filesystem))
+
+    @cached_property
+    def version(self) -> str:
+        """Differs once its bytes do. A tar has no checksums, and often no real times."""
+        if not self.is_in_tar:
+            return self.tag or self.changed
+        with _turn_at(self.filesystem):  # each step back would unpack a compressed one from its start
+            return self.content
 
     @property
     def on_disk(self) -> str | None:
@@ -108,6 +114,11 @@ class File:
     @property
     def stem(self) -> str:
         return self._split_name()[0]
+
+    @property
+    def spelled_stem(self) -> str:
+        """With any escapes of its URL."""
+        return self._split_name(as_spelled=True)[0]
 
     @property
     def unnumbered(self) -> str:
@@ -204,8 +215,9 @@ class File:
     def text(self) -> io.TextIOWrapper:
         return io.TextIOWrapper(self.stream(), encoding="utf-8-sig", newline="")
 
-    def _split_name(self) -> tuple[str, str]:
-        name = listing.unquoted(self.filesystem, posixpath.basename(self.place))
+    def _split_name(self, as_spelled: bool = False) -> tuple[str, str]:
+        name = posixpath.basename(self.place)
+        name = name if as_spelled else listing.unquoted(self.filesystem, name)
         return posixpath.splitext(posixpath.splitext(name)[0] if self.compression else name)
 
 

@@ -109,11 +109,13 @@ class ShardHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
     vectors: ReaderHeader
     metadata: ReaderHeader | None
     left_out: LeftOut | None = None
+    stem: str | None = None
+    """None from release 0.5.0, which decoded no name."""
 
     @classmethod
     def of(cls, shard: Shard) -> Self:
         metadata = ReaderHeader.of(shard.metadata) if shard.metadata else None
-        return cls(ReaderHeader.of(shard.vectors), metadata, shard.left_out)
+        return cls(ReaderHeader.of(shard.vectors), metadata, shard.left_out, shard.stem)
 
     @property
     def files(self) -> list[FileHeader]:
@@ -130,6 +132,7 @@ class ShardHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
     def on(self, at: FilesystemAt) -> Shard:
         shard = Shard(self.vectors.on(at), self.metadata.on(at) if self.metadata else None)
         shard.left_out = self.left_out
+        shard.stem = shard.vectors.file.spelled_stem if self.stem is None else self.stem
         return shard
 
 

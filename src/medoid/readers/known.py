@@ -15,20 +15,29 @@ Known = Mapping[str, str]
 """For the digest of each file's place, and of the IDs that its name makes, that of its version."""
 
 
-def marks_of(files: Sequence[File], options: "ReadOptions") -> dict[str, str]:
+def marks_of(files: Sequence[File], options: "ReadOptions", stem: str = "") -> dict[str, str]:
     """The entries of a file of vectors, which is followed by any file of its metadata."""
-    first, files = files[0], [file.versioned for file in files]
-    behind_cache = first.name.partition("::")[2] if first.outermost is first else ""
-    place = name_of(first.filesystem, first.resolved), behind_cache
     # Loading machines may keep different shares under one path, and a URL may hide what tells files apart.
     starts = [(file.is_local or HIDDEN in file.name) and file.start for file in files]
-    versions = [(file.size, file.tag or file.changed) for file in files], starts
+    keys = [place_key(files[0])]
+    if options.id_from_path is not None:  # a file of that name in another place may take its IDs
+        keys.append(ids_key(options.id_from_path, stem))
+    return dict.fromkeys(keys, version_of([(file.size, file.version) for file in files], starts, options))
+
+
+def place_key(file: File) -> str:
+    behind_cache = file.name.partition("::")[2] if file.outermost is file else ""
+    return digest((name_of(file.filesystem, file.resolved), behind_cache))
+
+
+def ids_key(prefix: str, stem: str) -> str:
+    return digest([prefix, stem])
+
+
+def version_of(versions: list[tuple[int, str]], starts: Sequence[object], options: "ReadOptions") -> str:
     kept = None if options.attributes is None else sorted(options.attributes)
     how = options.id_column, options.vector_column, options.id_from_path, kept
-    keys: list[object] = [place]
-    if options.id_from_path is not None:  # a file of that name in another place may take its IDs
-        keys.append([options.id_from_path, first.stem])
-    return dict.fromkeys(map(digest, keys), digest([versions, how]))
+    return digest([(versions, starts), how])
 
 
 def version_known(files: Sequence[File], marks: Known, known: Known) -> tuple[str, str | None]:
@@ -36,7 +45,7 @@ def version_known(files: Sequence[File], marks: Known, known: Known) -> tuple[st
     (place, own), *others = marks.items()
     had = known.get(place)
     is_sure = all(known.get(key, had) == had for key, _ in others)
-    return own, had if is_sure and all(each.versioned.has_version for each in files) else None
+    return own, had if is_sure and all(each.has_version for each in files) else None
 
 
 def half_written(version: str) -> str:

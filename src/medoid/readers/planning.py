@@ -3,8 +3,9 @@
 Every rule about the input as a whole sees all its files. Only then are the known ones passed over.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Executor
+from functools import partial
 from itertools import compress
 from typing import NamedTuple
 
@@ -12,11 +13,13 @@ import msgspec
 import numpy as np
 
 from medoid.api.collections import ImportPlan, MadeIds
+from medoid.readers.earlier_names import adopted_marks, keep_spelling
 from medoid.readers.files import PathLike, UrlToFs
 from medoid.readers.guessed_types import refuse_types_of_bad_rows
 from medoid.readers.known import Known, digest, half_written, marks_of, version_known
 from medoid.readers.overlaps import Overlaps
-from medoid.readers.shard import LeftOut
+from medoid.readers.recipe import Recipe
+from medoid.readers.shard import LeftOut, Shard
 from medoid.readers.source import ReadOptions, Source, checked_source, lay_out
 from medoid.rows.schema import Schema
 
@@ -25,10 +28,14 @@ class Earlier(msgspec.Struct, frozen=True):
     """What the collection has had."""
 
     schema: Schema | None = None
-    known: Known | None = None
-    """None unless known files are to be passed over."""
+    known: Known = {}
+    skip_known: bool = False
     plans: Sequence[ImportPlan] = ()
     """Of its unfinished imports."""
+    claimed: Collection[str] | None = ()
+    """Digests of the names that have made IDs with this prefix. None if a coordinator of 0.5.0 was asked."""
+    stored_among: Callable[[Recipe, list[Shard]], list[Shard]] = lambda recipe, shards: shards
+    """Those whose rows it has. Only archives need that, and the nodes read none."""
 
 
 class Planned(NamedTuple):
@@ -57,16 +64,22 @@ def plan_import(
     """An unfinished import of the same files keeps its plan. If nothing is to be done, raises `AllKnown`."""
     layout = lay_out(paths, options, earlier.schema, pool, confinement)
     shards = layout.shards
-    marks = dict(zip(shards, pool.map(lambda shard: marks_of(shard.files, options), shards), strict=True))
-    name, may_pass = digest(list(marks.values())), earlier.known is not None
+    if options.id_from_path is not None:
+        keep_spelling(shards, options.id_from_path, earlier.claimed, earlier.known)
+    found = pool.map(lambda shard: marks_of(shard.files, options, shard.stem), shards)
+    marks = dict(zip(shards, found, strict=True))
+    name, may_pass = digest(list(marks.values())), earlier.skip_known
     begun = [each for each in earlier.plans if each.input == name and (may_pass or not each.passed)]
     plan = begun[-1] if begun else None
     source = checked_source(layout, options, plan.schema if plan else earlier.schema, pool)
     overlaps = Overlaps(shards, source.recipe, pool) if source.id_column is not None else None
+    known = earlier.known if may_pass else {}
+    adopted = adopted_marks(marks, options, known, partial(earlier.stored_among, source.recipe))
     if plan:
         is_passed = np.unpackbits(np.frombuffer(plan.passed + b"\0", np.uint8), count=len(shards)) > 0
     else:
-        versions = [version_known(shard.files, marks[shard], earlier.known or {}) for shard in shards]
+        had = {**known, **adopted}
+        versions = [version_known(shard.files, marks[shard], had) for shard in shards]
         is_passed = _known(versions, overlaps)
     read, passed = np.flatnonzero(~is_passed).tolist(), np.flatnonzero(is_passed).tolist()
     for place, is_lost in list(overlaps.outranked(read, passed)) if overlaps else ():
@@ -88,6 +101,7 @@ def plan_import(
         or (replace and (shard.name, 0) == source.stems.get(shard.files[0].stem))
     ]
     noted = {key: version for shard in done for key, version in marks[shard].items()}
+    noted |= {key: version for key, version in adopted.items() if key not in known}
     return Planned(source, plan, made_ids, noted, len(passed))
 
 

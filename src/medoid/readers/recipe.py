@@ -96,7 +96,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
         elif self.id_from_path is None:
             ids = pa.array(np.arange(len(table)) + start + first_row)
         else:
-            ids = ids_from_path(self.id_from_path, shard.vectors.file.stem, np.arange(len(table)) + start)
+            ids = ids_from_path(self.id_from_path, shard.stem, np.arange(len(table)) + start)
         batch = pa.table({ID: ids} | {name: table[name] for name in table.column_names if name in kept})
         with reading(shard.name):
             rows, bad = split_rows(labelled(batch, shard.vectors.origins), self.schema)

@@ -39,6 +39,7 @@ class Shard:
         self.vectors, file = vectors, vectors.file
         self.readers = [self.vectors]
         self.name = file.name
+        self.stem = file.stem  # from which `--id-from-path` makes IDs
         self.metadata = metadata
         self.left_out: LeftOut | None = None
         if self.metadata is not None:

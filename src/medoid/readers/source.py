@@ -174,7 +174,7 @@ class Source:
     def keep_only(self, shards: list[Shard]) -> None:
         """Pass over the other files, and the rows that these leave out. The IDs must not be row numbers."""
         own, columns = (
-            {(each.vectors.file.stem, each.name, each.rows) for each in shards},
+            {(each.stem, each.name, each.rows) for each in shards},
             {name for each in shards for name in each.columns},
         )
         self.stems = {stem: file for stem, file in self.stems.items() if (stem, *file) in own}
@@ -238,16 +238,17 @@ class Source:
     def stems(self) -> Stems:
         """An empty file may have another's name."""
         shards = [*self.files, *(each for each in self.files if each.rows)]
-        return {each.vectors.file.stem: (each.name, each.rows) for each in shards}
+        return {each.stem: (each.name, each.rows) for each in shards}
 
     @cached_property
     def _contents(self) -> dict[str, str]:
         """Of the files whose names make IDs. Other rows bring their own, and each part is checked."""
-        readers = [each.vectors for each in self.files if each.rows and self.options.id_from_path is not None]
-        if (size := sum(each.file.size for each in readers)) > 1 << 30:
+        shards = [each for each in self.files if each.rows and self.options.id_from_path is not None]
+        files = [each.vectors.file for each in shards]
+        if (size := sum(file.size for file in files)) > 1 << 30:
             log.info(f"first reading all {size / 1e9:,.1f} GB once, to know which files make these IDs")
-        contents = zip(readers, self._pool.map(Content(), [each.file for each in readers]), strict=True)
-        return {each.file.stem: digest([content, each.vector]) for each, content in contents}
+        contents = zip(shards, self._pool.map(Content(), files), strict=True)
+        return {each.stem: digest([content, each.vectors.vector]) for each, content in contents}
 
     def batches(self, file_index: int) -> Iterator[Batch]:
         """One file's rows in order. Several files may be read at once, from different threads."""
@@ -288,7 +289,7 @@ class Source:
                 raise BadRequest(
                     "the prefix of --id-from-path has a password or a query, which every ID would show"
                 )
-            stem, count = Counter(shard.vectors.file.stem for shard in shards).most_common(1)[0]
+            stem, count = Counter(shard.stem for shard in shards).most_common(1)[0]
             if count > 1:
                 raise BadRequest(
                     f"{count} files are named {stem!r}, so --id-from-path would repeat IDs; "

@@ -9,11 +9,10 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from xxhash import xxh3_64_hexdigest
-
 from medoid.api.collections import EVERY_FILE, MadeIds
+from medoid.api.importing import claim_digest
 from medoid.catalog.data import ID_CLAIMS, Import, SnapshotRecord
-from medoid.catalog.etcd import Op
+from medoid.catalog.etcd import Etcd, Op
 from medoid.catalog.tables import Stored
 from medoid.errors import HIDDEN, Conflict
 
@@ -57,7 +56,11 @@ class Taking:
 
 
 def keys_for(uid: str, made: MadeIds) -> str:
-    return f"{uid}/{_digest(made.prefix)}/"
+    return f"{uid}/{claim_digest(made.prefix)}/"
+
+
+async def claimed_names(store: Etcd, uid: str, prefix_digest: str) -> set[str]:
+    return {name for each in await ID_CLAIMS.scan(store, f"{uid}/{prefix_digest}/") for name in each.record}
 
 
 def is_same_input(source: str, other: str) -> bool:
@@ -79,7 +82,7 @@ def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Seq
             ever[name].append(held[name])
     taking = Taking(under)
     for name, content in made.files.items():
-        digest = _digest(name)
+        digest = claim_digest(name)
         own = held.get(digest)
         rival = own or held.get(_EVERY)
         rivals = list(held.values()) if name == EVERY_FILE else [rival] if rival else []
@@ -106,12 +109,12 @@ def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Seq
 def unclaimed(claims: Claims, made: MadeIds) -> list[str]:
     """The names of which nothing is recorded."""
     known = {name for stored in claims for name in stored.record}
-    return [] if _EVERY in known else [name for name in made.files if _digest(name) not in known]
+    return [] if _EVERY in known else [name for name in made.files if claim_digest(name) not in known]
 
 
 def of_unknown_files(under: str, number: int, names: Sequence[str]) -> Stored[dict[str, str]]:
     """A claim that comes just before import `number`'s, for rows that came with their IDs."""
-    return Stored(f"{under}{number - 1:06}~", dict.fromkeys(map(_digest, names), _UNKNOWN), 0, 0)
+    return Stored(f"{under}{number - 1:06}~", dict.fromkeys(map(claim_digest, names), _UNKNOWN), 0, 0)
 
 
 def copied(claims: Claims, uid: str, snapshot: Stored[SnapshotRecord]) -> Iterator[Op]:
@@ -142,8 +145,4 @@ def _parsed(text: str, key: str = "") -> _Held:
     return _Held(content, int(rows) if rows else None, key)
 
 
-def _digest(name: str) -> str:
-    return xxh3_64_hexdigest(name.encode())
-
-
-_EVERY = _digest(EVERY_FILE)
+_EVERY = claim_digest(EVERY_FILE)

@@ -11,6 +11,7 @@ from medoid.api.collections import NAME_PATTERN
 from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
 from medoid.catalog.data import DROPPED
 from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, Transfer
+from medoid.coordinator.data.claims import claimed_names
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import owned
 from medoid.coordinator.http.downloads import chosen
@@ -44,6 +45,7 @@ class TransferRoutes:
             Route("GET", one + "/running", self.transfer_is_running, "read", reply=bool),
             Route("DELETE", one, self.cancel_transfer, "read", reply=info),
             Route("GET", of + "/known-files", self.list_known_files, "write", reply=api.KnownFiles),
+            Route("GET", of + "/id-claims/{prefix}", self.list_id_claims, "write", reply=list[str]),
             Route("POST", of + "/imports/{import_id}/files", self.note_files, "write", body=api.KnownFiles),
         ]
 
@@ -111,6 +113,11 @@ class TransferRoutes:
         stored = owned(await self._data.collections.get(call.path["collection"], call.uid), call)
         await call.confirm()  # a client that knows all its files sends nothing, and says that they are there
         return api.KnownFiles(await self._data.known_files.of(stored.record))
+
+    async def list_id_claims(self, call: Call) -> list[str]:
+        """For the digest of a prefix, give those of the files' names from which imports have made IDs."""
+        stored = owned(await self._data.collections.get(call.path["collection"], call.uid), call)
+        return sorted(await claimed_names(self._data.context.etcd, stored.record.uid, call.path["prefix"]))
 
     async def note_files(self, call: Call) -> None:
         """Record the marks of an unfinished import's files. They are known once it is finished."""

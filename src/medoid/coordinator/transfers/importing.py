@@ -13,7 +13,7 @@ from medoid.catalog.data import COLLECTIONS, DROPPED, FINISHED_IMPORTS, IMPORT_E
 from medoid.catalog.etcd import Fence, Fenced
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import RUNNING, Transfer
-from medoid.coordinator.data import reruns
+from medoid.coordinator.data import claims, reruns
 from medoid.coordinator.data.export import export_rows
 from medoid.coordinator.data.imports import still_writing
 from medoid.coordinator.transfers.feeds import Feeds, part_bytes_for
@@ -132,7 +132,12 @@ class _Import:
         asked, collection = self._request.asked, await self._existing()
         # In this order, so that an import which ends just now is seen in one or the other.
         unfinished = await IMPORTS.scan(self._etcd, collection.uid + "/") if collection else []
-        known = await self._data.known_files.of(collection) if collection and asked.skip_known else {}
+        known, claimed = dict[str, str](), set[str]()
+        if collection and importing.makes_ids_of_urls(asked.paths, self._options):
+            prefix = importing.claim_digest(asked.id_from_path or "")
+            claimed = await claims.claimed_names(self._etcd, collection.uid, prefix)
+        if collection and (asked.skip_known or claimed):
+            known = await self._data.known_files.of(collection)
         is_upgraded = await is_finished(self._data.context)
 
         async def examine_on(url: str) -> Examined:
@@ -146,6 +151,7 @@ class _Import:
                 helpers=self._run.places() or {url: 1},
                 skip_known=asked.skip_known,
                 plans=[each.record.plan for each in unfinished if each.record.plan],
+                claimed=claimed,
                 is_upgraded=is_upgraded,
             )
             with patiently(len(order.helpers) >= WIDE):

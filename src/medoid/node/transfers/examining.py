@@ -91,7 +91,9 @@ def _answer(asked: Ask, confined: Callable[[], Confinement], _: object) -> list[
 
 def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[[Any], Any]) -> Examined:
     pool = _Helpers(ask, confinement := confined(), order.is_upgraded)
-    earlier = Earlier(order.into, order.known if order.known or order.skip_known else None, order.plans)
+    # A coordinator of 0.5.0 sends no claims, and known files only if they are to be passed over.
+    skip_known = order.skip_known or (order.claimed is None and bool(order.known))
+    earlier = Earlier(order.into, order.known, skip_known, order.plans, order.claimed)
     try:
         planned = plan_import(order.paths, order.options, order.replace, earlier, pool, confinement)
     except AllKnown as known:
@@ -103,6 +105,9 @@ def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[
             raise _left_to_client(shard.name)
         if shard.left_out and not order.is_upgraded:
             raise Forbidden(f"a known file has IDs of {shard.name}, and the upgrade is not finished")
+        is_decoded = order.options.id_from_path is not None and shard.stem != shard.vectors.file.spelled_stem
+        if is_decoded and not order.is_upgraded:
+            raise Forbidden(f"{shard.name} has an escape in its name, and the upgrade is not finished")
     new = Input(
         shards=list(map(ShardHeader.of, source.files)),
         recipe=source.recipe,

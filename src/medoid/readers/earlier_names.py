@@ -1,0 +1,66 @@
+"""A collection goes on knowing a file by the name under which an earlier release imported it."""
+
+from collections.abc import Callable, Collection, Mapping, Sequence
+
+from medoid.api.collections import EVERY_FILE
+from medoid.api.importing import claim_digest
+from medoid.errors import HIDDEN
+from medoid.readers.files import File, name_of, shown
+from medoid.readers.known import Known, digest, ids_key, place_key, version_of
+from medoid.readers.shard import Shard
+from medoid.readers.source import ReadOptions
+
+_FIRST_REAL_TIME = 1e9  # in 2001
+
+
+def keep_spelling(
+    shards: Sequence[Shard], prefix: str, claimed: Collection[str] | None, known: Known
+) -> None:
+    """A web file's IDs keep the escapes of its URL, if they were made so. `claimed` is as in `Earlier`."""
+    for shard in shards:
+        if (file := shard.vectors.file).stem == file.spelled_stem:
+            continue
+        if claimed is None:
+            shard.stem = file.spelled_stem
+        elif claim_digest(file.stem) not in claimed and ids_key(prefix, file.stem) not in known:
+            is_among_many = claim_digest(EVERY_FILE) in claimed and place_key(file) in known
+            if is_among_many or claim_digest(file.spelled_stem) in claimed:
+                shard.stem = file.spelled_stem
+
+
+def adopted_marks(
+    marks: Mapping[Shard, Known],
+    options: ReadOptions,
+    known: Known,
+    stored_among: Callable[[list[Shard]], list[Shard]],
+) -> dict[str, str]:
+    """Today's marks for the members of archives that are unchanged since 0.5.0 marked them.
+
+    Its mark seldom names the archive. That leaves a doubt only for a tar with made-up times.
+    """
+    sure, doubted = list[Shard](), list[Shard]()
+    for shard in (each for each in marks if known and any(f.outermost is not f for f in each.files)):
+        key, (old_key, old) = place_key(shard.files[0]), mark_in_0_5(shard.files, options)
+        if known.get(old_key) == old == known.get(key, old):
+            (doubted if _has_made_up_time(shard.files[0]) else sure).append(shard)
+    sure += stored_among(doubted) if doubted else []
+    return {(key := place_key(shard.files[0])): marks[shard][key] for shard in sure}
+
+
+def mark_in_0_5(files: Sequence[File], options: ReadOptions) -> tuple[str, str]:
+    # What a pattern matched was named without its archive.
+    names = [_bare(each) if each.name == name_of(each.filesystem, each.path) else each.name for each in files]
+    place = _bare(files[0]), names[0].partition("::")[2]
+    starts = [(f.is_local or HIDDEN in name) and f.start for f, name in zip(files, names, strict=True)]
+    return digest(place), version_of([(f.size, f.tag or f.changed) for f in files], starts, options)
+
+
+def _bare(file: File) -> str:
+    return file.resolved if file.is_local else shown(file.filesystem.unstrip_protocol(file.resolved))
+
+
+def _has_made_up_time(file: File) -> bool:
+    if not file.is_in_tar:
+        return False
+    time = file.filesystem.info(file.path)["mtime"]
+    return time < _FIRST_REAL_TIME or not time % 100

@@ -1,0 +1,114 @@
+"""Files that release 0.5.0 has imported are still known, and keep their IDs."""
+
+import os
+import tarfile
+import zipfile
+from functools import partial
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pytest
+
+import medoid
+from medoid.readers import planning, source
+from medoid.readers.earlier_names import keep_spelling, mark_in_0_5
+from medoid.readers.files import find_files
+from medoid.readers.source import ReadOptions
+from tests.support.importing import by_either, column
+from tests.support.stores import write_points
+
+
+def as_0_5():
+    """For a client's import."""
+    return mock.patch.multiple(
+        planning,
+        marks_of=lambda files, options, _: dict([mark_in_0_5(files, options)]),
+        keep_spelling=lambda shards, prefix, *_: keep_spelling(shards, prefix, None, {}),
+    )
+
+
+def append(archive, name, time):
+    os.utime(name, (time, time))
+    if archive.endswith("zip"):
+        with zipfile.ZipFile(archive, "a") as opened:
+            opened.writestr(name, Path(name).read_bytes())
+    else:
+        with tarfile.open(archive, "a") as opened:
+            opened.add(name)
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("url", "mark"),
+    [
+        ("zip://d/a.npy::all.zip", ("ed937d4d15a63af7", "b9afbb351b926f3b")),
+        ("zip://d/*.npy::all.zip", ("a0eef8a195b2afe9", "b9afbb351b926f3b")),
+        ("zip://d::all.zip", ("c9e1c4c2c5b5a249", "b9afbb351b926f3b")),
+        ("tar://d/a.npy::all.tar", ("4ada79ef2fa1409d", "8947093a87120157")),
+        ("tar://d/*.npy::all.tar", ("920d1f6c75351f89", "8947093a87120157")),
+        ("tar://d::all.tar", ("23e60805dcc93b63", "8947093a87120157")),
+    ],
+)
+def test_the_marks_are_those_that_the_release_itself_gave(url, mark):
+    os.mkdir("d")
+    Path("d/a.npy").write_bytes(b"rows")
+    append(f"all.{url[:3]}", "d/a.npy", 1234567891)
+    assert mark_in_0_5(find_files(url)[0].files, ReadOptions()) == mark
+
+
+@pytest.mark.parametrize(("kind", "time"), [("zip", 0), ("tar", 0), ("tar", 1234567891)])
+@pytest.mark.parametrize("members", ["d/*.parquet", "d"])
+def test_an_archive_stays_known_as_it_grows(client, name, kind, time, members):
+    def add(day):
+        write_points(
+            file := f"d/{day}.parquet", [f"it's {day}{row}" for row in range(3)], 8, day, v=[day] * 3
+        )
+        append(f"all.{kind}", file, time)
+
+    load = partial(client.import_files, name, f"{kind}://{members}::all.{kind}", skip_known=True)
+    add(1)
+    with as_0_5():
+        load()
+    (collection := client.collection(name)).delete(["it's 10"])
+    collection.insert(["it's 11"], np.ones((1, 8), "f4"), v=[7])
+    assert load().rows == 0
+    add(2)
+    assert load().rows == 3
+    collection.delete(["it's 12", "it's 20", "it's 21"])
+    assert (load().rows, column(collection)) == (0, {"it's 11": 7, "it's 22": 2})
+
+
+@pytest.mark.parametrize("start", [0, 3])
+def test_another_tar_with_the_same_made_up_times_is_read(client, name, start):
+    def load(day, first):
+        write_points("a.parquet", range(first, first + 3), 8, day, v=[day] * 3)
+        append(f"{day}.tar", "a.parquet", 0)
+        client.import_files(name, f"tar://*.parquet::{day}.tar", skip_known=True)
+
+    with as_0_5():
+        load(1, 0)
+    load(2, start)
+    assert column(client.collection(name)) == {row: 1 + (row >= start) for row in range(start + 3)}
+
+
+@by_either
+@pytest.mark.parametrize("is_among_many", [False, True])
+def test_a_web_file_keeps_the_escapes_in_its_ids(client, name, web, read_by, is_among_many):
+    def load(rows, **options):
+        write_points("shared/run 1.parquet", range(rows), v=[rows] * rows)
+        options = {"id_from_path": "p", "read_by": read_by} | options
+        client.import_files(name, f"{web.url}/shared/*.parquet", **options)
+        return column(client.collection(name))
+
+    with as_0_5(), mock.patch.object(source, "MAX_CLAIMS", 0 if is_among_many else 9):
+        first = load(3, read_by="client")
+    assert load(3, replace=is_among_many) == first
+    with pytest.raises(medoid.Conflict, match="--replace"):
+        load(2)
+    assert load(1, replace=True) == {"p/run%201/0": 1}
+    assert load(1, id_from_path="q") == {"p/run%201/0": 1, "q/run 1/0": 1}
