@@ -1,13 +1,19 @@
-"""A copy of a write that its sender has given up never lands on top of a later write to the same IDs."""
+"""A copy of a write that its sender has given up never lands on top of a later write to any of its IDs."""
 
 import json
 import secrets
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from medoid.api import headers
+from medoid.api.jobs import ARROW
+from medoid.errors import Unavailable
+from medoid.rows.ipc import encode_table
 from tests.support.bare_http import answered
 
 
@@ -80,3 +86,76 @@ def test_many_clients_may_write_one_id_at_once(cluster, points):
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(write, range(8)))
     assert versions(cluster, points)[1] % 10 == 9
+
+
+@pytest.mark.parametrize("count", [1, 100_000])  # a node checks so many rows
+@pytest.mark.parametrize("purge", [False, True])
+def test_a_late_delete_spares_a_later_write_of_one_of_its_ids(cluster, points, purge, count):
+    late = held_back(cluster, points, "deletes", {"ids": [2, 3], "purge": purge})
+    points.insert(np.arange(count) + 3, np.ones((count, 2)), version=1)
+    assert late() == 412
+    assert versions(cluster, points) == {1: 0, 2: 0} | dict.fromkeys(range(3, 3 + count), 1)
+
+
+@pytest.mark.parametrize("purge", [False, True])
+def test_of_late_inserts_only_those_with_a_deleted_id_are_refused(cluster, points, purge):
+    late = [held_back(cluster, points, "rows", rows(one, one + 100, version=1)) for one in range(10, 30)]
+    for first in 10, 13, 16:  # the coordinators take turns
+        points.delete(range(first, first + 3), purge=purge and first == 13)
+    with ThreadPoolExecutor(len(late)) as pool:
+        assert list(pool.map(lambda send: send(), late)) == [412] * 9 + [200] * 11
+    assert set(versions(cluster, points)) == {1, 2, 3, *range(19, 30), *range(119, 130)}
+
+
+def test_a_large_late_insert_brings_no_row_back(cluster, points):
+    now = answered(cluster, "GET", f"collections/{points.name}").headers[headers.NOW]
+    points.delete([1])
+    with pytest.raises(Unavailable, match="keeps changing"):  # 412 each time
+        cluster.transport().request(
+            "POST",
+            f"/v1/collections/{points.name}/rows",
+            body=encode_table(
+                pa.table({"id": range(100_000), "vector": [[1.0, 1.0]] * 100_000})
+            ).to_pybytes(),
+            headers={headers.REQUEST: f"{now}.late", "Content-Type": ARROW},
+            patience=0,
+        )
+    assert versions(cluster, points) == {2: 0, 3: 0}
+
+
+def test_a_late_delete_spares_the_rows_of_a_later_import(cluster, client, points, tmp_path):
+    late = held_back(cluster, points, "deletes", {"ids": [1, 2]})
+    pq.write_table(pa.table({"id": [1], "vector": [[1.0, 1.0]], "version": [1]}), tmp_path / "new.parquet")
+    client.import_files(points.name, tmp_path / "new.parquet")
+    assert (late(), versions(cluster, points)) == (412, {1: 1, 2: 0, 3: 0})
+
+
+@pytest.mark.parametrize(
+    ("path", "message", "left"),
+    [
+        ("deletes", {"ids": [1], "purge": True}, {2: 0, 3: 0}),
+        ("rows", rows(1, version=7, label=1), {1: 7, 2: 0, 3: 0}),
+        ("rows", rows(1, 2, version=7), {1: 7, 2: 7, 3: 0}),
+    ],
+)
+def test_a_write_that_cannot_yield_lands_though_each_copy_is_overtaken(cluster, points, path, message, left):
+    statuses = []
+    while 200 not in statuses and len(statuses) < 10:
+        send = held_back(cluster, points, path, message, "same")
+        points.insert([1], np.ones((1, 2)), version=1)
+        statuses.append(send())
+    assert (statuses[:2], statuses[-1], versions(cluster, points)) == ([412, 412], 200, left)
+
+
+def test_many_clients_may_write_ids_that_overlap_in_part(cluster, points):
+    together = threading.Barrier(8)
+
+    def write(writer):
+        own = cluster.client().collection(points.name)
+        together.wait()
+        for turn in range(10):
+            own.insert([1, 10 + writer], np.ones((2, 2)), version=turn)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(write, range(8)))
+    assert versions(cluster, points) == {2: 0, 3: 0} | dict.fromkeys([1, *range(10, 18)], 9)

@@ -221,10 +221,10 @@ def none_written_after(key: str, revision: int, prefix: bool = True) -> Compare:
     return {**_span(key, prefix), "target": "MOD", "result": "LESS", "mod_revision": revision + 1}
 
 
-def not_above(key: str, value: bytes) -> Compare:
-    """The key exists, and its value sorts no later than `value`, which is as long."""
+def not_above(key: str, value: bytes, prefix: bool = False) -> Compare:
+    """The key exists, and its value sorts no later than `value`, which is as long. Or so for all under it."""
     return {
-        "key": _key(key),
+        **_span(key, prefix),
         "target": "VALUE",
         "result": "LESS",
         "value": b64encode(value + b"\xff").decode(),

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 import pyarrow as pa
-from xxhash import xxh3_64_hexdigest
 
 from medoid.errors import Error
 from medoid.rows.attributes import attributes_of, merge_attributes
@@ -60,6 +59,7 @@ class Shape(msgspec.Struct, frozen=True):
     """The upgrade from 0.4.0 is finished, which cannot read such a batch."""
     all_fingerprints: bool = False
     """Otherwise there are none if the catalog could not take them, where release 0.5.0 puts them."""
+    with_id_set: bool = False
 
 
 class Prepared(msgspec.Struct, frozen=True, kw_only=True):
@@ -70,7 +70,7 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
     bulk: bool = False
     splits: int = 0
     adds_rows: bool = False
-    id_set: str = ""
+    id_set: bytes = b""
     """As from `id_set_of`. A node of release 0.5.0 does not say."""
     kind: BatchKind | None = None
     """What its file states."""
@@ -78,9 +78,9 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
     """Of its IDs."""
 
 
-def id_set_of(hashes: np.ndarray) -> str:
+def id_set_of(hashes: np.ndarray) -> bytes:
     """The same for all writes of the same IDs, in whatever order."""
-    return xxh3_64_hexdigest(np.unique(hashes).tobytes())
+    return np.unique(hashes).tobytes()
 
 
 def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
@@ -102,7 +102,7 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         repeated=rows.num_rows - arranged.num_rows,
         attributes=attributes,
         origins=origins_in(rows),
-        id_set=id_set_of(arranged[HASH].to_numpy()),
+        id_set=id_set_of(arranged[HASH].to_numpy()) if shape.with_id_set else b"",
         bulk=is_bulk(arranged, partitions, shape.states_kind),
         splits=shape.splits,
         adds_rows=kind == "rows",

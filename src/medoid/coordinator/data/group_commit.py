@@ -16,10 +16,10 @@ import pyarrow as pa
 
 from medoid.catalog.clock import Clock, floor_allows
 from medoid.catalog.data import BATCHES, COLLECTIONS, Batch, Collection, File
-from medoid.catalog.etcd import MAX_OPS, Compare, Etcd, Op
+from medoid.catalog.etcd import MAX_OPS, Compare, Op
 from medoid.catalog.losses import BLOCKED, CONTENTS, Contents
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.overtaking import Mark
+from medoid.coordinator.data.overtaking import Mark, Overtaking
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.grouping import Groups
 from medoid.rows.origins import joined
@@ -31,7 +31,7 @@ T = TypeVar("T")
 MOST_BYTES = 1 << 20
 _MOST_ROWS = 1024  # the catalog always notes so many IDs
 _STUCK_AFTER = 0.5  # seconds
-_MOST_OPS = MAX_OPS - 4
+_MOST_OPS = MAX_OPS - 5
 
 
 class Joiner(NamedTuple):
@@ -40,7 +40,6 @@ class Joiner(NamedTuple):
     receipt: str
     when: Sequence[Compare]
     then: Sequence[Op]
-    read_receipt: Op
     mark: Mark
 
 
@@ -60,8 +59,8 @@ def listing(
 
 
 class GroupCommit:
-    def __init__(self, store: Etcd, clock: Clock, replicas: Replicas) -> None:
-        self._etcd = store
+    def __init__(self, overtaking: Overtaking, clock: Clock, replicas: Replicas) -> None:
+        self._overtaking = overtaking
         self._clock = clock
         self._replicas = replicas
         self._groups = WeakValueDictionary[Hashable, Groups[Joiner, bool]]()
@@ -88,9 +87,9 @@ class GroupCommit:
         self, stored: Stored[Collection], shape: Shape, deletes: bool, joiners: list[Joiner]
     ) -> list[bool]:
         firsts = {each.receipt: each for each in reversed(joiners)}  # a request's copy may be here too
-        by_ids = {each.mark.key: each for each in reversed(joiners)}  # and of these, any may be the late one
+        by_ids = {each.mark.digest: each for each in reversed(joiners)}  # any of these may be the late one
         parts = _within_limits(
-            [each for each in joiners if firsts[each.receipt] is each is by_ids[each.mark.key]]
+            [each for each in joiners if firsts[each.receipt] is each is by_ids[each.mark.digest]]
         )
         done = await asyncio.gather(*(self._commit(stored, shape, deletes, part) for part in parts))
         committed = {id(each) for part in done for each in part}
@@ -105,32 +104,28 @@ class GroupCommit:
         async with self._clock.stamp() as stamp:
             file = await self._replicas.write_batch(uid, packed, stamp)
             common = floor_allows(stamp), COLLECTIONS.unchanged(stored), BLOCKED.absent(uid + "/")
-            outcome = await self._etcd.txn(
+            outcome, obstacles = await self._overtaking.commit(
+                uid,
+                [each.mark for each in joiners],
                 [*common, *_conditions(joiners).values()],
-                [op for each in joiners for op in (*each.then, each.mark.put())]
+                [op for each in joiners for op in each.then]
                 + listing(uid, file, prepared, stamp, 0, prepared.fingerprints),
-                [read for each in joiners for read in (each.read_receipt, each.mark.read())],
             )
         if outcome.succeeded:
             return joiners
-        found = zip(joiners, outcome.reads[::2], outcome.reads[1::2], strict=True)
-        new = [each for each, receipt, mark in found if not (receipt or each.mark.is_overtaken(mark))]
+        new = [each for each, obstacle in zip(joiners, obstacles, strict=True) if not obstacle]
         return await self._commit(stored, shape, deletes, new) if 0 < len(new) < len(joiners) else []
 
 
 def _conditions(joiners: list[Joiner]) -> dict[bytes, Compare]:
-    return {
-        msgspec.json.encode(compare): compare
-        for each in joiners
-        for compare in (*each.when, each.mark.not_overtaken())
-    }
+    return {msgspec.json.encode(compare): compare for each in joiners for compare in each.when}
 
 
 def _within_limits(joiners: list[Joiner]) -> Iterator[list[Joiner]]:
     """Each receipt and mark has a compare of its own, so it is those that fill a transaction."""
     part, seen = list[Joiner](), set[bytes]()
     for each in joiners:
-        own = _conditions([each]).keys()
+        own = {*_conditions([each]), each.mark.digest.encode()}
         if len(seen) + len(own - seen) > _MOST_OPS:
             yield part
             part, seen = [], set()

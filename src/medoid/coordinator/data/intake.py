@@ -32,7 +32,7 @@ from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.group_commit import MOST_BYTES, GroupCommit, Joiner, listing
 from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
-from medoid.coordinator.data.overtaking import SPARE_SECONDS, UNSAID, Mark, overtaken
+from medoid.coordinator.data.overtaking import UNSAID, Mark, Obstacle, Overtaking, overtaken
 from medoid.coordinator.data.purges import CheckOutdated, let_purges_start
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
@@ -73,6 +73,7 @@ class _Once(NamedTuple):
     """Where a second receipt goes, which outlives the collection and so guards a later one of its name."""
     along: tuple[Sequence[Compare], Sequence[Op]] = (), ()
     seen: int = UNSAID
+    prompt_until: int = 0
     is_admitted: bool = False
     claimed: int = 0
     """The bytes of rows that it counts as."""
@@ -86,6 +87,10 @@ class _Once(NamedTuple):
     @property
     def keys(self) -> list[str]:
         return [self.key, self.by_name] if self.by_name else [self.key]
+
+    def mark(self, id_set: bytes, body: str) -> Mark:
+        seen = UNSAID if self.prompt_until else self.seen
+        return Mark(id_set, seen, self.table.read(self.key), body, self.prompt_until)
 
 
 class ByNode(NamedTuple):
@@ -114,7 +119,8 @@ class Intake:
         self._clock = clock
         self._replicas = replicas
         self._backlog = backlog
-        self._together = GroupCommit(context.etcd, clock, replicas)
+        self.overtaking = Overtaking(context, clock)
+        self._together = GroupCommit(self.overtaking, clock, replicas)
         self._small_writes = Counter[str]()
 
     async def write(
@@ -153,7 +159,7 @@ class Intake:
             return await alone(once)
         self._small_writes[uid] += 1
         try:
-            if self._small_writes[uid] > 1 and callable(check):
+            if self._small_writes[uid] > 1 and callable(check) and not _follows_import(stored, once):
                 once, rows = await self._write_together(stored, write, check, body, once)
                 if rows:
                     return rows
@@ -178,8 +184,7 @@ class Intake:
             once.key,
             [*map(once.table.absent, once.keys), once.guard, *conditions_of_this_task()],
             [once.table.put(key, receipt, once.lease) for key in once.keys],
-            once.table.read(once.key),
-            await self._mark(stored.record, once, id_set_of(hash_ids(rows[ID], stored.record.placement_key))),
+            once.mark(id_set_of(hash_ids(rows[ID], stored.record.placement_key)), body),
         )
         is_written = await self._together.write(stored, await self._shape(stored.record, 0), deletes, joiner)
         return once, len(rows) if is_written else 0
@@ -211,7 +216,9 @@ class Intake:
         for attempt in range(_ATTEMPTS):
             collection = stored.record
             shape = await self._shape(collection, size)
-            shape = msgspec.structs.replace(shape, all_fingerprints=once.needs_fingerprints)
+            shape = msgspec.structs.replace(
+                shape, all_fingerprints=once.needs_fingerprints, with_id_set=once.table not in _OF_IMPORTS
+            )
             async with contextlib.AsyncExitStack() as stamping:
                 taken, stamp = None, await stamping.enter_async_context(self._clock.stamp())
                 if isinstance(check, ByNode):
@@ -322,10 +329,6 @@ class Intake:
             once = once._replace(lease=await self._clock.window_lease(self._window))
         return once._replace(is_admitted=True)
 
-    async def _mark(self, collection: Collection, once: _Once, id_set: str) -> Mark:
-        lease = await self._clock.window_lease(self._window, SPARE_SECONDS)
-        return Mark(f"{collection.uid}/{id_set}", once.seen, lease)
-
     async def _admit_attributes(self, collection: Collection, prepared: Prepared) -> None:
         if prepared.attributes.keys() <= collection.schema.attributes.keys():
             return
@@ -347,11 +350,23 @@ class Intake:
         collection = stored.record
         keys = once.keys
         (when, also), under = once.along, collection.uid + "/"
+
+        async def unless_late(can_yield: bool) -> tuple[Receipt | None, Stored[Collection] | None]:
+            its = await self.overtaking.note_refusal(collection.uid, f"{once.key}/{receipt.body}", once.seen)
+            if can_yield and its.was_asked_anew:  # it counts as made just before the one that replaced it
+                return await self._commit(stored, once, receipt, prepared, None, stamp)
+            if not its.prompt_until:
+                raise overtaken()
+            renewed = once._replace(prompt_until=its.prompt_until)
+            return await self._commit(stored, renewed, receipt, prepared, file, stamp)
+
         if once.table is PARTS:
             await let_purges_start(self._etcd, collection.uid)
         marks, only_rows = list[Mark](), not also
         if file and once.table not in _OF_IMPORTS:
-            marks.append(await self._mark(collection, once, prepared.id_set or receipt.body))
+            if _follows_import(stored, once) and not await once.table.get_many(self._etcd, keys):
+                return await unless_late(can_yield=False)
+            marks.append(once.mark(prepared.id_set, receipt.body))
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
             prints = await self._fingerprints(collection, once, prepared, stamp)
@@ -363,19 +378,19 @@ class Intake:
                 ops.append(
                     COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema))
                 )
-        outcome = await self._etcd.txn(
+        outcome, obstacles = await self.overtaking.commit(
+            collection.uid,
+            marks,
             [
                 *map(once.table.absent, keys),
                 once.guard,
                 floor_allows(stamp),
                 COLLECTIONS.unchanged(stored),
                 BLOCKED.absent(under),
-                *map(Mark.not_overtaken, marks),
                 *when,
             ],
-            [*ops, *map(Mark.put, marks)],
+            ops,
             [
-                *map(Mark.read, marks),
                 BLOCKED.read(under),
                 ROWS_GONE.read(under),
                 COLLECTIONS.read(collection.name),
@@ -384,7 +399,6 @@ class Intake:
         )
         if outcome.succeeded:
             return receipt, stored
-        is_overtaken = any(mark.is_overtaken(outcome.reads.pop(0)) for mark in marks)
         blocked, rows_gone, now, own, *by_name = outcome.reads
         why = cause.record.why if (cause := BLOCKED.one(blocked)) else ""
         earlier = once.table.one(own)
@@ -400,11 +414,9 @@ class Intake:
             )
         if why:
             raise Conflict(f"the write was not made, as it could never be sealed. {why}")
-        if is_overtaken and not (own or any(by_name)):
-            can_yield = only_rows and once.table is RECEIPTS
-            if not (can_yield and await marks[0].was_asked_anew(self._etcd, f"{once.key}/{receipt.body}")):
-                raise overtaken()
-            return await self._commit(stored, once, receipt, prepared, None, stamp)
+        if any(obstacles) and not (own or any(by_name)):
+            can_yield = only_rows and once.table is RECEIPTS and Obstacle.SAME_IDS in obstacles
+            return await unless_late(can_yield)
         if any(by_name) and not own:
             raise Conflict(
                 f"this request ID was used on an earlier collection named {collection.name!r}, so this may "
@@ -454,6 +466,11 @@ class Intake:
                 f"the write's ticket is over {self._window:g} s old or from before a restore, so it is no "
                 "longer known whether an earlier attempt took effect; this one did not"
             )
+
+
+def _follows_import(stored: Stored[Collection], once: _Once) -> bool:
+    """Whether one may have begun since the write was sent. Nobody remembers the IDs of its parts."""
+    return bool(stored.record.imports) and stored.revision > once.seen and not once.prompt_until
 
 
 def _sealed_size(prepared: Prepared, size: int) -> int:

@@ -13,6 +13,7 @@ from medoid.api.usage import TeamUsage, UsageQuery
 from medoid.catalog import coordinators
 from medoid.catalog.member import roster
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.recent_writes import WRITTEN_SINCE
 from medoid.coordinator.data.usage import RECORD_USAGE
 from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access
@@ -58,6 +59,7 @@ class PublicApi:
         )
         self._usage = data.usage
         serve(app, RECORD_USAGE, data.usage.record)
+        serve(app, WRITTEN_SINCE, data.intake.overtaking.recent.answer)
         self._router.add(
             *routes,
             *access.routes,
