@@ -320,6 +320,11 @@ async def test_a_lost_catalog_stops_though_a_forced_restore_has_told_none_of_its
         assert await answers(lost, name, *WRITES) != ["served"] * 2
 
 
+@pytest.mark.parametrize("has_location", [True, False])
+def test_no_two_halves_of_five_to_fifteen_machines_can_both_vouch(has_location):
+    assert all(2 * generations.vouching(machines, has_location) > machines for machines in range(5, 16))
+
+
 async def test_a_restore_that_was_cut_short_keeps_its_generation(cluster, name):
     async with coordinator(cluster) as data:
         folder = await own_folder(data.context, name)

@@ -112,7 +112,8 @@ def test_a_restore_does_not_follow_a_roll_that_may_not_be_the_last(cluster, stew
         restore(cluster, crowd, file)
         assert crowd.ids() == set(crowd.names[1:])
     else:
-        assert f"Ask again for any of: {crowd.name}" in restore(cluster, crowd, file, "--skip-lost")
+        options = "--skip-lost", *["--stopped"] * (fate == "wiped")
+        assert f"Ask again for any of: {crowd.name}" in restore(cluster, crowd, file, *options)
 
 
 def test_a_purge_waits_for_a_disk_that_the_last_roll_names(cluster, steward, tmp_path):
@@ -134,7 +135,30 @@ def test_a_purge_waits_for_a_disk_that_the_last_roll_names(cluster, steward, tmp
     crowd.purge(crowd.names[:1])
     lose_catalog_without(cluster, *new)
     assert "node-3, node-4" in refusal(cluster, file)
-    assert "Stop the lost catalog" in restore(cluster, crowd, file, "--skip-lost")
+    # Three of six machines cannot vouch for it.
+    assert "Stop the lost catalog" not in restore(cluster, crowd, file, "--skip-lost")
+
+
+@pytest.mark.parametrize("command", ["restore", "abandon"])
+def test_a_catalog_that_could_run_on_is_given_up_only_once_it_is_stopped(cluster, steward, tmp_path, command):
+    Crowd(cluster)
+    back_up(cluster, file := tmp_path / "backup.json")
+    await_copies(cluster, steward)
+    lost = cluster.json("catalog", "list")["catalog"]
+    cluster.up(nodes=5)
+
+    async def publish():
+        async with coordinator(cluster) as data:
+            await data.rolls.publish()
+
+    asyncio.run(publish())
+    cluster.kill("coordinator", "node")
+    for path in copies(cluster, "roll"):  # wherever the last one lies, it stays within reach
+        (cluster.data_dir("node-0") / "files" / path.name).write_bytes(path.read_bytes())
+    lose_catalog_without(cluster, "node-2", "node-3", "node-4")
+    words = ("restore", file, "--skip-lost") if command == "restore" else ("abandon", lost)
+    assert "could acknowledge writes on" in cluster.run("catalog", *words, code=2).stderr
+    assert "Stop the lost catalog" in cluster.run("catalog", *words, "--stopped").stdout
 
 
 def test_a_restore_is_refused_while_only_silent_new_machines_know_of_a_purge(cluster, steward, tmp_path):
@@ -300,7 +324,7 @@ def test_files_on_machines_that_are_only_late_outlive_a_restore_without_them(clu
         path.replace(late / path.name)
     (cluster.data_dir("node-1") / "disk-id").unlink()  # so two machines' disks count as away
     lose_catalog_without(cluster, "node-2", "node-3")
-    cluster.run("catalog", "restore", older, "--skip-lost")
+    cluster.run("catalog", "restore", older, "--skip-lost", "--stopped")
     come_back(cluster)
     collect_garbage(steward)
 

@@ -84,6 +84,14 @@ async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, name, before,
         # The next job would drop what these had acknowledged.
         with pytest.raises(medoid.Conflict, match="saved only a part"):
             client.collection(name).insert(crowd.names[:1], reviewed=True)
+        half = client.collection(name)
+        with pytest.raises(medoid.Conflict, match="saved only a part"):
+            half.delete(crowd.names[:1])
+        with pytest.raises(medoid.Conflict, match="saved only a part"):
+            half.snapshot("v1", partial=True)
+        for end in half.abandon_import, half.finish_import:  # it would then pass for whole
+            with pytest.raises(medoid.Conflict, match="saved only a part"):
+                end(half.imports()[0].import_id)
         (file := tmp_path / "reviewed.csv").write_text(f"id,reviewed\n{crowd.names[0]},true\n")
         with pytest.raises(medoid.Conflict, match="saved only a part"):
             client.import_files(name, file)

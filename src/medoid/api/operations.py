@@ -181,6 +181,8 @@ class ReleaseQuery(msgspec.Struct, forbid_unknown_fields=True):
 class Abandon(msgspec.Struct, forbid_unknown_fields=True):
     catalog: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{6}\Z")]
     """The name that the status gives."""
+    stopped: bool = False
+    """As for a restore."""
 
 
 class Abandoned(msgspec.Struct, frozen=True):
@@ -193,6 +195,8 @@ class RestoreOptions(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """Bring back the tokens too, and so any that were revoked after the backup."""
     skip_lost: bool = False
     """Go on without the collections, purges and other backups whose files are gone, instead of refusing."""
+    stopped: bool = False
+    """The lost catalog's etcd members and coordinators will never run again, so its machines may be away."""
     request_id: RequestId | None = None
 
 
@@ -206,6 +210,6 @@ class Restored(msgspec.Struct, kw_only=True):
     absent_nodes: list[str] = []
     """They have not joined. Purges wait for them until they do, or are removed."""
     fenced: bool = True
-    """If false, `skip_lost` left so many machines untold that the lost catalog could acknowledge writes."""
+    """If false, `stopped` left so many machines untold that the lost catalog could acknowledge writes."""
     earlier: bool = False
     """An earlier request had finished it, and no row has been written since. This one changed nothing."""

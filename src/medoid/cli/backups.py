@@ -22,6 +22,12 @@ _UNFENCED = (
     "Stop the lost catalog's etcd members and coordinators for good. On machines that are out of reach, they "
     "could acknowledge writes that this catalog never sees"
 )
+_STOPPED = click.option(
+    "--stopped",
+    is_flag=True,
+    help="You have stopped the lost catalog's etcd members and coordinators for good. This is needed if so "
+    "many of its machines are away that it could take writes on them.",
+)
 
 
 @click.group()
@@ -91,17 +97,18 @@ def list_backups(as_json: bool) -> None:
 @click.option(
     "--skip-lost",
     is_flag=True,
-    help="Go on without lost files and absent machines. Purged rows and revoked rights may then be back, "
-    "and the lost catalog may take writes until you stop it.",
+    help="Go on without lost files and absent machines. Purged rows and revoked rights may then be back.",
 )
+@_STOPPED
 def restore(
-    file: Path | None, latest: bool, backup_id: str | None, with_tokens: bool, skip_lost: bool
+    file: Path | None, latest: bool, backup_id: str | None, with_tokens: bool, skip_lost: bool, stopped: bool
 ) -> None:
     """Fill a new, empty catalog from FILE. Whatever was written after the backup is left out."""
     if [bool(file), latest, bool(backup_id)].count(True) != 1:
         raise BadRequest("give one of FILE, --latest and --id")
     content = file.read_bytes() if file else _automatic_backup(backup_id)
     query = {"with_tokens": with_tokens, "skip_lost": skip_lost, "request_id": secrets.token_hex(8)}
+    query |= {"stopped": True} if stopped else {}
     reply = connect().request("POST", "/v1/catalog/restore", query=query, body=content)
     done = msgspec.json.decode(reply.data, type=Restored)
     click.echo(f"Restored {len(done.collections)} collections as they were at {clock(done.created)}")
@@ -140,9 +147,11 @@ def release(automatic: bool) -> None:
 
 @catalog.command()
 @click.argument("name")
-def abandon(name: str) -> None:
+@_STOPPED
+def abandon(name: str, stopped: bool) -> None:
     """Delete the files of a lost catalog, which `status` names. Its backups become useless."""
-    done = connect().call("POST", "/v1/catalog/abandon", message={"catalog": name})
+    message = {"catalog": name, **({"stopped": True} if stopped else {})}
+    done = connect().call("POST", "/v1/catalog/abandon", message=message)
     click.echo(f"The nodes will delete the files of catalog {name}")
     if left := done and done["left"]:
         click.echo(

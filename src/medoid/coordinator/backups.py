@@ -24,7 +24,7 @@ from medoid.catalog.purges import UNHELD
 from medoid.catalog.tokens import Tokens
 from medoid.coordinator.data import recovery
 from medoid.coordinator.data.generations import CONFIRMED_FOR, take_over
-from medoid.coordinator.data.lost_catalogs import lost_catalogs
+from medoid.coordinator.data.lost_catalogs import lost_catalogs, may_outlive_abandon
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.whereabouts import whereabouts
 from medoid.coordinator.steward.garbage import grace
@@ -177,7 +177,7 @@ class Backups:
     async def release(self, through: str | None, only_automatic: bool = False) -> None:
         await self._holds.release(through, only_automatic)
 
-    async def abandon(self, catalog: str) -> Abandoned:
+    async def abandon(self, catalog: str, is_stopped: bool = False) -> Abandoned:
         unrestored = await backups.no_restore(self._etcd)
         lost = await lost_catalogs(self._data)
         if owner := next((name for name in lost if catalog in lost[name] - {name}), None):
@@ -192,6 +192,9 @@ class Backups:
         folder = await recovery.folder_of(context, catalog)
         if folder and not await recovery.is_of_this_cluster(context, folder):
             folder = None
+        must_ask = catalog in lost and not is_stopped
+        if must_ask and (causes := await may_outlive_abandon(self._data, [catalog, *stand_ins], folder)):
+            raise Conflict(*causes)
         await take_over(context, [catalog, *stand_ins], in_location=folder is not None)
         # Its own name first, after which none of its backups is restored.
         await self._etcd.in_batches(

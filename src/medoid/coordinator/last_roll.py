@@ -19,7 +19,7 @@ from medoid.catalog.holds import latest
 from medoid.catalog.purges import RECORD_KEY, ids_name
 from medoid.catalog.revocations import Rights
 from medoid.catalog.rolls import ROLL_KIND, Roll
-from medoid.coordinator.data.generations import vouching
+from medoid.coordinator.data.lost_catalogs import may_run_on
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recovery import folder_of
 from medoid.coordinator.data.roll import latest_roll
@@ -116,16 +116,10 @@ class LastRoll:
         return [f"a purge cannot be ruled out, since {doubt}, {_OR_SKIP}" for doubt in doubts[:1]]
 
     def may_run_on(self, missing: list[NodeInfo], told: Collection[NodeInfo]) -> list[str]:
-        """Why the lost catalog could go on acknowledging writes, if it is cut off or is started again."""
         urls, machines = {node.url for node in told}, {node.machine for node in self.roll.nodes}
         silent = [node for node in self._places.answered if node.machine in machines]
         away = {node.machine for node in (*missing, *silent) if node.url not in urls}
-        if len(away) < vouching(len(machines), bool(self.location) and not any(self._of_history())):
-            return []
-        return [
-            f"the lost catalog could acknowledge writes on the machines {some_of(sorted(away))}: start "
-            "their nodes and try again, or stop its processes for good and restore with --skip-lost"
-        ]
+        return may_run_on(self.roll, away, bool(self.location) and not any(self._of_history()))
 
     def _of_history(self) -> Iterator[str]:
         backup, roll = self._backup, self.roll

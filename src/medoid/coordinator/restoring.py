@@ -137,8 +137,9 @@ class _Restore:
             self._writers.update(map(foreign.writer, hold.needed))
         missing = last.missing(self._holders, self._writers)
         doubts = last.doubts(missing)
-        causes = [*doubts, *self._obstacles(lost, again), *last.may_run_on(missing, self._places.answered)]
-        if causes and not options.skip_lost:
+        causes = [] if options.skip_lost else [*doubts, *self._obstacles(lost, again)]
+        causes += [] if options.stopped else last.may_run_on(missing, self._places.answered)
+        if causes:
             raise Conflict("; ".join(causes))
         is_last = last.is_found and not doubts
         await clock.refresh()
@@ -170,7 +171,7 @@ class _Restore:
         # while they are listed, and the floor keeps more from being listed.
         stand_ins = {clock.time.catalog, *self._writers} - {backup.time.catalog}
         told = await take_over(self._data.context, [backup.time.catalog, *sorted(stand_ins)])
-        if (unfenced := last.may_run_on(missing, told)) and not options.skip_lost:
+        if (unfenced := last.may_run_on(missing, told)) and not options.stopped:
             raise Unavailable(*unfenced)
         await last.check_unchanged()
         if last.rights:

@@ -81,7 +81,7 @@ class BackupRoutes:
 
     async def _abandon(self, call: Call) -> Abandoned:
         """Have the nodes delete the files of another, lost catalog."""
-        return await self._backups.abandon(call.body.catalog)
+        return await self._backups.abandon(call.body.catalog, call.body.stopped)
 
     async def _restore(self, call: Call) -> Restored:
         """Fill a new catalog from a backup, sent exactly as it was received."""

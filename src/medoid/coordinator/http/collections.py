@@ -216,6 +216,8 @@ class _Handlers:
         _refuse_column_names(call.query)
         if call.query.import_id is not None:
             raise BadRequest("an import cannot delete rows")
+        if not call.body.purge:
+            await refuse_half_saved(self._data.context.etcd, collection)
         ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, collection.schema)
         digest = xxh3_64_hexdigest(body)
 
@@ -269,6 +271,8 @@ class _Handlers:
         """Name the collection as it is now, with every write that has been acknowledged."""
         request: api.CreateSnapshot = _named(call)
         collection = (await self._find_own(call)).record if request.name else await self._find(call)
+        if request.name or not request.partial:
+            await refuse_half_saved(self._data.context.etcd, collection)
         record = await self._data.snapshots.create(
             collection, request.name, request.partial, request.request_id, call.caller.team
         )
@@ -337,11 +341,14 @@ class _Handlers:
             (await self._find_own(call)).record,
             _header(call, SENT, api.Sent, "object with rows"),
         )
+        await refuse_half_saved(self._data.context.etcd, collection)  # only its job knows when it is whole
         return await self._data.imports.finish(collection, call.path["import_id"], sent)
 
     async def abandon_import(self, call: Call) -> None:
         """Give up an import. The rows that it has written stay."""
-        await self._data.imports.abandon((await self._find_own(call)).record, call.path["import_id"])
+        collection = (await self._find_own(call)).record
+        await refuse_half_saved(self._data.context.etcd, collection)  # or it would pass for whole
+        await self._data.imports.abandon(collection, call.path["import_id"])
 
     async def _stored(self, call: Call) -> Stored[Collection]:
         if call.request.method == "GET":
