@@ -13,7 +13,7 @@ from medoid.catalog.member.config import name_of
 from medoid.catalog.member.roster import SPARES, Roster
 from medoid.catalog.member.spare import Spare
 from medoid.coordinator.looks import Looks
-from medoid.coordinator.safety import Domains, Weakens, margins
+from medoid.coordinator.safety import Domains, margins
 from medoid.net.addresses import Address
 from medoid.protocol.nodes import NodeInfo
 
@@ -48,16 +48,12 @@ def test_copies_that_fail_together_count_for_less(racks, holders, copies):
     assert domains(racks).copies(holders.split()) == copies
 
 
-def test_new_files_must_be_as_safe_as_the_safest_that_they_replace():
+def test_a_file_is_safe_with_three_copies_that_do_not_fail_together():
     two, one_rack, three, five = (
         File("f", 1, "", tuple(holders.split()))
         for holders in ("a1x b1x", "a1x a2x a3x", "a1x b1x c1x", "a1x a2x b1x b2x c1x")
     )
-    domains("abc").require_as_safe([two], [two])
-    domains("abc").require_as_safe([three], [five])
-    for weak in two, one_rack:
-        with pytest.raises(Weakens):
-            domains("abc").require_as_safe([three, weak], [two, three])
+    assert list(map(domains("abc").is_safe, [two, one_rack, three, five])) == [False, False, True, True]
 
 
 @pytest.mark.parametrize(

@@ -1,15 +1,12 @@
-"""No step that can wait takes a copy away, and repair gives every kept file its own."""
+"""Upkeep goes on with two machines, and repair gives every kept file its copies."""
 
 import asyncio
-import contextlib
 import resource
-from unittest import mock
 
-import pytest
 from msgspec.structs import replace
 
 from medoid.catalog.etcd import put
-from medoid.coordinator.members import CHANGED, NODES, Members
+from medoid.coordinator.members import CHANGED, NODES
 from medoid.coordinator.steward import repair
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up, lose_catalog
@@ -32,83 +29,19 @@ def files_of(points):
     return {layout_file(points), *waiting(points), *(each.file for each, _ in points.layout().stored())}
 
 
-@pytest.mark.parametrize("is_known", [True, False], ids=["known to be down", "not yet missed"])
-def test_merges_and_seals_wait_for_the_third_machine(start_cluster, is_known):
-    cluster, steward = stepped(start_cluster, 3)
-    merged, sealed = Tracked(cluster, partitions=1, dim=128), Tracked(cluster, partitions=1)
-    for start in 0, 2000:
-        merged.insert(range(start, start + 2000))
-        merged.snapshot(f"v{start}")
-    sealed.insert(range(10))
-    sealed.snapshot("v1")
-    sealed.insert(range(10, 20))
-    before = files_of(merged) | files_of(sealed)
-    assert {len(file.holders) for file in before} == {3} and waiting(sealed)
-
-    cluster.kill("node-2")
-    with contextlib.nullcontext() if is_known else mock.patch.object(Members, "is_up", return_value=True):
-        let_pass(steward, 75)
-    assert files_of(merged) | files_of(sealed) == before
-
-    cluster.up()
-    steward.run_until(lambda: not waiting(sealed) and len(list(merged.layout().stored())) == 1, within=240)
-    merged.check()
-    sealed.check()
-
-
-def test_what_is_sealed_during_an_outage_is_merged_apart_from_safer_rows(start_cluster):
-    cluster, steward = stepped(start_cluster, 3)
-    points = Tracked(cluster, partitions=1, dim=128)
-    for start in range(0, 8000, 2000):
-        points.insert(range(start, start + 2000))
-        points.snapshot()
-        cluster.kill("node-2")
-
-    def holders():
-        return [len(each.file.holders) for each, _ in points.layout().stored()]
-
-    assert holders() == [3, 2, 2, 2]
-    steward.run_until(lambda: len(holders()) < 4, within=240)
-    assert holders() == [3, 2]
-    points.check()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/seal-takes-third-copy-away.md")
-def test_a_snapshot_during_an_outage_takes_no_copy_away(start_cluster):
-    cluster, _ = stepped(start_cluster, 3)
-    points = Tracked(cluster, partitions=1)
-    points.insert(range(10))
-    cluster.kill("node-2")
-    points.snapshot("v1")
-    assert any(len(file.holders) == 3 for file in files_of(points))
-
-
-def test_rows_that_have_no_copy_to_lose_are_counted_during_an_outage(start_cluster):
-    cluster, steward = stepped(start_cluster, 3)
-    unsealed, sealed, new = (Tracked(cluster, partitions=1) for _ in range(3))
-    sealed.insert(range(10))
-    sealed.snapshot("v1")
-    unsealed.insert(range(10))
-    cluster.kill("node-2")
-    for points in unsealed, sealed, new:
-        points.insert(range(10, 30))
-    before = files_of(unsealed) | files_of(sealed)
-    steward.run_until(lambda: new.call("GET")["rows"] == 20, within=30)
-    new.delete(range(10, 15))
-    steward.run_until(lambda: new.call("GET")["rows"] == 15, within=30)
-    assert files_of(unsealed) | files_of(sealed) == before
-    new.check()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outage-freezes-row-counts.md")
 def test_the_count_of_an_older_collection_moves_during_an_outage(start_cluster):
     cluster, steward = stepped(start_cluster, 3)
     points = Tracked(cluster, partitions=1)
     points.insert(range(10))
     points.snapshot("v1")
     cluster.kill("node-2")
-    points.insert(range(10, 30))
-    steward.run_until(lambda: points.call("GET")["rows"] == 30, within=30, what="the count")
+    both = points, Tracked(cluster, partitions=1)
+    for each in both:
+        each.insert(range(10, 30))
+    steward.run_until(lambda: [each.call("GET")["rows"] for each in both] == [30, 20], within=30)
+    for each in both:
+        each.delete(range(10, 15))
+    steward.run_until(lambda: [each.call("GET")["rows"] for each in both] == [25, 15], within=30)
 
 
 def delete_most_after(fault, start_cluster):
@@ -126,14 +59,10 @@ def delete_most_after(fault, start_cluster):
     steward.run_until(lambda: size() < before / 2, what="the room")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outage-keeps-quota-full.md")
 def test_deletes_free_room_during_an_outage(start_cluster):
     delete_most_after(lambda cluster: cluster.kill("node-2"), start_cluster)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/full-disk-never-freed-by-deletes.md"
-)
 def test_deletes_free_room_while_a_disk_is_full(start_cluster):
     def refuse_files(cluster):
         resource.prlimit(cluster.pid("node-2"), resource.RLIMIT_FSIZE, (1000, resource.RLIM_INFINITY))

@@ -83,13 +83,9 @@ class Members:
             self._domains = self.nodes, Domains(self.nodes)
         return self._domains[1]
 
-    def safety_in_reach(self) -> int:
-        """The copies that a new file can get, as far as is known."""
-        return self.domains.safety(filter(self.is_up, self.nodes))
-
     def are_too_few(self) -> bool:
         """Whether a new file would get fewer copies than with every node up."""
-        return self.safety_in_reach() < self.domains.safety(self.nodes)
+        return self.domains.safety(filter(self.is_up, self.nodes)) < self.domains.safety(self.nodes)
 
     def is_up(self, name: str) -> bool:
         node = self.nodes.get(name)

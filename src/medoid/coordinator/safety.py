@@ -1,6 +1,6 @@
 """Which failures a file, and the cluster, would survive.
 
-`status` reports it, repair restores it, and no step that can wait lowers it.
+`status` reports it, repair restores it, and a fallback makes up for files that lack it.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -8,16 +8,11 @@ from collections.abc import Iterable, Mapping, Sequence
 from medoid.api.operations import Health, Process
 from medoid.catalog.data import File
 from medoid.catalog.member.config import MEMBERS
-from medoid.errors import Unavailable
 from medoid.protocol.copies import COPIES
 from medoid.protocol.nodes import NodeInfo
 
 _LEAST_RACKS = 3  # labels, from which the loss of a rack is to be survived
 _MOST_DOWN = 0.25  # of the machines
-
-
-class Weakens(Unavailable):
-    """A step that can wait would leave rows with fewer copies than they have."""
 
 
 class Domains:
@@ -31,9 +26,15 @@ class Domains:
         self._machines = {name: disks[node.url or name] for name, node in nodes.items()}
         self._racks = dict(sorted((node.machine, node.rack) for node in nodes.values()))
 
+    def machines(self, holders: Iterable[str]) -> set[str]:
+        return {self._machines[name] for name in holders if name in self._machines}
+
+    def has_others(self, machines: set[str]) -> bool:
+        return not machines.issuperset(self._machines.values())
+
     def copies(self, holders: Iterable[str]) -> int:
         """How many the copies on these nodes count for. Three survive any two machines, or any rack."""
-        machines = {self._machines[name] for name in holders if name in self._machines}
+        machines = self.machines(holders)
         if self.has_racks and len(racks := {self._racks[each] for each in machines}) == 1 and all(racks):
             return min(len(machines), COPIES - 1)
         return len(machines)
@@ -42,14 +43,8 @@ class Domains:
         """The same, up to the three that are promised."""
         return min(self.copies(holders), COPIES)
 
-    def is_safer_than(self, copies: int, file: File | None) -> bool:
-        """Whether a file with so many copies in its place would be a step back."""
-        return bool(file and copies < COPIES and self.safety(file.holders) > copies)
-
-    def require_as_safe(self, new: Iterable[File], replaced: Iterable[File]) -> None:
-        had = max((self.safety(file.holders) for file in replaced), default=0)
-        if any(self.safety(file.holders) < had for file in new):
-            raise Weakens(f"its rows have {had} copies, and too few machines can take as many new ones")
+    def is_safe(self, file: File) -> bool:
+        return self.copies(file.holders) >= COPIES
 
 
 def margins(processes: Sequence[Process]) -> Health:

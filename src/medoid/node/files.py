@@ -198,7 +198,7 @@ class Files:
                 damaged=self._disk.damaged(),
                 stuck=self._disk.stuck(),
                 full=full,
-                space=calls.Space(*self._disk.space(), self._spilled()),
+                space=calls.Space(*self._disk.space(), self._spilled(), self._disk.owed()),
                 latest_stamp=self._disk.latest_stamp() if before is None else 0,
             )
 

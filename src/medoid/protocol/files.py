@@ -172,6 +172,8 @@ class Space(msgspec.Struct, frozen=True):
     free: int
     spilled: int = 0
     """The bytes of this node's outputs of tasks, which make way for files."""
+    owed: int = 0
+    """What is used of the reserve."""
 
 
 class Inventory(msgspec.Struct, frozen=True, kw_only=True):

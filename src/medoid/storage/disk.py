@@ -100,6 +100,10 @@ class Disk:
         """The disk's device, and the bytes that are free on it beside the reserve."""
         return self._folder.stat().st_dev, max(0, self._spare())
 
+    def owed(self) -> int:
+        """The bytes that are used of the reserve."""
+        return max(0, -self._spare())
+
     def write(self, name: str, stamp: int, data: memoryview, use_reserve: bool = True) -> None:
         """Return once the copy is durable. The reserve is kept for the writes that free space later."""
         with self._writing(len(data)):

@@ -81,7 +81,6 @@ class Epochs:
         batches: Sequence[Stored[Batch]],
         imports: set[int],
         is_purge: bool,
-        can_wait: bool = False,
     ) -> bool:
         """Publish the epoch after `head`, unless another sealer does first.
 
@@ -97,7 +96,7 @@ class Epochs:
             start = await homed(self._replicas, collection.uid, tablets)
         async with self._clock.stamp() as stamp:
             began, size = time.monotonic(), sum(batch.record.file.size for batch in batches)
-            sealed = await self._build(collection, head, start, batches, stamp, is_purge)
+            sealed = await self._build(collection, head, start, batches, stamp, in_tail=not is_purge)
             if size > _WORTH_LOGGING:
                 figures = len(batches), size / 1e9, time.monotonic() - began
                 log.info("%s: %d batches, %.1f GB, were sealed in %.1f s", collection.name, *figures)
@@ -129,8 +128,16 @@ class Epochs:
                     else {},
                 ), new
 
-            files = [batch.record.file for batch in batches]
-            return await self._layouts.update(collection, publish, stamp, can_wait, files)
+            return await self._layouts.update(collection, publish, stamp, batches)
+
+    async def seal_aside(
+        self, collection: Collection, head: Head, layout: Layout, batches: Sequence[Stored[Batch]], stamp: int
+    ) -> Layout:
+        """The layout with the epoch after `head` in segments of its own. Nothing is published."""
+        sealed = await self._build(collection, head, layout, batches, stamp, in_tail=False, folds=False)
+        new = sealed.apply(layout)
+        assert new
+        return new
 
     async def _build(
         self,
@@ -139,12 +146,13 @@ class Epochs:
         layout: Layout,
         batches: Sequence[Stored[Batch]],
         stamp: int,
-        is_purge: bool,
+        in_tail: bool,
+        folds: bool = True,
     ) -> _Outcome:
         failed, failures = self._failed.pop(collection.uid, (None, 0))
         builds = Builds(self._peers, self._clock, self._replicas, collection.uid, failures)
         epoch, ref = head.epoch + 1, cache(self._replicas.ref)
-        is_small = not is_purge and tail.may_take(layout, [batch.record for batch in batches])
+        is_small = in_tail and tail.may_take(layout, [batch.record for batch in batches])
         inline = await self._read(collection, [each for each in batches if is_small or not each.record.bulk])
         pulled = [] if is_small else [batch for batch in batches if batch.record.bulk]
         bulk = [
@@ -174,6 +182,7 @@ class Epochs:
             )
             size = int(share * bulk_size) + sum(map(len, tables))
             fold = to_fold(tablet.segments, size, layout.is_open) if known is None else len(tablet.segments)
+            fold *= folds
             folded = tablet.segments[len(tablet.segments) - fold :]
 
             def order(name: str, targets: list[Target]) -> Seal:

@@ -1,5 +1,6 @@
 """Reading a collection's layout, and replacing it by compare-and-swap."""
 
+import asyncio
 import logging
 from collections.abc import Callable, Sequence
 
@@ -8,10 +9,12 @@ import msgspec
 from medoid.catalog import records
 from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import FLOOR, floor_allows
-from medoid.catalog.data import BLOBS, HEADS, Collection, File, Head
+from medoid.catalog.data import BLOBS, HEADS, Batch, Collection, File, Head
 from medoid.catalog.etcd import Etcd, Op
+from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.layout import Layout, Manifest, decode_layout, empty_layout, encode_layout, manifest_name
 from medoid.catalog.tables import Stored
+from medoid.coordinator.data.fallbacks import Fallbacks
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import NotFound
 from medoid.net.loops import SingleFlight, all_of
@@ -26,6 +29,7 @@ class Layouts:
     def __init__(self, store: Etcd, replicas: Replicas) -> None:
         self._etcd = store
         self._replicas = replicas
+        self._fallbacks = Fallbacks(store, replicas)
         self._latest: dict[str, tuple[str, Layout]] = {}
         self._loading: SingleFlight[Layout] = SingleFlight()
 
@@ -71,42 +75,33 @@ class Layouts:
         return file, ops + [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
 
     async def update(
-        self,
-        collection: Collection,
-        change: Change,
-        stamp: int,
-        can_wait: bool = False,
-        batches: Sequence[File] = (),
+        self, collection: Collection, change: Change, stamp: int, batches: Sequence[Stored[Batch]] = ()
     ) -> bool:
         """Apply `change` to the current layout, again if another writer comes first, unless it gives None.
 
-        `stamp` is that of the files and copies that the change adds. False does not prove that nothing
-        happened, since a commit may lose to its own retry.
-
-        A change that `can_wait` raises `Weakens` rather than list a file with fewer copies than those that it
-        replaces: the layout, segments, and the `batches` that it seals.
+        `stamp` is that of the files and copies that the change adds, and `batches` are those that it seals.
+        False does not prove that nothing happened, since a commit may lose to its own retry.
         """
         uid, unrestored = collection.uid, await no_restore(self._etcd)
         for _ in range(_ATTEMPTS):
-            old = await self.head(collection)
+            old, fallback = await asyncio.gather(self.head(collection), FALLBACKS.get(self._etcd, uid + "/"))
             before = await self.load(uid, old.record, collection.partitions)
             if (changed := change(old.record, before)) is None:
                 return False
             head, layout = changed
             file, ops = await self.staged(uid, old.record, head, layout, stamp)
-            if can_wait:
-                had, has = _files(old.record.layout, before), _files(file, layout)
-                self._replicas.domains.require_as_safe(has - had, [*had - has, *batches])
+            added = [file, *_added(before, layout)]
+            when, noting = await self._fallbacks.noting(fallback, old, head, added, batches)
             outcome = await self._etcd.txn(
-                [HEADS.unchanged(old), floor_allows(stamp), unrestored],
-                ops,
-                [HEADS.read(uid), FLOOR.read("")],
+                [HEADS.unchanged(old), floor_allows(stamp), unrestored, *when],
+                ops + noting,
+                [HEADS.read(uid), FLOOR.read(""), FALLBACKS.read(uid + "/")],
             )
             now = None if outcome.succeeded else HEADS.one(outcome.reads[0])
             if outcome.succeeded or (now and now.record.layout == file):
                 self._latest[uid] = file.name, layout
                 return True
-            if now and now.revision == old.revision:
+            if now and now.revision == old.revision and FALLBACKS.one(outcome.reads[2]) == fallback:
                 floor = FLOOR.decode(outcome.reads[1][0]).record
                 mismatch = f"the floor at {stamp} or below, and found it at {int(floor)}"
                 break
@@ -115,5 +110,6 @@ class Layouts:
         return False
 
 
-def _files(own: File | None, layout: Layout) -> set[File]:
-    return {segment.file for segment, _ in layout.stored()} | ({own} if own else set())
+def _added(before: Layout, after: Layout) -> list[File]:
+    had = {segment.file.name for segment, _ in before.stored()}
+    return [segment.file for segment, _ in after.stored() if segment.file.name not in had]

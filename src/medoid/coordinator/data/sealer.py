@@ -7,7 +7,6 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from functools import partial
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -16,6 +15,7 @@ from medoid.catalog import etcd
 from medoid.catalog.backups import is_being_restored
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, SEALERS, Batch, Collection, Head
+from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.losses import BLOCKED, CONTENTS
 from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored
@@ -25,7 +25,6 @@ from medoid.coordinator.data.backlog import Backlog, next_epoch
 from medoid.coordinator.data.epochs import Epochs
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.safety import Weakens
 from medoid.errors import Error, Unavailable
 from medoid.protocol.copies import COPIES
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
@@ -37,7 +36,6 @@ _POLL = 0.01
 _LONGEST_POLL = 0.1
 _ATTEMPTS = 3
 _REST_AFTER_FAILURE = 3.0  # in which a coordinator that reaches the nodes can take over
-_REST_FOR_COPIES = 30.0  # in which what the seal wrote in vain is deleted
 _OF_FREE_DISK = 1 / 8  # for an epoch: writes since the steward's count may have taken four fifths
 _IN_RESERVE = 1 << 20  # which the count leaves out, so small writes are still sealed together
 _SMALLER = 4  # times, after an epoch has found no room
@@ -102,41 +100,26 @@ class Sealer:
             now = await self._clock.now()
             for stored in await COLLECTIONS.scan(self._etcd):
                 if self._backlog.is_due(stored.record, now) and stored.record.uid not in self._resting:
-                    # A seal that only age calls for must not cost rows a copy.
-                    can_wait = not self._backlog.is_due(stored.record)
-                    if not (can_wait and await self._would_weaken(stored.record.uid)):
-                        self._start(stored.record, can_wait)
+                    self._start(stored.record)
 
-    async def _would_weaken(self, uid: str) -> bool:
-        """Whether a batch or the layout has more copies than new files can get. This only saves work."""
-        members = self._context.members
-        if not members.are_too_few():
-            return False
-        is_safer = partial(members.domains.is_safer_than, members.safety_in_reach())
-        if any(is_safer(batch.file) for batch in self._backlog.batches.get(uid, ())):
-            return True
-        head = await HEADS.get(self._etcd, uid)
-        return head is not None and is_safer(head.record.layout)
-
-    def _start(self, collection: Collection, can_wait: bool = False) -> asyncio.Task[None]:
+    def _start(self, collection: Collection) -> asyncio.Task[None]:
         """The step in progress, which outlives a caller that gives up."""
 
         def finished(task: asyncio.Task[None]) -> None:
             if self._steps.get(collection.uid) is task:
                 del self._steps[collection.uid]
             if not task.cancelled() and (error := task.exception()):
-                rest = _REST_FOR_COPIES if isinstance(error, Weakens) else _REST_AFTER_FAILURE
-                self._resting[collection.uid] = time.monotonic() + rest
+                self._resting[collection.uid] = time.monotonic() + _REST_AFTER_FAILURE
                 trace = None if isinstance(error, Error) else error
                 log.warning("%s is not sealed: %s", collection.name, error, exc_info=trace)
 
         step = self._steps.get(collection.uid)
         if step is None or step.done():
-            step = self._steps[collection.uid] = asyncio.create_task(self._step(collection, can_wait))
+            step = self._steps[collection.uid] = asyncio.create_task(self._step(collection))
             step.add_done_callback(finished)
         return step
 
-    async def _step(self, collection: Collection, can_wait: bool = False) -> None:
+    async def _step(self, collection: Collection) -> None:
         """Seal one epoch, or wait while another coordinator does. The lock only saves work."""
         uid, lease = collection.uid, self._context.lease.id
         take = SEALERS.put(uid, self._context.config.name, lease)
@@ -155,13 +138,11 @@ class Sealer:
                 await asyncio.sleep(poll := min(1.2 * poll, _LONGEST_POLL))
             return
         try:
-            await self._seal_epoch(collection, can_wait=can_wait)
+            await self._seal_epoch(collection)
         finally:
             await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [SEALERS.delete(uid)])
 
-    async def _seal_epoch(
-        self, collection: Collection, through: float = math.inf, can_wait: bool = False
-    ) -> None:
+    async def _seal_epoch(self, collection: Collection, through: float = math.inf) -> None:
         uid = collection.uid
         head = await self._head(collection)
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
@@ -191,7 +172,7 @@ class Sealer:
             ):
                 with self._learning_room(uid, sum(batch.record.file.size for batch in waiting)):
                     is_sealed = await self._epochs.seal(
-                        latest.record, head.record, waiting, imports, is_purge, can_wait
+                        latest.record, head.record, waiting, imports, is_purge
                     )
                 if is_sealed:
                     sealed += waiting
@@ -199,7 +180,7 @@ class Sealer:
                     await self._clock.refresh()
         if len(sealed) == len(batches):
             self._room.pop(uid, None)
-        await self._retire(sealed)
+        await self._retire(uid, sealed)
 
     async def _room_for(self, uid: str) -> float:
         """The most bytes of an epoch, which are on the disks twice until it is published."""
@@ -226,7 +207,7 @@ class Sealer:
         bounded = PURGES.put(purge.key, replace(purge.record, through=head.record.epoch, bounded=True))
         return (await self._etcd.txn([PURGES.unchanged(purge), HEADS.unchanged(head)], [bounded])).succeeded
 
-    async def _retire(self, sealed: Sequence[Stored[Batch]]) -> None:
+    async def _retire(self, uid: str, sealed: Sequence[Stored[Batch]]) -> None:
         """Drop sealed batches. Their receipts keep them from being committed again."""
         ops = [table.delete(batch.key) for batch in sealed for table in (CONTENTS, BATCHES)]
         await asyncio.gather(
@@ -235,6 +216,8 @@ class Sealer:
                 for start in range(0, len(ops), etcd.MAX_OPS)
             )
         )
+        if sealed and await FALLBACKS.get(self._etcd, uid + "/"):  # it may need those that have every copy
+            sealed = [batch for batch in sealed if len(batch.record.file.holders) < COPIES]
         by_node = defaultdict(list)
         for batch in sealed:
             for holder in batch.record.file.holders:

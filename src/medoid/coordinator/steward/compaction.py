@@ -30,7 +30,6 @@ from medoid.coordinator.steward.throttle import in_waves
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.protocol.copies import COPIES
 from medoid.protocol.files import COMPACT_SPAN, Compact, Target
 from medoid.rows.placement import Span
 from medoid.storage.recounting import united
@@ -82,7 +81,6 @@ class Compaction:
         self._unsurveyed: list[tuple[float, File]] = []
         self._last_part: dict[str, float] = {}
         self._seals_wait = False
-        self._in_reach = COPIES
         self._busy_at = -math.inf
         self._waiting_since: dict[str, float] = {}
 
@@ -107,7 +105,6 @@ class Compaction:
             self._busy_at = now
         self._waiting_since = {uid: since for uid, since in self._waiting_since.items() if uid in heads}
         self._failures = {uid: count for uid, count in self._failures.items() if uid in heads}
-        self._in_reach = self._context.members.safety_in_reach()
         # Read after the heads. Pruning would take the rows that a purge has yet to count.
         uncounted = {each.record.uid for each in await PURGES.scan(store) if each.record.is_uncounted}
         for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
@@ -139,10 +136,6 @@ class Compaction:
     ) -> bool:
         """`importing` only saves work. It is `imports` that keeps their parts in order."""
         uid, quiet = collection.uid, idle > _QUIET_AFTER
-        domains = self._replicas.domains
-        would_weaken = partial(domains.is_safer_than, self._in_reach)
-        if would_weaken(head.layout):
-            return False
         layout = await self._layouts.load(uid, head)
         epochs: list[int] = []
         if any(tablet.dead or any(s.shared for s in tablet.segments) for tablet in layout.tablets):
@@ -178,7 +171,7 @@ class Compaction:
             return None if new is old else (now, new)
 
         if regrouped(head, layout):
-            return await self._layouts.update(collection, regrouped, stamp, can_wait=True)
+            return await self._layouts.update(collection, regrouped, stamp)
         failures = self._failures.get(uid, 0)
         builds = Builds(self._context.peers, self._clock, self._replicas, uid, failures)
         merged: list[Merged] = []
@@ -207,7 +200,6 @@ class Compaction:
                 file, built = await builds.run(
                     tablet, COMPACT_SPAN, order, size, holders=_holders_if_cut(tablet)
                 )
-                domains.require_as_safe([file] * bool(built.versions), (each.file for each in segments))
             except Error as error:
                 log.warning("%s: %s", collection.name, error)
                 self._resting[uid, tablet.span] = time.monotonic() + _REST_AFTER_FAILURE
@@ -237,12 +229,6 @@ class Compaction:
                 inputs = {tablet.span: tablet.segments[run.start : run.stop]}
             else:
                 continue
-            if safer := [at for at in run if would_weaken(tablet.segments[at].file)]:
-                # What has been sealed since the outage began is still merged, or it would pile up.
-                run = range(safer[-1] + 1, run.stop)
-                if len(group) > 1 or len(run) < 2:
-                    continue
-                inputs = {tablet.span: tablet.segments[run.start : run.stop]}
             size = sum(tablet.segments[at].own_size for at in run)
             if len(group) == 1 and waits(tablet, run):
                 continue
@@ -258,7 +244,7 @@ class Compaction:
         self._failures.pop(uid, None)
         await in_waves(work, RATE, lanes=1)
         change = partial(_with_merged, merged)
-        return bool(merged) and await self._layouts.update(collection, change, stamp, can_wait=True)
+        return bool(merged) and await self._layouts.update(collection, change, stamp)
 
 
 def _holders_if_cut(tablet: Tablet) -> tuple[str, ...]:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from itertools import chain
 
 from medoid.catalog.clock import Clock
@@ -12,6 +12,7 @@ from medoid.catalog.losses import CONTENTS, PRINTS_KIND
 from medoid.catalog.rolls import PUBLISHED, is_roll
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.generations import names_lost
+from medoid.coordinator.steward.fallbacks import Kept
 from medoid.coordinator.steward.graces import Graces
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.survey import Listing, Survey
@@ -40,7 +41,9 @@ class Garbage:
         """Go by the catalog's note next time, since a file may be listed while nobody looks."""
         self._graces.forget()
 
-    async def collect(self, listing: Listing, spared_nodes: Container[str]) -> None:
+    async def collect(
+        self, listing: Listing, spared_nodes: Container[str], kept: Sequence[Kept] = ()
+    ) -> None:
         survey, now, wait = self._survey, time.monotonic(), grace(len(listing.files))
         listed, weak, expected = set(), set(), defaultdict(set)
         short = await survey.short(listing)
@@ -69,7 +72,9 @@ class Garbage:
             }
         over = await self._graces.over(chain.from_iterable(unlisted.values()), now, wait)
         async for node, its in breathing(unlisted.items(), lambda each: len(each[1])):
-            names = [name for key, name in its.items() if key in over]
+            names = {name for key, name in its.items() if key in over}
+            for each in kept if names else ():
+                names -= each.among(names, survey.nodes[node].machine) - listed
             if names and survey.holdings[node].answers and node not in spared_nodes:
                 due[node] = names
         if due and (held_files := await self._held_files()) is not None:

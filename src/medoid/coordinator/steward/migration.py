@@ -74,7 +74,7 @@ async def _add_checksums(data: Data) -> bool:
             )
 
         async with data.clock.stamp() as stamp:
-            return await data.layouts.update(collection, change, stamp, can_wait=True)
+            return await data.layouts.update(collection, change, stamp)
 
     for stored in await COLLECTIONS.scan(store) if lacking else ():
         try:

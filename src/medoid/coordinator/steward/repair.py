@@ -139,7 +139,7 @@ class Repair:
                 homes, placed_on = await self._replicas.homes(collection.uid, layout.partition_homes())
                 change = partial(Layout.with_homes, homes=homes, placed_on=placed_on)
                 async with self._clock.stamp() as stamp:
-                    if await self._update(collection, change, stamp, can_wait=True):
+                    if await self._update(collection, change, stamp):
                         rehomed.append(collection)
         return rehomed
 
@@ -290,13 +290,9 @@ class Repair:
             unchanged, put = BLOBS.unchanged(stored), BLOBS.put(key, file)
         await self._context.etcd.txn([unchanged, floor_allows(stamp)], [put])
 
-    async def _update(
-        self, collection: Collection, change: Callable[[Layout], Layout], stamp: int, can_wait: bool = False
-    ) -> bool:
+    async def _update(self, collection: Collection, change: Callable[[Layout], Layout], stamp: int) -> bool:
         try:
-            return await self._layouts.update(
-                collection, lambda head, layout: (head, change(layout)), stamp, can_wait
-            )
+            return await self._layouts.update(collection, lambda head, layout: (head, change(layout)), stamp)
         except Error as error:
             log.warning("the layout of %s stays as it is: %s", collection.name, error)
             return False

@@ -21,6 +21,7 @@ from medoid.coordinator.steward.absences import record_absences
 from medoid.coordinator.steward.compaction import Compaction
 from medoid.coordinator.steward.duties import Failures, each_by_itself
 from medoid.coordinator.steward.expiry import Expiry
+from medoid.coordinator.steward.fallbacks import FallbackKeeper
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health, publish_blob_count, publish_health
 from medoid.coordinator.steward.held import HeldFiles
@@ -71,6 +72,7 @@ class Steward:
         self._health_lock = Turns()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
         self._missed = MissedPurges(data, self._survey)
+        self._fallbacks = FallbackKeeper(context.etcd, replicas, self._survey)
         self._garbage = Garbage(context, clock, held, self._survey)
         self._compaction = Compaction(context, clock, replicas, layouts, snapshots, self._survey)
         self._expiry = Expiry(context, clock)
@@ -205,7 +207,8 @@ class Steward:
 
         async def collect() -> None:
             unseen = await keep_unseen(self._data, self._held, self._survey, listing)
-            await self._garbage.collect(listing, spared_nodes={*unseen, *await self._missed.look()})
+            kept = await self._fallbacks.tend(listing)
+            await self._garbage.collect(listing, {*unseen, *await self._missed.look()}, kept)
 
         async def count() -> None:
             await publish_blob_count(self._context.etcd, self._survey, listing, await self._clock.now())

@@ -254,6 +254,11 @@ class Survey:
             self._anywhere = set[str]().union(*self._shown.values())
         return [name for name in self.nodes if self.has(name, file)] if file.name in self._anywhere else []
 
+    def as_shown(self, file: File) -> File:
+        """With the holders that it has now, which repair does not record once a file is replaced."""
+        holders = [name for name in file.holders if self.has(name, file)] or self.showing(file)
+        return File(file.name, file.size, file.digest, tuple(holders))
+
     def copies(self, file: File) -> int:
         """What those count for that its listed holders have just shown."""
         shown = self._shown  # this runs for every file, several times a round

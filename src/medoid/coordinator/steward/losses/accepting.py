@@ -5,11 +5,9 @@ request that is cut short, sent twice or late finds only what is left to do.
 """
 
 import asyncio
-import contextlib
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
-import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
@@ -34,28 +32,27 @@ from medoid.catalog.data import (
     Head,
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.fallbacks import releasing
 from medoid.catalog.jobs import JOBS, LOST, job_blob, job_of_blob, refusing, unrepeatable
 from medoid.catalog.layout import Layout
-from medoid.catalog.losses import ACCEPTED, CONTENTS, ROWS_GONE, Accepted, Contents, RowsGone
+from medoid.catalog.losses import ACCEPTED, CONTENTS, ROWS_GONE, Accepted, RowsGone
 from medoid.catalog.purges import PURGES, ids_name
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import KNOWN_FILES
 from medoid.catalog.turns import Turns
+from medoid.coordinator.data.fallbacks import fingerprints_of
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.recounts import Recounter
-from medoid.coordinator.data.search import by_tablet
 from medoid.coordinator.steward.losses.finding import Missing
 from medoid.coordinator.steward.losses.relisting import relist
+from medoid.coordinator.steward.losses.replaying import Replay
 from medoid.coordinator.steward.losses.segments import Salvage
+from medoid.coordinator.steward.losses.stand_ins import delete_of, touched
 from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.coordinator.upgrade import is_finished, require_finished
 from medoid.errors import Conflict, Unavailable
-from medoid.net.loops import all_of
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
-from medoid.storage.preparing import IdsToDelete, Shape, prepare
-from medoid.storage.recounting import fingerprints, least_hashes
 from medoid.storage.segment import PART_BITS
 
 _ROUNDS = 30
@@ -117,7 +114,9 @@ class Acceptor:
                 await self._watch.remake(each)
             return await steps.finish()
         if missing.lacks_layout:
-            await steps.layout(missing, self._survey, listing)
+            await steps.layout(missing, self._survey, listing, keep_outdated)
+        elif missing.segments and (replay := await Replay.find(self._data, self._survey, missing)):
+            await steps.fall_back(missing, replay, keep_outdated)
         elif missing.segments:
             await steps.segments(missing)
         else:
@@ -140,6 +139,14 @@ def _refuse_if_any(collection: str, silent: Iterable[str]) -> None:
             f"{collection!r} lacks files that the silent {some_of(nodes)} may have, so they are "
             "not given up. Start them or, if they are gone for good, run `medoid nodes remove NAME`"
         )
+
+
+def _unknown_ids(collection: Collection) -> Conflict:
+    return Conflict(
+        f"the IDs of a lost write to {collection.name!r} are not known, so rows that it deleted or "
+        "replaced would be served again. To go on, and then send that write again, add "
+        "--keep-outdated (keep_outdated in Python and over HTTP)"
+    )
 
 
 class _JobStep(NamedTuple):
@@ -176,7 +183,7 @@ class _Steps:
             return replace(self._known.record.last, earlier=True)
         return (await self._write(replace(self._known.record, finished=True), [], [])).last
 
-    async def layout(self, missing: Missing, survey: Survey, listing: Listing) -> None:
+    async def layout(self, missing: Missing, survey: Survey, listing: Listing, keep_outdated: bool) -> None:
         data, collection, old = self._data, self._collection, missing.head
         found = await relist(data, survey, listing, collection, old.record)
         snapshots = await data.snapshots.stored(collection.uid)
@@ -184,6 +191,8 @@ class _Steps:
             _refuse_if_any(collection.name, _silent(survey))  # only the layout knew who has the segments
         if found.unproven:
             await asyncio.sleep(_LAYOUT_GRACE)
+            if replay := await Replay.find(data, survey, missing, found):
+                return await self.fall_back(missing, replay, keep_outdated)
         for purge in (purges := await PURGES.scan(self._etcd, self._under)):
             if purge.record.info.state != "erasing":  # it would miss a replaced file that is listed again
                 await self._end_purge(purge.key, [HEADS.unchanged(old)], files=0)
@@ -194,6 +203,24 @@ class _Steps:
                 head, layout, whole = left.head, left.layout, set(filter(left.is_whole, whole))
             await self._publish(
                 old, head, layout, whole.__contains__, stamp, files=1, partitions=found.unproven
+            )
+
+    async def fall_back(self, missing: Missing, replay: Replay, keep_outdated: bool) -> None:
+        """Only the writes that had too few copies go, with the rows that they touched."""
+        data, old, head = self._data, missing.head, missing.head.record
+        if replay.may_revive and not keep_outdated:
+            raise _unknown_ids(self._collection)
+        for key in missing.fallback.purges if missing.fallback else ():  # their rows are in the files again
+            await self._end_purge(key, [HEADS.unchanged(old)], files=0)
+        async with data.clock.stamp() as stamp:
+            layout, mended, whole = await replay.run(stamp)
+            went: dict[str, Any] = {"files": missing.lacks_layout + len(missing.segments)}
+            if head.epoch not in whole:
+                salvage = Salvage(data, self._collection, head, stamp)
+                left = await salvage.next_epoch(layout, {at: layout.tablets[at] for at in mended})
+                head, layout, went["partitions"] = left.head, left.layout, left.partitions
+            await self._publish(
+                old, head, layout, whole.__contains__, stamp, undone=replay.may_revive, **went
             )
 
     async def segments(self, missing: Missing) -> None:
@@ -240,11 +267,12 @@ class _Steps:
                     await self._commit([same, IMPORTS.unchanged(each)], [stopped], imports=[_name(each)])
             when.append(PURGES.none_under(self._under, self._etcd.revision))
             ops += [ROWS_GONE.put(self._under, RowsGone()), KNOWN_FILES.delete_under(self._under)]
+            ops += releasing(self._collection.uid)  # it would bring back what goes here
             for purge in await PURGES.scan(self._etcd, self._under):
                 if purge.record.bounded and not purge.record.is_sealed_by(old.record.epoch):
                     # Its delete was to start the next epoch, and now starts the one after.
                     ops.append(PURGES.put(purge.key, replace(purge.record, bounded=False)))
-        await self._commit(when, ops, rows=old.record.rows - head.rows, **went)
+        await self._commit(when, ops, rows=max(old.record.rows - head.rows, 0), **went)
 
     async def _retire(self, is_whole: Callable[[int], bool], same: Compare) -> None:
         going = [
@@ -269,8 +297,9 @@ class _Steps:
             raise _Overtaken
         contents = stored.record if (stored := await CONTENTS.get(self._etcd, batch.key)) else None
         ids = await self._purged_by(batch)
-        if ids is None and contents and (prints := await self._fingerprints(contents)):
-            ids = await self._touched(head.record, prints)
+        if ids is None and contents and (prints := await fingerprints_of(data.replicas, contents)):
+            layout = await data.layouts.load(collection.uid, head.record, collection.partitions)
+            ids = await touched(data, head.record, layout, prints)
         if (now := await data.layouts.head(collection)).record.epoch == head.record.epoch:
             head = now  # only repair has changed it
         when = [HEADS.unchanged(head), BATCHES.unchanged(batch)]
@@ -296,31 +325,13 @@ class _Steps:
                     when, ops + passed_over, files=1, writes=[write], imports=[_name(each)]
                 )
         if ids is None and head.record.rows and not keep_outdated:
-            raise Conflict(
-                f"the IDs of a lost write to {collection.name!r} are not known, so rows that it deleted or "
-                "replaced would be served again. To go on, and then send that write again, add "
-                "--keep-outdated (keep_outdated in Python and over HTTP)"
-            )
+            raise _unknown_ids(collection)
         kind: Any = "unknown" if contents is None else "delete" if contents.deletes else "insert"
         write = LostWrite(kind=kind, rows=rows, dropped=None if ids is None else len(ids))
         if not ids:
             return await self._commit(when, ops + passed_over, undone=ids is None, files=1, writes=[write])
-        shape = Shape(
-            head.record.schema, collection.partitions, head.record.splits, collection.placement_key, True
-        )
-        prepared, packed = await asyncio.to_thread(prepare, IdsToDelete(ids), shape)
-        assert packed
         async with data.clock.stamp() as stamp:
-            file = await data.replicas.write_batch(collection.uid, packed, stamp)
-            delete = Batch(
-                file=file,
-                bulk=prepared.bulk,
-                splits=prepared.splits,
-                origin=0,
-                stamp=stamp,
-                kind=prepared.kind,
-            )
-            ops.append(BATCHES.put(batch.key, delete))
+            ops.append(BATCHES.put(batch.key, await delete_of(data, collection, head.record, ids, stamp)))
             await self._commit([*when, floor_allows(stamp)], ops, files=1, writes=[write])
 
     async def _purged_by(self, batch: Stored[Batch]) -> pa.ChunkedArray | None:
@@ -329,25 +340,6 @@ class _Steps:
             if purge.created == batch.created and (blob := await BLOBS.get(self._etcd, ids_name(purge.key))):
                 return decode_table(await self._data.replicas.read(blob.record))[ID]
         return None
-
-    async def _fingerprints(self, contents: Contents) -> bytes | None:
-        if contents.kept_in:
-            with contextlib.suppress(Unavailable):
-                return bytes(await self._data.replicas.read(contents.kept_in))
-        return contents.fingerprints
-
-    async def _touched(self, head: Head, prints: bytes) -> pa.ChunkedArray:
-        layout = await self._data.layouts.load(self._collection.uid, head, self._collection.partitions)
-        recounter = Recounter(self._data.context.peers, self._data.replicas)
-        least = np.sort(least_hashes(prints))
-        found = await all_of(
-            recounter.live_ids(layout.tablets[at], head.epoch + 1, fingerprints(least[own]))
-            for at, own in by_tablet(layout, least).items()
-            if layout.tablets[at].segments
-        )
-        return pa.chunked_array(
-            [chunk for each in found for chunk in each[ID].chunks], head.schema.arrow().field(ID).type
-        )
 
     async def purge_list(self, blob: Stored[File]) -> None:
         await self._end_purge(blob.key.removeprefix(ids_name("")), [BLOBS.unchanged(blob)], files=1)

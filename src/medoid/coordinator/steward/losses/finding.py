@@ -7,6 +7,7 @@ from medoid.api.losses import Loss
 from medoid.api.operations import some_of
 from medoid.catalog.data import HEADS, Batch, Collection, File, Head
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.fallbacks import FALLBACKS, Fallback
 from medoid.catalog.jobs import OUTLINES, job_of_blob
 from medoid.catalog.layout import Layout
 from medoid.catalog.losses import CONTENTS
@@ -37,6 +38,8 @@ class Missing:
     purge_lists: list[Stored[File]] = field(default_factory=list)
     derived: list[Stored[File]] = field(default_factory=list)
     """Manifests and frames, which follow from the rows."""
+    fallback: Fallback | None = None
+    """From which lost segments, or a lost layout, may be made again."""
 
     @property
     def lacks_layout(self) -> bool:
@@ -102,7 +105,18 @@ async def find_missing(store: Etcd, survey: Survey, listing: Listing) -> list[Mi
                 if name in listed.file.struck or listed.file.name in survey.holdings[name].names
             }
             _add(missing, listed)
+    for missing in found.values():
+        if missing.is_lost and (missing.segments or missing.lacks_layout):
+            await _add_fallback(store, survey, missing, silent)
     return sorted(found.values(), key=lambda each: (not each.is_lost, each.collection.name))
+
+
+async def _add_fallback(store: Etcd, survey: Survey, missing: Missing, silent: set[str]) -> None:
+    stored = await FALLBACKS.get(store, missing.collection.uid + "/")
+    if stored and stored.record.through == missing.head.record.epoch:
+        missing.fallback = stored.record
+        for base in stored.record.bases:
+            missing.silent |= {name for name in silent if survey.nodes[name].machine not in base.takers}
 
 
 async def _by_collection(store: Etcd, files: list[Listed]) -> tuple[dict[str, list[Listed]], dict[str, str]]:

@@ -7,7 +7,7 @@ published. So what is found of a partition is only a guess until its rows have t
 import asyncio
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -52,6 +52,36 @@ class Relisted(NamedTuple):
     """In those too, the rows up to this epoch are proven, and none of them has been outdated since."""
 
 
+class Counted(NamedTuple):
+    tablets: list[Tablet]
+    """With the counts and checksums that their segments have."""
+    whole: set[int]
+    """As in `Relisted`."""
+    checksums: dict[int, int]
+    """Of all rows, at those epochs for which the catalog has one."""
+
+
+async def counted(data: Data, collection: Collection, head: Head, tablets: Sequence[Tablet]) -> Counted:
+    snapshots = {each.record.epoch: each.record for each in await data.snapshots.stored(collection.uid)}
+    epochs = sorted({*snapshots, *head.grown_from, head.epoch})
+    by_tablet = await Recounter(data.context.peers, data.replicas).recount(tablets, epochs)
+    totals, now = list(itertools.chain(*by_tablet)), epochs.index(head.epoch)
+    found = {
+        epoch: (sum(each.rows[at] for each in totals), sum(each.checksums[at] for each in totals) % MODULUS)
+        for at, epoch in enumerate(epochs)
+    }
+
+    async def is_whole(record: SnapshotRecord) -> bool:
+        schema = await data.snapshots.schema(collection, record)
+        return record.digest == rows_digest(schema, collection.partitions_of(record), *found[record.epoch])
+
+    whole = {epoch for epoch, record in snapshots.items() if await is_whole(record)} - {head.epoch}
+    if found[head.epoch] == (head.rows, head.checksum):
+        whole.add(head.epoch)
+    tallied = [each.with_tally(tally_at(own, now)) for each, own in zip(tablets, by_tablet, strict=True)]
+    return Counted(tallied, whole, {epoch: checksum for epoch, (_, checksum) in found.items()})
+
+
 async def relist(
     data: Data, survey: Survey, listing: Listing, collection: Collection, head: Head
 ) -> Relisted:
@@ -76,28 +106,15 @@ async def relist(
         return likeliest
 
     guesses = await all_of(map(best_guess, range(count)))
-    snapshots = {each.record.epoch: each.record for each in await data.snapshots.stored(collection.uid)}
-    epochs = sorted({*snapshots, *head.grown_from, head.epoch})
-    totals, now = [each for (each,) in await recounter.recount(guesses, epochs)], epochs.index(head.epoch)
-    found = {
-        epoch: (sum(each.rows[at] for each in totals), sum(each.checksums[at] for each in totals) % MODULUS)
-        for at, epoch in enumerate(epochs)
-    }
-
-    async def is_whole(record: SnapshotRecord) -> bool:
-        schema = await data.snapshots.schema(collection, record)
-        return record.digest == rows_digest(schema, collection.partitions_of(record), *found[record.epoch])
-
-    tablets = [each.with_tally(tally_at([own], now)) for each, own in zip(guesses, totals, strict=True)]
+    tablets, whole, checksums = await counted(data, collection, head, guesses)
     layout = await homed(data.replicas, collection.uid, tablets)
-    whole = {epoch for epoch, record in snapshots.items() if await is_whole(record)}
-    if found[head.epoch] == (head.rows, head.checksum):
-        return Relisted(layout, whole | {head.epoch}, [])
+    if head.epoch in whole:
+        return Relisted(layout, whole, [])
     unproven = []
     if len(proofs):
-        differs = range_checksums([each.checksums[now] for each in totals]) != proofs
+        differs = range_checksums([each for tablet in tablets for each in tablet.checksums or ()]) != proofs
         unproven = np.flatnonzero(differs[ranges]).tolist()
-    proven = whole | {epoch for epoch, checksum in head.grown_from.items() if found[epoch][1] == checksum}
+    proven = whole | {epoch for epoch, checksum in head.grown_from.items() if checksums[epoch] == checksum}
     grown_from = max(
         (each for each in proven if each >= min(head.grown_from, default=head.epoch + 1)), default=0
     )

@@ -93,7 +93,7 @@ class Salvage:
                     tablet = await self._deleting(tablet, each.first_epoch, each.outdated)
             return at, tablet
 
-        rest = await self._next_epoch(layout, dict(await all_of(map(mend, harmed))))
+        rest = await self.next_epoch(layout, dict(await all_of(map(mend, harmed))))
         return rest._replace(doubtful=sum(rows - rest.layout.tablets[at].rows for at, rows in found.items()))
 
     async def proven(self, found: Relisted, purging: bool) -> Remainder:
@@ -110,9 +110,9 @@ class Salvage:
                 tablet = replace(tablet, segments=tuple(early))
             return at, await self._deleting(tablet, self._head.epoch + 1, None, since=found.grown_from + 1)
 
-        return await self._next_epoch(found.layout, dict(await all_of(map(mend, found.unproven))))
+        return await self.next_epoch(found.layout, dict(await all_of(map(mend, found.unproven))))
 
-    async def _next_epoch(self, layout: Layout, mended: dict[int, Tablet]) -> Remainder:
+    async def next_epoch(self, layout: Layout, mended: dict[int, Tablet]) -> Remainder:
         head, epoch = self._head, self._head.epoch + 1
         left = [mended.get(at, tablet) for at, tablet in enumerate(layout.tablets)]
         counted = await self._recounter.recount(left, [epoch])

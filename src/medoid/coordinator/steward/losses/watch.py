@@ -17,6 +17,7 @@ from medoid.catalog.rolls import is_roll
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter
 from medoid.coordinator.steward.losses.finding import Missing, explain, find_missing, report
+from medoid.coordinator.steward.losses.replaying import Replay
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.coordinator.upgrade import is_finished
 from medoid.errors import Error
@@ -31,6 +32,8 @@ class LossWatch:
         self._data = data
         self._etcd = data.context.etcd
         self._survey = survey
+        self._in_vain: dict[str, int] = {}
+        """For a collection, the epoch at which a replay did not give its rows."""
 
     async def look(self, listing: Listing) -> list[Missing]:
         """Block the collections that have lost what a seal needs, until they have all of that in reach."""
@@ -69,8 +72,24 @@ class LossWatch:
         if missing.has_layout_file and missing.layout:
             async with self._data.clock.stamp() as stamp:
                 await self._data.layouts.update(missing.collection, lambda *same: same, stamp)
+        elif missing.fallback and not missing.fallback.purges:
+            await self._fall_back(missing)
         if missing.is_lost and missing.derived and not missing.stops_seals:
             await self._remake_derived(missing)
+
+    async def _fall_back(self, missing: Missing) -> None:
+        """Make its files again, if that loses nothing."""
+        data, uid, head = self._data, missing.collection.uid, missing.head.record
+        if self._in_vain.get(uid) == head.epoch:
+            return
+        if (replay := await Replay.find(data, self._survey, missing)) and replay.has_every_write:
+            async with data.clock.stamp() as stamp:
+                layout, _, whole = await replay.run(stamp)
+                if whole >= {head.epoch, *(each.record.epoch for each in await data.snapshots.stored(uid))}:
+                    _, ops = await data.layouts.staged(uid, head, head, layout, stamp)
+                    await self._etcd.txn([HEADS.unchanged(missing.head), floor_allows(stamp)], ops)
+                else:
+                    self._in_vain[uid] = head.epoch
 
     async def _remake_derived(self, missing: Missing) -> None:
         """Manifests are counted again. A frame is only dropped, since the next job makes it."""

@@ -1,0 +1,115 @@
+"""Noting, with each change of a layout, what would be needed if files with too few copies were lost.
+
+So no seal or merge waits for a third machine, and none costs a row its third copy.
+"""
+
+import contextlib
+from collections.abc import Sequence
+from itertools import groupby
+
+from msgspec.structs import replace
+
+from medoid.catalog.data import BLOBS, Batch, File, Head
+from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.fallbacks import FALLBACKS, STEPS, Base, Fallback, Write
+from medoid.catalog.losses import CONTENTS, Contents
+from medoid.catalog.purges import PURGES, ids_name
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.replicas import Replicas
+from medoid.errors import Unavailable
+from medoid.rows.ipc import decode_table
+from medoid.rows.schema import HASH
+from medoid.storage.recounting import fingerprints
+
+# Bytes of fingerprints, so that a long outage cannot fill the catalog.
+_MOST_IN_A_STEP, _MOST_NOTED = 256 << 10, 2 << 20
+_A_STEP, _A_PRINT = 128, 4
+
+
+class Fallbacks:
+    def __init__(self, store: Etcd, replicas: Replicas) -> None:
+        self._etcd = store
+        self._replicas = replicas
+
+    async def noting(
+        self,
+        known: Stored[Fallback] | None,
+        old: Stored[Head],
+        head: Head,
+        added: Sequence[File],
+        batches: Sequence[Stored[Batch]],
+    ) -> tuple[list[Compare], list[Op]]:
+        """For the transaction that puts `head`, which has `added` files and sealed `batches`, after `old`."""
+        domains, key = self._replicas.domains, old.key + "/"
+        is_current = known and known.record.through == old.record.epoch
+        record = known.record if known and is_current else Fallback(through=old.record.epoch)
+        if weak := [domains.machines(file.holders) for file in added if not domains.is_safe(file)]:
+            record, takers = replace(record, weakened=old.revision), set.intersection(*weak)
+            if domains.has_others(takers) and not any(takers >= set(each.takers) for each in record.bases):
+                base = Base(takers=tuple(sorted(takers)), epoch=old.record.epoch, layout=old.record.layout)
+                record = replace(record, bases=(*record.bases, base))
+        when, ops = [FALLBACKS.unchanged(known) if known else FALLBACKS.absent(key)], []
+        if not record.bases:
+            return when, []
+        if batches:
+            record, writes = await self._step(record, head, head.died > old.record.died, batches)
+            ops = [STEPS.put(f"{key}{head.epoch}", writes)] if writes else []
+        erasing = {p.key for p in await PURGES.scan(self._etcd, key) if p.record.info.state == "erasing"}
+        record = replace(record, through=head.epoch, purges=tuple(sorted(erasing.union(record.purges))))
+        return when, [*ops, FALLBACKS.put(key, record)]
+
+    async def _step(
+        self, record: Fallback, head: Head, outdates: bool, batches: Sequence[Stored[Batch]]
+    ) -> tuple[Fallback, list[Write]]:
+        weak = {each.key for each in batches if not self._replicas.domains.is_safe(each.record.file)}
+        prints: dict[str, bytes] = {}
+        if weak:
+            bases = (replace(each, weak_from=each.weak_from or head.epoch) for each in record.bases)
+            record = replace(record, bases=tuple(bases))
+        if weak and (outdates or len(weak) < len(batches)):
+            prints = await self._prints(
+                [each for each in batches if each.key in weak],
+                min(_MOST_IN_A_STEP, _MOST_NOTED - record.noted),
+            )
+            noted = record.noted + _A_STEP + sum(map(len, prints.values()))
+            record = replace(
+                record, noted=noted, unknown=head.epoch if weak - set(prints) else record.unknown
+            )
+        writes: list[Write] = []
+        for is_weak, group in groupby(batches, lambda each: each.key in weak):
+            run = list(group)
+            if not is_weak:
+                writes += (Write(each.created, each.record) for each in run)
+            elif joined := b"".join(prints.get(each.key, b"") for each in run):
+                writes.append(Write(run[-1].created, None, joined))
+        return record, writes
+
+    async def _prints(self, batches: list[Stored[Batch]], room: int) -> dict[str, bytes]:
+        """Those that are known, as far as they fit."""
+        if room <= 0:
+            return {}
+        found, under = {}, batches[0].key.partition("/")[0] + "/"
+        noted = {
+            each.key: each.record for each in await CONTENTS.get_many(self._etcd, [b.key for b in batches])
+        }
+        purges = {each.created: each.key for each in await PURGES.scan(self._etcd, under)}
+        for batch in batches:
+            if (contents := noted.get(batch.key)) is None or contents.rows * _A_PRINT > room:
+                continue
+            if batch.created in purges and (
+                ids := await BLOBS.get(self._etcd, ids_name(purges[batch.created]))
+            ):
+                found[batch.key] = fingerprints(
+                    decode_table(await self._replicas.read(ids.record))[HASH].to_numpy()
+                )
+            elif (prints := await fingerprints_of(self._replicas, contents)) is not None:
+                found[batch.key] = prints
+            room -= len(found.get(batch.key, b""))
+        return found
+
+
+async def fingerprints_of(replicas: Replicas, contents: Contents) -> bytes | None:
+    if contents.kept_in:
+        with contextlib.suppress(Unavailable):
+            return bytes(await replicas.read(contents.kept_in))
+    return contents.fingerprints

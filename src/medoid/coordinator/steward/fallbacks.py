@@ -1,0 +1,137 @@
+"""Which replaced files the fallbacks keep on which nodes, and when they let go of them."""
+
+import logging
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+from medoid.catalog.data import File
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.fallbacks import FALLBACKS, STEPS, Base, Fallback, epoch_of, releasing
+from medoid.catalog.layout import decode_layout
+from medoid.catalog.purges import PURGES
+from medoid.catalog.segment_names import is_anothers_segment, is_segment
+from medoid.catalog.tables import Mirror, Stored
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.steward.survey import Listing, Survey
+from medoid.errors import Unavailable
+from medoid.net.loops import breathing
+from medoid.protocol.copies import COPIES, QUORUM
+
+log = logging.getLogger(__name__)
+
+
+class Kept(NamedTuple):
+    """What one base needs."""
+
+    uid: str
+    base: Base
+    sizes: dict[str, int]
+    """Of its segments and of the later batches, by name."""
+    is_unread: bool
+    """Its layout is out of reach, so any segment of the collection may be one of them."""
+
+    def among(self, names: set[str], machine: str) -> set[str]:
+        found = names & {self.base.layout.name} if self.base.layout else set()
+        if machine not in self.base.takers:
+            found |= names & self.sizes.keys()
+            if self.is_unread:
+                found |= {
+                    name for name in names if is_segment(name) and not is_anothers_segment(name, self.uid)
+                }
+        return found
+
+
+class FallbackKeeper:
+    def __init__(self, store: Etcd, replicas: Replicas, survey: Survey) -> None:
+        self._etcd = store
+        self._replicas = replicas
+        self._survey = survey
+        self._steps = Mirror(store, STEPS)
+        self._segments: dict[File, dict[str, int]] = {}
+
+    async def tend(self, listing: Listing) -> list[Kept]:
+        """Release those that have served. Any file that the listing lacks and another needs is named."""
+        known = {each.key.rstrip("/"): each for each in await FALLBACKS.scan(self._etcd)}
+        layouts = {base.layout for each in known.values() for base in each.record.bases}
+        self._segments = {file: sizes for file, sizes in self._segments.items() if file in layouts}
+        if not known:
+            return []
+        batches = defaultdict[str, list[tuple[int, File]]](list)
+        async for step in breathing(await self._steps.refresh()):
+            own = ((epoch_of(step.key), each.batch.file) for each in step.record if each.batch)
+            batches[step.key.partition("/")[0]] += own
+        kept = []
+        for uid, stored in known.items():
+            for base in stored.record.bases:
+                segments = await self._segments_of(base.layout) if base.layout else {}
+                sizes = {file.name: file.size for epoch, file in batches[uid] if epoch > base.epoch}
+                kept.append(Kept(uid, base, sizes | (segments or {}), segments is None))
+        for uid in await self._served(known, kept, listing):
+            if (await self._etcd.txn([FALLBACKS.unchanged(known[uid])], releasing(uid))).succeeded:
+                del known[uid]
+        return [each for each in kept if each.uid in known]
+
+    async def _segments_of(self, file: File) -> dict[str, int] | None:
+        if file not in self._segments and (shown := self._survey.as_shown(file)).holders:
+            try:
+                layout = decode_layout(bytes(await self._replicas.read(shown)))
+            except Unavailable:
+                return None
+            self._segments[file] = {each.file.name: each.file.size for each, _ in layout.stored()}
+        return self._segments.get(file)
+
+    async def _served(
+        self, known: dict[str, Stored[Fallback]], kept: list[Kept], listing: Listing
+    ) -> set[str]:
+        survey, short = self._survey, await self._survey.short(listing)
+        purges = {each.key: each.record for each in await PURGES.scan(self._etcd)}
+        fewest = {}  # copies of a file, where the listing has seen every step back
+        for collection, layout in listing.layouts:
+            uid, head = collection.uid, listing.heads[collection.uid]
+            if uid in known and head.record.layout and head.revision > known[uid].record.weakened:
+                files = head.record.layout, *(each.file for each, _ in layout.stored())
+                fewest[uid] = min(short.get(file.name, COPIES) for file in files)
+        served = {
+            uid
+            for uid, stored in known.items()
+            if fewest.get(uid) == COPIES
+            or not purges.keys() >= set(stored.record.purges)
+            or (uid not in listing.heads and stored.revision <= listing.revision)  # release 0.5.0 dropped it
+        }
+        # Where repair cannot end a fallback, it must not keep a disk full or a purge open for ever.
+        sound = {uid for uid, copies in fewest.items() if copies >= QUORUM}
+        in_the_way = self._filling([each for each in kept if each.uid in sound], listing, short)
+        takers = (n for n, held in survey.holdings.items() if not (held.full or survey.nodes[n].draining))
+        if all(held.answers for held in survey.holdings.values()) and survey.domains.copies(takers) < COPIES:
+            in_the_way |= sound & {each.uid for each in purges.values() if each.info.state == "collecting"}
+        for uid in in_the_way - served:
+            log.warning(
+                "%s gives up replaced files before their successors have three copies",
+                listing.collections[uid].name,
+            )
+        return served | in_the_way
+
+    def _filling(self, kept: list[Kept], listing: Listing, short: dict[str, int]) -> set[str]:
+        """The collections without whose old files, and only so, some disk can take the copies that it lacks."""
+        survey, found = self._survey, set[str]()
+        disks, free = defaultdict[tuple[str, int], list[str]](list), {}
+        for name, held in survey.holdings.items():
+            if held.answers and held.space:
+                disks[disk := (survey.nodes[name].machine, held.space.device)].append(name)
+                free[disk] = held.space.free - held.space.owed
+        weak = [each for each in listing.files if each.file.name in short]
+        most, listed = sum(each.file.size for each in weak), {each.file.name for each in listing.files}
+        for disk, nodes in ((disk, nodes) for disk, nodes in disks.items() if free[disk] < most):
+            names, sizes = set[str]().union(*(survey.holdings[name].names for name in nodes)), Counter[str]()
+            lacking = sum(
+                each.file.size
+                for each in weak
+                if each.file.name not in names and (not each.homes or set(each.homes) & set(nodes))
+            )
+            names -= listed
+            for each in kept:
+                sizes[each.uid] += sum(each.sizes.get(name, 0) for name in each.among(names, disk[0]))
+                names -= each.among(names, disk[0])
+            if free[disk] < lacking <= free[disk] + sizes.total():
+                found.update(+sizes)
+        return found

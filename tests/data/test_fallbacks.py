@@ -1,0 +1,198 @@
+"""Rows that had three copies outlive two disks, whatever was sealed or merged while the third was away."""
+
+import resource
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from medoid.catalog.fallbacks import FALLBACKS, STEPS
+from medoid.catalog.purges import PURGES
+from medoid.coordinator.data import fallbacks
+from medoid.coordinator.steward.survey import Survey
+from medoid.errors import Conflict
+from tests.data.helpers import Tracked, copies
+from tests.data.test_keeping_copies import let_pass, stepped
+from tests.support.losses import accept, check, forget, has_bytes, losses, scan, start_purge, waiting
+
+
+def lose_disks(cluster, nodes=("node-0", "node-1")):
+    """Nobody has a layout in memory any more."""
+    cluster.kill("node", "coordinator")
+    for path in copies(cluster, nodes=nodes):
+        path.unlink()
+    cluster.up()
+
+
+def on_disk(cluster, *nodes):
+    return {path.stem for kind in ("segment", "batch") for path in copies(cluster, kind, nodes)}
+
+
+def listed(*collections):
+    return {each.file.name for points in collections for each, _ in points.layout().stored()}
+
+
+def test_what_was_merged_sealed_or_split_during_an_outage_is_made_again(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    merged, aged, forced = Tracked(cluster, partitions=1, dim=128), Tracked(cluster), Tracked(cluster)
+    split = Tracked(cluster, partitions=None, split_at=100)
+    for start in 0, 2000:
+        merged.insert(range(start, start + 2000))
+        merged.snapshot(f"v{start}")
+    for points in aged, split:
+        points.insert(range(50))
+        points.snapshot("v1")
+        points.delete(range(10))
+        points.insert(range(40, 5000))
+    forced.insert(range(10))
+    before = listed(merged, aged, split)
+
+    cluster.kill("node-2")
+    forced.snapshot("v1")
+    steward.run_until(lambda: before.isdisjoint(listed(merged, aged, split)), within=240)
+    assert split.layout().partitions > split.info["partitions"]
+    everything = merged, aged, forced, split
+    steward.run_until(lambda: on_disk(cluster, "node-0", "node-1") == listed(*everything), within=120)
+
+    lose_disks(cluster)
+    steward.run_until(lambda: not any(map(losses, everything)))
+    for points in everything:
+        points.check()
+    steward.run_until(lambda: on_disk(cluster, "node") == listed(*everything), within=240)
+    assert not scan(merged, FALLBACKS) and not scan(merged, STEPS)
+
+
+def test_only_the_writes_of_the_outage_are_given_up_and_nothing_outdated_returns(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster)
+    points.insert(range(100))
+    points.snapshot("before")
+    points.insert(range(100, 200))
+    cluster.kill("node-2")
+    points.delete([1, 101])
+    points.insert([2, 3, 102, 500])
+    cluster.up()
+    cluster.client().status()
+    points.insert([3])
+    assert [len(file.holders) for file in waiting(points)] == [3, 2, 2, 3]
+    cluster.kill("node-2")
+    points.snapshot("mixed")
+    for name, ids in {"added": [501], "replaced": [4], "again": [104]}.items():
+        points.insert(ids)
+        points.snapshot(name)
+
+    lose_disks(cluster)
+    let_pass(steward, 60)
+    cluster.kill("node-2")
+    with pytest.raises(Conflict, match="silent node-2"):
+        accept(points)
+    cluster.up()
+    report = accept(points)
+    assert (report.rows, set(report.snapshots)) == (6, {"mixed", "added", "replaced", "again"})
+    forget(points, [2, 102, 500, 501, 4, 104], *report.snapshots)
+    check(points)
+
+
+def test_a_segment_that_survives_keeps_its_writes(start_cluster):
+    cluster, _ = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1, dim=128)
+    points.insert(range(2000))
+    cluster.kill("node-2")
+    points.delete([1])
+    points.snapshot("first")
+    (first,) = listed(points)
+    points.insert(range(1990, 4000))
+    points.snapshot("second")
+    assert first in listed(points)
+    cluster.kill("node")
+    for path in copies(cluster, "segment"):
+        if path.stem == first:
+            path.unlink()
+    cluster.up()
+    assert accept(points).rows == 0
+    points.check()
+
+
+def test_rows_outlive_outages_of_one_machine_after_another(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster)
+    points.insert(range(100))
+    cluster.kill("node-2")
+    points.snapshot("v1")
+    let_pass(steward, 45)
+    cluster.up()
+    cluster.client().status()
+    points.insert(range(50, 150))
+    assert [len(file.holders) for file in waiting(points)] == [3]
+    cluster.kill("node-0")
+    points.snapshot("v2")
+    lose_disks(cluster, ["node-1", "node-2"])
+    steward.run_until(lambda: not losses(points))
+    check(points)
+
+
+def test_a_purge_during_the_outage_costs_no_other_row_and_is_not_undone(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster)
+    points.insert(range(100))
+    steward.run_until(lambda: not waiting(points))
+    cluster.kill("node-2")
+    start_purge(points, [7])
+    steward.until("collecting", "waiting")
+    lose_disks(cluster)
+    report = accept(points)
+    assert (report.rows, len(report.purges)) == (0, 1)
+    check(points)
+
+
+def test_a_write_whose_ids_are_not_noted_is_undone_only_on_request(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster)
+    points.insert(range(100))
+    points.snapshot("before")
+    cluster.kill("node-2")
+    points.delete(range(50))
+    cluster.kill("coordinator")
+    with mock.patch.object(fallbacks, "_MOST_NOTED", 100):
+        steward.run_until(lambda: not waiting(points))
+    lose_disks(cluster)
+    with pytest.raises(Conflict, match="--keep-outdated"):
+        accept(points)
+    cluster.client().collection(points.name).accept_loss(keep_outdated=True)
+    points.rows = dict(points.snapshots["before"])
+    check(points)
+
+
+def test_a_full_disk_gives_up_old_files_only_if_the_new_ones_then_fit(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1, dim=128)
+    points.insert(range(4000))
+    (batch,) = waiting(points)
+    resource.prlimit(cluster.pid("node-2"), resource.RLIMIT_FSIZE, (100, resource.RLIM_INFINITY))
+    take = Survey.take
+
+    async def with_no_room(survey, *args, **options):
+        listing = await take(survey, *args, **options)
+        if space := survey.holdings["node-2"].space:
+            survey.holdings["node-2"].space = replace(space, free=0, owed=batch.size // 2)
+        return listing
+
+    with mock.patch.object(Survey, "take", with_no_room):
+        let_pass(steward, 75)
+        assert not waiting(points) and on_disk(cluster, "node-2") == {batch.name}
+        points.delete(range(400, 4000))
+        steward.run_until(lambda: not on_disk(cluster, "node-2"), within=120)
+    points.check()
+
+
+def test_a_disk_that_takes_no_files_does_not_keep_a_purge_open(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1, dim=128)
+    points.insert(range(1000))
+    steward.run_until(lambda: not waiting(points))
+    resource.prlimit(cluster.pid("node-2"), resource.RLIMIT_FSIZE, (100_000, resource.RLIM_INFINITY))
+    vector = points.rows[7]
+    start_purge(points, [7])
+    steward.run_until(lambda: not scan(points, PURGES), within=240)
+    assert not has_bytes(cluster, vector)
+    points.check()
