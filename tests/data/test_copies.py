@@ -13,6 +13,7 @@ from medoid.net.hedging import Hedges
 from medoid.protocol.copies import Copier
 from medoid.protocol.files import Target
 from medoid.protocol.nodes import NodeInfo
+from tests.support.cluster import until
 
 TARGETS = [Target(name, name[0], name) for name in ("a1", "a2", "b1", "c1", "d1", "e1")]
 SIZES = 10, 2 << 20
@@ -89,10 +90,16 @@ async def test_a_third_disk_that_takes_seconds_still_gets_every_copy():
     assert [await nodes.write(size) for size in SIZES] == [on("a1", "b1", "c1")] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-disk-paces-all-writes.md")
 async def test_writes_to_three_machines_soon_avoid_a_slow_disk():
     nodes = Nodes(TARGETS[:4], slow={"b1"}, delay=2.5)
     assert {"a1", "c1"} in [(await nodes.write(10))[1] for _ in range(4)]
+    await until(lambda: asyncio.sleep(0, not nodes.copier._unawaited))
+    assert await nodes.write(10) == on("a1", "c1"), "a copy that was as slow changes nothing"
+    await until(lambda: asyncio.sleep(0, not nodes.copier._unawaited))
+    nodes.delay = 0
+    await nodes.write(10)
+    nodes.delay = 0.5
+    assert await nodes.write(10) == on("a1", "b1", "c1")
 
 
 async def test_a_hung_disk_is_not_waited_for_again_until_it_has_stored_a_copy():

@@ -13,7 +13,7 @@ from medoid.coordinator.steward.survey import Survey
 from medoid.errors import Conflict
 from tests.data.helpers import Tracked, copies
 from tests.data.test_keeping_copies import let_pass, stepped
-from tests.support.losses import accept, check, forget, has_bytes, losses, scan, start_purge, waiting
+from tests.support.losses import accept, check, forget, has_bytes, scan, start_purge, waiting
 
 
 def lose_disks(cluster, nodes=("node-0", "node-1")):
@@ -55,7 +55,7 @@ def test_what_was_merged_sealed_or_split_during_an_outage_is_made_again(start_cl
     steward.run_until(lambda: on_disk(cluster, "node-0", "node-1") == listed(*everything), within=120)
 
     lose_disks(cluster)
-    steward.run_until(lambda: not any(map(losses, everything)))
+    steward.run_until(cluster.is_healthy, within=240)
     for points in everything:
         points.check()
     steward.run_until(lambda: on_disk(cluster, "node") == listed(*everything), within=240)
@@ -127,7 +127,7 @@ def test_rows_outlive_outages_of_one_machine_after_another(start_cluster):
     cluster.kill("node-0")
     points.snapshot("v2")
     lose_disks(cluster, ["node-1", "node-2"])
-    steward.run_until(lambda: not losses(points))
+    steward.run_until(cluster.is_healthy, within=240)
     check(points)
 
 

@@ -273,7 +273,11 @@ async def send_damage_to_a_voter(machines, store, ids, pattern):
     return leader, away
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="journal/bugs/woken-member-stops-catalog.md")
+async def account_of(machines, member):
+    async with Peers(load_security(machines.credentials, tls=True)) as peers:
+        return (await peers.call(keeper_address(Address.parse(member)).url(tls=True), STANCE, None)).account
+
+
 async def test_a_member_that_wakes_after_another_has_died_serves_with_the_third(tmp_path):
     with Machines(tmp_path, count=3) as machines:
         for i in range(3):
@@ -282,10 +286,15 @@ async def test_a_member_that_wakes_after_another_has_died_serves_with_the_third(
             ids, urls = await member_ids(store), store.urls
             await store.txn((), [put("precious", b"the right value")])
             async with long_pause(machines, store, ids) as (leader, away):
+                before = (database := machines.data_dir("etcd", away) / "member/snap/db").stat().st_ino
+                await until(partial(account_of, machines, urls[leader]))
+                await store.txn((), [put("rewritten", b"first"), put("gone", b"")])
+                await store.txn((), [put("rewritten", bytes(500_000)), delete("gone")])
                 machines.kill("etcd", 3 - away - leader)
             async with open_catalog(urls, load_security(machines.credentials, tls=True)) as catalog:
-                await until(partial(catalog.is_echo, urls[away]))
-                assert (await catalog.get("precious")).value == b"the right value"
+                assert (await until(partial(catalog.get, "precious"))).value == b"the right value"
+                assert (await catalog.txn((), [put("later", b"a write")])).succeeded
+            assert database.stat().st_ino != before, "it was sent the leader's"
 
 
 async def test_a_voter_that_is_sent_the_leaders_damage_does_not_outvote_the_sound_member(tmp_path):

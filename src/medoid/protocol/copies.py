@@ -5,6 +5,7 @@ import contextlib
 import math
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
 
 from medoid.errors import Unavailable
 from medoid.net.peers import Peers
@@ -24,6 +25,8 @@ _FOR_A_THIRD = 7.0  # seconds more. A small copy then has nearly all the time th
 _LOOK_AGAIN = 0.1
 _LAG, _LAGS = 0.02, 3  # seconds beyond a copy's usual time, and so many times in a row
 _AVOIDED_FOR = 5.0
+_MOST_HELD_UP = 6.0  # seconds in all, by copies in a row that each came long after the others
+_LONG_AFTER = 1.0
 
 Send = Callable[[Target], Awaitable[None]]
 
@@ -44,6 +47,8 @@ class Copier:
         """Nodes that answer pings, but were waited for in vain and have stored no copy since."""
         self._lags: dict[str, tuple[int, float]] = {}
         """How many of a node's copies in a row have lagged, and when the last did."""
+        self._held_up: dict[str, tuple[float, float]] = {}
+        """The seconds in which a node had late copies under way since a prompt one, and until when."""
         self._unawaited: set[asyncio.Future[None]] = set()  # the event loop holds tasks only weakly
 
     async def write(self, send: Send, size: int, targets: Sequence[Target], copies: int) -> tuple[str, ...]:
@@ -60,7 +65,9 @@ class Copier:
                     causes = "; ".join(writing.failures[:3]) or "no node is up"
                     raise Unavailable(f"cannot write to {QUORUM} machines: {causes}"[:1000])
                 await writing.wait(_LOOK_AGAIN)
-            holders = await self._finish(writing, size, began, usual=2 * (time.monotonic() - began))
+            usual = 2 * (time.monotonic() - began)
+            writing.tell(partial(self._note_pace, usual + _LONG_AFTER + patience(size) - patience(0)))
+            holders = await self._finish(writing, size, began, usual)
             self._note_lags(writing)
             return holders
 
@@ -68,6 +75,17 @@ class Copier:
         """Whether its copies have lately been holding writes up, as those on a slow disk do."""
         count, when = self._lags.get(url, (0, 0.0))
         return count >= _LAGS and time.monotonic() - when < _AVOIDED_FOR
+
+    def _note_pace(self, limit: float, url: str, seconds: float) -> None:
+        if seconds > limit:
+            (total, until), now = self._held_up.get(url, (0.0, -math.inf)), time.monotonic()
+            self._held_up[url] = total + min(seconds, now - until), now
+        else:
+            self._held_up.pop(url, None)
+
+    def is_too_slow(self, url: str) -> bool:
+        """Whether writes no longer wait for it. It still gets their copies, and a prompt one ends this."""
+        return self._held_up.get(url, (0,))[0] > _MOST_HELD_UP
 
     def _note_lags(self, writing: "_Writing") -> None:
         now, limit = time.monotonic(), 2 * sorted(writing.seconds.values())[:QUORUM][-1] + _LAG
@@ -110,7 +128,8 @@ class Copier:
         return writing.holders()
 
     def _works(self, target: Target) -> bool:
-        return self._peers.answers(target.url) and target.url not in self._hung
+        url = target.url
+        return self._peers.answers(url) and url not in self._hung and not self.is_too_slow(url)
 
     def _give_up(self, writing: "_Writing", size: int) -> None:
         late = [target for target, _ in writing.sending.values()]
@@ -144,6 +163,13 @@ class _Writing:
         self.seconds: dict[str, float] = {}
         """That each finished copy took, by URL."""
         self.failures: list[str] = []
+        self._listener: Callable[[str, float], None] = lambda *_: None
+
+    def tell(self, listener: Callable[[str, float], None]) -> None:
+        """Of each entry in `seconds`, also one that comes after the write has returned."""
+        self._listener = listener
+        for url, seconds in self.seconds.items():
+            listener(url, seconds)
 
     def start_more(self, late_after: float, spares: float) -> bool:
         """Have an attempt that is not late for each missing copy. False if there is nothing to wait for."""
@@ -184,6 +210,7 @@ class _Writing:
         await self._send(target)
         self.seconds[target.url] = time.monotonic() - began
         self._hung.discard(target.url)
+        self._listener(target.url, self.seconds[target.url])
 
     def _under_way(self, younger_than: float) -> list[Target]:
         since = time.monotonic() - younger_than

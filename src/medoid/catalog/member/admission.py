@@ -50,6 +50,8 @@ class Stance(msgspec.Struct, frozen=True):
     """Its database may be the leader's, damage and all, so it is no witness until it has been vetted."""
     is_uncompared: bool = False
     """Nor have that copy's present records been compared with both others'. Release 0.5.0 does not say."""
+    account: tuple[int, int] | None = None
+    """Of its witness."""
 
 
 STANCE = Rpc("stance", type(None), Stance)

@@ -60,6 +60,7 @@ from medoid.catalog.member.seats import Seat, Unseated
 from medoid.catalog.member.spare import Spare
 from medoid.catalog.member.upkeep import Upkeep
 from medoid.catalog.member.vetting import Vetting
+from medoid.catalog.member.witness import Account, Witness
 from medoid.errors import Conflict, Error, Unavailable
 from medoid.net.addresses import Address
 from medoid.net.loops import every, first_of, running
@@ -121,6 +122,8 @@ class _Keeper:
         self._replaces = None if self._seat.saved.epoch else config.replaces
         self._watch = LeaderWatch(config, self._seat, others, session)
         self._upkeep = Upkeep(config, others, self._seat, self._disk, self._watch)
+        self._vetting = Vetting(config, self._seat, others, self._disk)
+        self._witness = Witness(config.address, self._vetting, self._disk, session)
         self._token = ""
         self._has_served = False
         if self._seat.has_strange_disk:
@@ -142,6 +145,7 @@ class _Keeper:
             listed=self._config.members,
             is_copy=self._disk.unvetted_copy() is not None,
             is_uncompared=self._disk.is_uncompared(),
+            account=self._witness.account,
         )
 
     def _read_disk(self) -> Contents | None:
@@ -346,7 +350,9 @@ class _Keeper:
             self._stance = Stance(self._name, "voting")
             log.info("caught up, and voting again")
         naming = Naming(self._config, self._disk, self._peers, self._session)
-        async with running(self._keep_up(), self._watch.run(), naming.run()):
+        async with running(
+            self._keep_up(), self._watch.run(), naming.run(), self._witness.run(self._originals)
+        ):
             fault = await first_of(
                 self._until_outvoted(),
                 self._until_copy_is_in_doubt(),
@@ -371,23 +377,45 @@ class _Keeper:
 
     async def _until_copy_is_in_doubt(self) -> str:
         """Of two in doubt one goes at a time, or no quorum would be left."""
-        vetting = Vetting(self._config, self._seat, self._others, self._disk)
         while True:
             await asyncio.sleep(0.2)
             with contextlib.suppress(Unavailable, Refused):
-                if (copy := self._disk.unvetted_copy()) is None or await self._copies_among_voters() is None:
+                if (copy := self._disk.unvetted_copy()) is None:
+                    continue
+                if await self._copies_among_voters() is None:
+                    await self._vet_by_witness(copy)
                     continue
                 began = time.monotonic()
                 if await others_agree(self._seat, self._others, self._session, within=None):
                     if self._disk.unvetted_copy() == copy:
                         self._disk.note_vetted()
-                elif await vetting.all_agree():  # only their history differs, and that is soon dropped
+                elif await self._vetting.all_agree():  # only their history differs, and that is soon dropped
                     self._disk.note_compared(copy)
                     await asyncio.sleep(_VETTING_REST * (time.monotonic() - began))
                 elif (copies := await self._copies_among_voters()) is not None and all(
                     self._config.address < other for other in copies
                 ):
                     return _IN_DOUBT
+
+    async def _vet_by_witness(self, copy: int) -> None:
+        """With one member away, the other's keeper tells whether this copy has what was written."""
+        copied_by = await self._vetting.revision(self._config.address)
+        await asyncio.sleep(0.2)  # in which the account catches up
+        for stance in await asyncio.gather(*map(self._stance_of, self._seat.others)):
+            if stance and stance.account and not stance.is_uncompared:
+                began, account = time.monotonic(), Account(*stance.account)
+                if account.revision >= copied_by and await self._witness.matches(account):
+                    await self._vetting.forget_before(account.revision)  # nothing vouches for the history
+                    if self._disk.unvetted_copy() == copy:
+                        return self._disk.note_vetted()
+                await asyncio.sleep(_VETTING_REST * (time.monotonic() - began))
+
+    async def _originals(self) -> list[Address]:
+        others = self._seat.others
+        stances = zip(others, await asyncio.gather(*map(self._stance_of, others)), strict=True)
+        return [
+            other for other, each in stances if each and each.phase == "voting" and not each.is_uncompared
+        ]
 
     async def _copies_among_voters(self) -> list[Address] | None:
         """Of the other two. None unless both vote."""
@@ -423,7 +451,7 @@ class _Keeper:
                 await self._seat.check_seated()
             await asyncio.sleep(0.1)
         async with running(every(1, self._upkeep.report)):  # or a spare would take its seat, and start over
-            fault = await Vetting(self._config, self._seat, self._others, self._disk).fault()
+            fault = await self._vetting.fault()
         if not fault:
             await self._seat.promote(learner)
         return fault

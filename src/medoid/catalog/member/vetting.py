@@ -27,7 +27,7 @@ Json = dict[str, Any]
 
 _PATIENCE = 30.0
 _LOOK_AGAIN = 5.0  # seconds; the record on which two differ may be written anew, or deleted
-_EVERY_KEY = "AA=="
+EVERY_KEY = "AA=="
 
 
 class Vetting:
@@ -54,6 +54,14 @@ class Vetting:
         """On the records as they are now."""
         one, other = self._seat.others
         return await self._agree(one, other) and await self._agree(self._config.address, one)
+
+    async def revision(self, member: Address) -> int:
+        return int((await self._status(member))["header"]["revision"])
+
+    async def forget_before(self, revision: int) -> None:
+        body = {"revision": revision, "physical": True}
+        with contextlib.suppress(Refused):  # that has been done
+            await self._etcd.call_member(client_url(self._config.address), "kv/compaction", body, _PATIENCE)
 
     async def _judge(self, one: Address, other: Address) -> str | None:
         if not self._disk.has_snapshot():
@@ -90,7 +98,7 @@ class Vetting:
 
     async def _agree(self, first: Address, voter: Address) -> bool:
         """Each page has a revision of its own, so this needs no history, and stalls no member."""
-        async with contextlib.aclosing(self._pages(first)) as pages:
+        async with contextlib.aclosing(self.pages(first)) as pages:
             async for query, page in pages:
                 try:
                     same = await self._range(voter, {**query, "revision": page["header"]["revision"]})
@@ -108,15 +116,15 @@ class Vetting:
         """The keys of its records that no write could have made."""
         return {
             pair.get("key", "")
-            async for _, page in self._pages(member)
+            async for _, page in self.pages(member)
             for pair in page.get("kvs", ())
             if not _is_possible(pair)
         }
 
-    async def _pages(self, member: Address) -> AsyncGenerator[tuple[Json, Json], None]:
-        start, limit = _EVERY_KEY, 100
+    async def pages(self, member: Address, revision: int = 0) -> AsyncGenerator[tuple[Json, Json], None]:
+        start, limit = EVERY_KEY, 100
         while True:
-            query = {"key": start, "range_end": _EVERY_KEY, "limit": limit}
+            query = {"key": start, "range_end": EVERY_KEY, "limit": limit, "revision": revision}
             try:
                 page = await self._range(member, {**query, "serializable": True})  # all that a learner serves
             except Overflow:

@@ -112,7 +112,7 @@ class FallbackKeeper:
         return served | in_the_way
 
     def _filling(self, kept: list[Kept], listing: Listing, short: dict[str, int]) -> set[str]:
-        """The collections without whose old files, and only so, some disk can take the copies that it lacks."""
+        """The collections whose old files are all that keeps a disk from taking the copies that it lacks."""
         survey, found = self._survey, set[str]()
         disks, free = defaultdict[tuple[str, int], list[str]](list), {}
         for name, held in survey.holdings.items():

@@ -1,0 +1,126 @@
+"""A keeper's own account of its member's records, which no later damage to the member's file can reach.
+
+It starts from records on which two members agree, and follows the writes as etcd applies them. So it can
+vouch for a copy of that file while the third member is away.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import NamedTuple
+
+import aiohttp
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from medoid.catalog.etcd import Refused
+from medoid.catalog.member.config import client_url
+from medoid.catalog.member.disk import Disk
+from medoid.catalog.member.vetting import EVERY_KEY, Json, Vetting
+from medoid.errors import Unavailable
+from medoid.net.addresses import Address
+
+_MODULUS = 1 << 64
+_REST = 10  # times as long as a start took, if that was in vain
+_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=30)
+
+
+class Account(NamedTuple):
+    revision: int
+    total: int
+    """Of the hashes of all records, with their revisions."""
+
+
+class Witness:
+    def __init__(self, member: Address, vetting: Vetting, disk: Disk, session: aiohttp.ClientSession) -> None:
+        self._member = member
+        self._vetting = vetting
+        self._disk = disk
+        self._session = session
+        self._hashes: dict[int, int] = {}
+        """Of each record, by that of its key."""
+        self.account: Account | None = None
+
+    async def run(self, originals: Callable[[], Awaitable[list[Address]]]) -> None:
+        """`originals` gives the other members whose records owe nothing to this one's, or were compared."""
+        try:
+            while True:
+                with contextlib.suppress(
+                    Unavailable, Refused, aiohttp.ClientError, OSError, msgspec.DecodeError
+                ):
+                    if self._disk.is_uncompared():
+                        self.account = None
+                    elif self.account or await self._start(await originals()):
+                        await self._follow()
+                await asyncio.sleep(0.5)
+        finally:
+            self.account, self._hashes = None, {}
+
+    async def matches(self, account: Account) -> bool:
+        """Whether this member's file has the records of another keeper's account."""
+        return _total(await self._read(self._member, account.revision)) == account.total
+
+    async def _start(self, others: list[Address]) -> bool:
+        clock, rest = asyncio.get_running_loop().time, 0.0
+        for other in others:
+            with contextlib.suppress(Unavailable):
+                revision = min([await self._vetting.revision(each) for each in (self._member, other)])
+                began, own = clock(), await self._read(self._member, revision)
+                rest = _REST * (clock() - began)
+                if own == await self._read(other, revision):
+                    self._hashes, self.account = own, Account(revision, _total(own))
+                    return True
+        await asyncio.sleep(rest)
+        return False
+
+    async def _read(self, member: Address, revision: int) -> dict[int, int]:
+        pages = self._vetting.pages(member, revision)
+        return {_key_hash(pair): _hash(pair) async for _, page in pages for pair in page.get("kvs", ())}
+
+    async def _follow(self) -> None:
+        assert self.account
+        watch = {"key": EVERY_KEY, "range_end": EVERY_KEY, "start_revision": self.account.revision + 1}
+        url, events = f"{client_url(self._member)}/v3/watch", list[Json]()
+        request = {"create_request": watch | {"fragment": True}}
+        async with self._session.post(url, json=request, timeout=_TIMEOUT) as stream:
+            async for line in _lines(stream.content):
+                if not (reply := msgspec.json.decode(line).get("result")):
+                    return
+                if reply.get("canceled") or self._disk.is_uncompared():
+                    self.account = None
+                    return
+                events += reply.get("events", ())
+                if events and not reply.get("fragment"):
+                    self.account, events = self._after(self.account, events), []
+
+    def _after(self, account: Account, events: list[Json]) -> Account:
+        total = account.total
+        for event in events:
+            total -= self._hashes.pop(key := _key_hash(event["kv"]), 0)
+            if event.get("type") != "DELETE":
+                total += self._hashes.setdefault(key, _hash(event["kv"]))
+        return Account(int(events[-1]["kv"]["mod_revision"]), total % _MODULUS)
+
+
+async def _lines(stream: aiohttp.StreamReader) -> AsyncIterator[bytes]:
+    """They may be longer than aiohttp's own reader of lines allows."""
+    parts: list[bytes] = []
+    async for chunk in stream.iter_any():
+        *ends, rest = chunk.split(b"\n")
+        for end in ends:
+            yield b"".join([*parts, end])
+            parts = []
+        parts.append(rest)
+
+
+def _key_hash(pair: Json) -> int:
+    return xxh3_64_intdigest(pair.get("key", "").encode())
+
+
+def _hash(pair: Json) -> int:
+    fields = "key", "value", "create_revision", "mod_revision", "version", "lease"
+    return xxh3_64_intdigest(msgspec.json.encode([pair.get(name) for name in fields]))
+
+
+def _total(hashes: dict[int, int]) -> int:
+    return sum(hashes.values()) % _MODULUS
