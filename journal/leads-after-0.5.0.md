@@ -7,7 +7,7 @@ Testers and authors of fixes (all models) left these. None is a confirmed bug, u
 - A half-saved annotation acknowledges deletes, and `import abandon` may make it pass for whole.
 - A 17th team that takes an automatic snapshot is not recorded. Letting go of one may break another team's running export.
 - `--dropped` probably erases the live namesake's lists of bad rows too.
-- Over SFTP, two coordinators that first meet the recovery location together can overwrite each other's mark.
+- Over plain FTP, two coordinators that first meet the recovery location together can overwrite each other's mark.
 - Only drain, undrain, remove and drop commit their answer with the change. `in_batches` does not raise on a failed compare.
 - Three small `coverage` jobs with `--min-gain` had 0.77 to 0.92 of greedy's value, in 0.5.0 too.
 - A purge beside a slow import stalled once after its fix, at a load of 500.

@@ -7,5 +7,5 @@
   A member that restarts after the same lag is a learner with no vote, so this only treats a long pause alike.
 - **What I first overlooked.** After 30 s a spare would have taken the silent member's seat, and so thrown the only sound database away. It now waits while either of the others is such a copy. `status` shows the copy as not trusted, so it is not safe meanwhile.
 - **Test.** `test_a_voters_fresh_copy_confirms_no_damage` now goes on to kill the third member.
-- **Cost.** If a member fails at any time from the start of another's long pause to its comparison, [requests wait](woken-member-stops-catalog.md) until that member is back or replaced.
+- **Cost.** If a member fails at any time from the start of another's long pause to its comparison, and the copy is [not shown to be sound](woken-member-stops-catalog.md), requests wait until that member is back or replaced.
   If it is replaced by an empty disk, no sound database is left, and only the records' digests can show damage.

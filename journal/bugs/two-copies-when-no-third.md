@@ -5,7 +5,7 @@
 - **Fix.** With no spare machine, a write waits 9 s for its third copy, which is nearly as long as the call may take. A file that has landed in one rack [gets a copy in another](backup-stays-in-one-rack.md), if any node there answers.
   So one rack that is away no longer excuses a write that lies in a single rack.
 - **Test.** `test_a_third_disk_that_takes_seconds_still_gets_every_copy`.
-- **Cost.** On three machines, writes go at the pace of the slowest disk. One that hangs holds the first write of each process up for 9 s, where it was 2.
+- **Cost.** On three machines, writes go at the pace of the slowest disk, [for some seconds](slow-disk-paces-all-writes.md). One that hangs holds the first write of each process up for 9 s, where it was 2.
 
 ## Why the rest cannot be fixed
 

@@ -16,3 +16,19 @@ A, B and S have the same bytes in both cases. In the second they must start, so 
 Telling S of every write would not help, since S is away. It would only add a sync to every write. Having the members record that S is away does not help either, since their disks go back to before that record.
 
 Only waiting for C tells the two cases apart. A cluster without spares does that, at the price of needing a person after such a power cut.
+
+`test_two_old_disks_lose_no_write_while_a_member_is_away` shows the loss with the old disks of a member and the spare, and is expected to fail.
+
+## The two waits that go with it
+
+Both are the price of losing nothing with *one* old disk.
+
+**With no spare, two members wait for the third after a power cut.** The attempt was to make the members each other's deputies: a write is acknowledged only once all three have it, or two have synced that the third is away. It fails on these two cases.
+
+1. C is killed. A and B note that, and acknowledge a write. The power fails, A does not return, and B comes back with its disk from before C was killed.
+2. The power fails at the moment when C was killed, A does not return, and no disk is old.
+
+B and C have the same bytes in both, so if they start in the second they lose the write in the first. Nodes and coordinators cannot stand in for a spare, since on three machines they have the same disks.
+
+**If a member and every spare fail together, requests wait.** Suppose that A and B went on without C and S. Then the first case above leaves B, C and S with the bytes of the second, in which they are promised to start.
+So either A and B wait, under two faults, or a cluster with spares needs a person after a power cut, under one. `test_nothing_is_answered_that_a_member_and_its_deputy_both_miss` shows the wait.

@@ -101,6 +101,25 @@ async def test_after_a_power_cut(tmp_path, is_old):
         await assert_kept(store, written)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-old-etcd-disks.md")
+async def test_two_old_disks_lose_no_write_while_a_member_is_away(tmp_path):
+    async with three_and_a_spare(tmp_path, "--takeover-after", 3600) as (machines, store):
+        disk, memory = machines.data_dir("etcd", 1), machines.data_dir("etcd", 3) / "testimony.json"
+        machines.kill("etcd", 2)
+        await write(store, written := set(), 1)
+        word = read_checked(memory, Word)
+        copy_disk(disk, tmp_path / "data/old")
+        await write(store, written, 1)
+        for i in 0, 1, 3:
+            machines.kill("etcd", i)
+        write_checked(memory, replace(word, progress=[0] * 3, told=NOWHERE))
+        copy_disk(tmp_path / "data/old", disk)
+        for i in 1, 2, 3:
+            machines.start("etcd", i)
+        with contextlib.suppress(TimeoutError):  # waiting for 0 would be right
+            await assert_kept(store, written)
+
+
 async def test_nothing_is_answered_that_a_member_and_its_deputy_both_miss(tmp_path):
     async with three_and_a_spare(tmp_path, "--takeover-after", 3) as (machines, store):
         for i in 2, 3:

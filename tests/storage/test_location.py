@@ -1,10 +1,14 @@
 import asyncio
+import os
 import stat
 import threading
+from types import SimpleNamespace
 
 import fsspec
 import pytest
 from fsspec.implementations.local import LocalFileSystem
+from fsspec.registry import _registry
+from fsspec.utils import infer_storage_options
 
 from medoid.errors import BadRequest, Unavailable
 from medoid.storage import location as module
@@ -109,3 +113,43 @@ def test_what_cannot_keep_files_is_refused(url):
 async def test_no_name_leaves_the_location(tmp_path, name):
     with pytest.raises(BadRequest):
         await Location.at(str(tmp_path)).write(name, b"")
+
+
+class Sftp(LocalFileSystem):
+    """Its `mv` replaces a file, and the protocol's own rename does not."""
+
+    cachable = False
+    ftp = SimpleNamespace(rename=lambda old, new: os.link(old, new) or os.unlink(old))
+
+    def __init__(self, username, password, **_):
+        assert (username, password) == ("a b", "p@ss")
+        super().__init__()
+
+    _get_kwargs_from_urls = staticmethod(infer_storage_options)
+
+    @classmethod
+    def _strip_protocol(cls, path):
+        return infer_storage_options(path)["path"]
+
+
+@pytest.fixture
+def sftp(monkeypatch):
+    monkeypatch.setitem(_registry, "sftp", Sftp)
+    return "sftp://a%20b:p%40ss@127.0.0.1"
+
+
+async def test_a_url_is_decoded_once_and_a_path_or_a_key_never(tmp_path, sftp):
+    for at, start in enumerate(["file://", "file://localhost", sftp, "", "vault://"]):
+        await Location.at(f"{start}{tmp_path}/a%20b%2541").write(str(at), b"")
+    found = {folder.name: sorted(os.listdir(folder)) for folder in tmp_path.iterdir()}
+    assert found == {"a b%41": ["0", "1", "2"], "a%20b%2541": ["3", "4"]}
+
+
+async def test_of_two_that_find_a_name_free_over_sftp_the_first_keeps_it(tmp_path, sftp, monkeypatch):
+    def write_second(files, path, content):
+        (tmp_path / "mark").write_bytes(b"first")
+        LocalFileSystem.pipe_file(files, path, content)
+
+    monkeypatch.setattr(Sftp, "pipe_file", write_second)
+    assert not await Location.at(f"{sftp}{tmp_path}").create("mark", b"second")
+    assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"first"]

@@ -87,8 +87,9 @@ class Prober:
         context, health = self._context, Health()
         try:
             async with asyncio.timeout(_CATALOG_PATIENCE):
-                await context.members.refresh()
-                self._coordinators = await coordinators.list_all(context.etcd)
+                _, self._coordinators = await asyncio.gather(
+                    context.members.refresh(), coordinators.list_all(context.etcd)
+                )
         except (Error, TimeoutError):
             health.problems.append("the catalog does not answer: two etcd members must be up and trusted")
         nodes, peers = list(context.members.nodes.values()), context.peers
@@ -144,8 +145,8 @@ class Prober:
         store, members, health = self._context.etcd, [], Health()
         try:
             async with asyncio.timeout(_CATALOG_PATIENCE):
-                await roster.follow(store)
-                offered = [stored.record for stored in await roster.SPARES.scan(store)]
+                _, spares = await asyncio.gather(roster.follow(store), roster.SPARES.scan(store))
+                offered = [stored.record for stored in spares]
         except (Error, TimeoutError):
             offered = []
         urls = store.urls

@@ -23,6 +23,9 @@ _PATIENCE = 20.0  # seconds for a call
 _PATIENCE_WITH_CONTENT = 120.0
 _THREADS = 32
 _LARGEST_TRIAL = 8 << 20
+_FILE_URL = re.compile(r"file://(localhost(?=/))?(?P<path>.*)", re.DOTALL)
+_SFTP = "sftp://", "ssh://"
+_WITH_ESCAPES = *_SFTP, "ftp://", "smb://"  # a bucket's URL spells its keys as they are
 _DRAFT = re.compile(r"\.(?P<of>.+)\.(?P<begun>[0-9]+)-[0-9a-f]+\.partial")
 
 
@@ -41,8 +44,9 @@ class Location:
         """It is not touched yet."""
         if not url:  # as an unset variable gives
             raise BadRequest("the recovery location is empty: give a folder or a URL")
-        is_folder = url.startswith("file://") or "://" not in url
-        return Location(_Folder(url.removeprefix("file://")) if is_folder else _Remote(url))
+        if local := _FILE_URL.fullmatch(url):
+            return Location(_Folder(unquote(local["path"])))
+        return Location(_Remote(url) if "://" in url else _Folder(url))
 
     def __str__(self) -> str:
         return self._store.shown
@@ -208,9 +212,18 @@ class _Remote(_Store):
             raise BadRequest(f"{url} cannot be a recovery location: {error}") from None
 
     def _open(self, name: str) -> tuple[Any, str]:
-        from fsspec.core import url_to_fs
+        from fsspec import get_filesystem_class, url_to_fs
 
-        filesystem, root = url_to_fs(self._url, use_listings_cache=False)
+        if self._url.startswith(_WITH_ESCAPES):  # fsspec decodes none
+            kind = get_filesystem_class(self._url.partition("://")[0])
+            options = kind._get_kwargs_from_urls(self._url)
+            options |= {name: unquote(options[name]) for name in ("username", "password") if name in options}
+            filesystem, root = (
+                kind(**options, use_listings_cache=False),
+                unquote(kind._strip_protocol(self._url)),
+            )
+        else:
+            filesystem, root = url_to_fs(self._url, use_listings_cache=False)
         return filesystem, posixpath.join(root, name).rstrip("/")
 
     def read(self, name: str) -> bytes | None:
@@ -230,7 +243,15 @@ class _Remote(_Store):
         elif not (exclusive and filesystem.exists(path)):
             filesystem.makedirs(folder := posixpath.dirname(path), exist_ok=True)
             filesystem.pipe_file(draft := posixpath.join(folder, _draft_of(name)), content)
-            filesystem.mv(draft, path)
+            if not (exclusive and self._url.startswith(_SFTP)):
+                filesystem.mv(draft, path)
+                return
+            try:
+                filesystem.ftp.rename(draft, path)  # unlike `mv`, it never replaces a file
+            except OSError:
+                filesystem.rm_file(draft)
+                if not filesystem.exists(path):
+                    raise
 
     def names(self, folder: str) -> list[str]:
         filesystem, path = self._open(folder)
