@@ -13,6 +13,7 @@ from medoid.coordinator.steward.ledger import _Count, kept_by_others
 from medoid.protocol.copies import COPIES
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import writes
+from medoid.storage.part_origins import origin_of
 from tests.data.helpers import Tracked, coordinator
 
 
@@ -100,7 +101,7 @@ def test_a_part_that_comes_again_after_a_restore_undoes_no_later_write():
         )
         return writes.apply(writes.label([(rows, epoch, origin)]), older, epoch).versions.full
 
-    first = written(part := writes.origin_of(1, 5), 1, [])
+    first = written(part := origin_of(1, 5), 1, [])
     assert not written(part, 3, [first, written(0, 2, [first])])
 
 

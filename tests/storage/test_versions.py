@@ -12,13 +12,16 @@ from medoid.storage import segment, writes
 from medoid.storage.batch import pack_batch, read_piece, sections_for
 from medoid.storage.container import Container
 from medoid.storage.live import Live
+from medoid.storage.part_origins import origin_of
 from medoid.storage.sorted_rows import SortedRows
 from tests.support.old_segments import pack_as_release_3_did
 
 SCHEMA = Schema(dim=2, id_type="string", attributes={"tag": "int64"})
 IDS = st.lists(st.integers(0, 11), min_size=1, max_size=8, unique=True)
 BATCH = st.tuples(
-    st.sampled_from(["insert", "tagged", "delete", "import-1", "import-2"]), IDS, st.integers(0, 5)
+    st.sampled_from(["insert", "tagged", "delete", "import-1", "import-2", "import-3"]),
+    IDS,
+    st.integers(0, 5),
 )
 EPOCH = st.tuples(
     st.lists(BATCH, min_size=1, max_size=5), st.booleans(), st.integers(0, 9), st.integers(0, 9)
@@ -70,7 +73,7 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
         for kind, ids, part in batches:
             value += 1
             number = int(kind[-1]) if kind.startswith("import") else 0
-            origin = writes.origin_of(number, part) if number else 0
+            origin = origin_of(number, part, is_of_files=number != 2) if number else 0
             if origin in parts or (number and epoch > imports_end):
                 continue
             parts |= {origin} - {0}
@@ -81,8 +84,8 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
                     replaced[number] = replaced.get(number, 0) + 1
                 if kind == "delete":
                     model.pop(one, None)
-                elif not number or highest.get((one, number), 0) < origin:
-                    highest[one, number] = origin
+                elif not number or highest.get((one, number == 2), 0) < origin:
+                    highest[one, number == 2] = origin
                     model[one] = (value, value if kind == "tagged" else None, origin)
         if not pieces:
             continue
@@ -113,6 +116,15 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
 
     if segments:
         assert len(segment.merge_and_prune(segments, [])) == len(model)
+
+
+def test_a_later_import_of_files_outranks_an_unfinished_one_though_its_row_is_deleted_and_pruned():
+    def written(kind, origin, epoch, older):
+        return writes.apply(writes.label([(batch_of(kind, [1], 1), 1, origin)]), keys(older), epoch).versions
+
+    later = stored(written("insert", origin_of(2, 0, is_of_files=True), 1, []))
+    pruned = segment.merge_and_prune([later, stored(written("delete", 0, 2, [later]))], [], imports=[1])
+    assert not written("insert", origin_of(1, 5, is_of_files=True), 3, [stored(pruned)])
 
 
 def test_one_clean_segment_is_not_copied():

@@ -19,6 +19,7 @@ from medoid.rows.ragged import Cells, Ragged
 from medoid.rows.schema import HASH, ID, VECTOR, Schema
 from medoid.storage.container import Packed, pack_parts
 from medoid.storage.pages import with_digests
+from medoid.storage.part_origins import import_in, origin_of
 
 EPOCH = "$epoch"
 ORIGIN = "$origin"
@@ -156,7 +157,7 @@ def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int], imports: 
     """A tablet's oldest segments as one, less the versions that nobody can see.
 
     A version stays if it is the newest, or if it was at one of the sorted `epochs`. Any other that one of
-    the unfinished `imports` wrote leaves a tombstone, which outranks that import's lower parts.
+    the unfinished `imports` wrote, or a later import of files, leaves a tombstone to outrank lower parts.
     """
     joined = ragged.join(segments)
     versions = joined.full
@@ -168,7 +169,9 @@ def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int], imports: 
     deleted = versions[DELETED].to_numpy()[order]
     hides_a_row = np.append(False, (owner[1:] == owner[:-1]) & ~deleted[:-1])[: len(order)]
     kept = order[~deleted | hides_a_row]
-    ranks = np.isin(versions[ORIGIN].to_numpy() >> PART_BITS, imports)
+    ranks = np.isin(import_in(origins := versions[ORIGIN].to_numpy()), imports)
+    if imports:
+        ranks |= origins >= origin_of(min(imports), 0, is_of_files=True)
     ranks[kept] = False
     if not len(traces := np.flatnonzero(ranks)):
         return joined.gather(kept)

@@ -13,13 +13,14 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.batch import kind_of
+from medoid.storage.part_origins import import_in, series_of
+from medoid.storage.part_origins import origin_of as origin_of
 from medoid.storage.recounting import fingerprints
 from medoid.storage.segment import (
     CHECKSUM,
     DELETED,
     EPOCH,
     ORIGIN,
-    PART_BITS,
     WIDTH,
     group_by_id,
     join,
@@ -54,10 +55,6 @@ class Applied(NamedTuple):
     """The fingerprints of the rows that died."""
 
 
-def origin_of(import_number: int, part: int) -> int:
-    return import_number << PART_BITS | part
-
-
 def label(pieces: Sequence[tuple[pa.Table, int, int]], has_vectors: bool = True) -> list[Ragged]:
     """Batches' rows, each with its order and origin, as at most two tables of writes: inserts and deletes."""
     writes = []
@@ -90,7 +87,7 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int, 
     stands = ~(outranked & is_new)
     previous = np.roll(np.maximum.accumulate(np.where(stands, np.arange(len(order)), 0)), 1)
     overwrites = np.roll(followed, 1) & ~deleted[previous]
-    imports, counts = np.unique(origins[overwrites & is_new] >> PART_BITS, return_counts=True)
+    imports, counts = np.unique(import_in(origins[overwrites & is_new]), return_counts=True)
 
     taken = np.flatnonzero(stands & is_new)
     firsts = taken[np.diff(which_id[taken], prepend=-1) != 0]
@@ -142,11 +139,11 @@ def _rank_parts(which_id: np.ndarray, origins: np.ndarray) -> tuple[np.ndarray, 
     outranked, highest = np.zeros(len(origins), bool), origins > 0
     rewritten = np.flatnonzero(highest & (np.bincount(which_id)[which_id] > 1))
     if len(rewritten):
-        rows = rewritten[np.lexsort((origins[rewritten] >> PART_BITS, which_id[rewritten]))]
+        rows = rewritten[np.lexsort((series_of(origins[rewritten]), which_id[rewritten]))]
         starts = (np.diff(which_id[rows], prepend=-1) != 0) | (
-            np.diff(origins[rows] >> PART_BITS, prepend=-1) != 0
+            np.diff(series_of(origins[rows]), prepend=-1) != 0
         )
-        # These rise from each ID's import to the next, so that one running maximum serves them all.
+        # These rise from each ID's series to the next, so that one running maximum serves them all.
         runs = np.cumsum(starts) - 1
         ranks = runs * len(rows) + np.unique(origins[rows], return_inverse=True)[1]
         outranked[rows[1:]] = ranks[1:] <= np.maximum.accumulate(ranks)[:-1]

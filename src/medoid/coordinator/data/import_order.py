@@ -21,8 +21,8 @@ from medoid.errors import Conflict
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import decode_table
-from medoid.storage.segment import KEYS_SECTION, ORIGIN, PART_BITS, to_purge
-from medoid.storage.writes import origin_of
+from medoid.storage.part_origins import import_in, origin_of, part_in
+from medoid.storage.segment import KEYS_SECTION, ORIGIN, to_purge
 
 _FETCHED_AT_ONCE = 4
 
@@ -52,7 +52,7 @@ class ImportOrder:
             keys = decode_table(section)
             origins = keys[ORIGIN].to_numpy()[to_purge(keys, found[file.name], EVERY_EPOCH)]
             for name, gap in gaps.items():
-                if np.any((origins > gap) & (origins >> PART_BITS == gap >> PART_BITS)):
+                if np.any((part_in(origins) > part_in(gap)) & (import_in(origins) == import_in(gap))):
                     raise Conflict(
                         f"the unfinished import {name} wrote some of these rows, and may yet bring older "
                         "versions of them: finish or abandon that import, and purge again"
