@@ -9,7 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from medoid.catalog.etcd import Etcd, Fence, put, read
+from medoid.catalog.etcd import Etcd, Fence, Outdated, at_revision, put, read
 from medoid.errors import TooLarge, Unavailable
 
 SOUND = {"header": {"revision": "7"}, "succeeded": True, "responses": [{"response_range": {}}] * 2}
@@ -169,6 +169,15 @@ async def test_a_call_after_the_session_has_closed_is_unavailable():
         store = Etcd(["http://unused.invalid"], session)
     with pytest.raises(Unavailable, match="stopping"):
         await store.call("kv/txn", {}, patience=math.inf)
+
+
+async def test_a_series_of_writes_says_that_it_was_stopped_halfway(cluster):
+    async with cluster.etcd() as store:
+        with pytest.raises(Outdated):
+            await store.in_batches(
+                (put(f"series/{at}", b"") for at in range(100)), [at_revision("series/0", 0)]
+            )
+        assert len(await store.scan("series/")) == 64
 
 
 async def test_a_fenced_write_is_refused_while_the_catalog_is_full(cluster):

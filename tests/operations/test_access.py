@@ -14,6 +14,8 @@ from medoid.protocol.nodes import JOIN
 from tests.operations.load import DIM, answer, fill, under_load
 
 ROLES = ["read", "write", "admin"]
+# A reader lets go of an automatic snapshot that its team took, and may send a filter in a body.
+FOR_READERS = ("delete", "{snapshot}"), ("post", "{snapshot}/rows")
 
 
 def new_token(cluster, team, role):
@@ -39,9 +41,9 @@ def test_every_route_refuses_no_token_a_wrong_one_and_too_low_a_role(cluster):
             for role, token in tokens.items():
                 refused = ask(url, method, path, token).status == 403
                 assert refused == (ROLES.index(role) < ROLES.index(needed)), (method, path, role)
-            if method != "get" and not re.search(
-                "^/v1/jobs|/transfers/(export|{transfer})|{snapshot}(/rows)?$", template
-            ):
+            own_work = re.search("^/v1/jobs|/transfers/(export|{transfer})", template)
+            on_snapshot = method, template.removeprefix("/v1/collections/{collection}/snapshots/")
+            if method != "get" and not own_work and on_snapshot not in FOR_READERS:
                 assert needed != "read", (method, path)
 
 

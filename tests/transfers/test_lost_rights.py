@@ -156,6 +156,62 @@ def test_work_that_waits_ends_with_its_token(team, web, tmp_path):
         go_on.set()
 
 
+@pytest.mark.parametrize("revoked", ["before", "after", "both"])
+async def test_an_export_that_is_run_again_outlasts_the_first_token(team, revoked):
+    asked = {"team": team.name, "role": "write"}
+    new = team.cluster.transport().call("POST", "/v1/tokens", message=asked)["token"]
+    async with driver(team) as (data, transfers):
+
+        async def take():
+            return await data.snapshots.take(team.name, "v1"), Selection()
+
+        team.client.collection(team.name).snapshot("v1")
+        folder = f"{team.folder}/out"
+        await transfers.submit_export(team.name, team.name, folder, take, digest(team.token))
+        if revoked == "before":
+            team.lose("token")
+        again = await transfers.submit_export(f"{team.name}-again", team.name, folder, take, digest(new))
+        team.lose("token")
+        if revoked == "both":
+            team.cluster.transport().call("DELETE", f"/v1/tokens/{id_of(new)}")
+        await transfers._drive(team.name)
+    with pytest.raises(medoid.Unauthorized) if revoked == "both" else contextlib.nullcontext():
+        assert team.admin.transfer(again.transfer).wait().rows == 20
+
+
+async def test_a_job_that_is_submitted_again_outlasts_the_first_token(team):
+    message = {"team": team.name, "role": "write"}
+    new = team.cluster.transport().call("POST", "/v1/tokens", message=message)["token"]
+    team.client.collection(team.name).snapshot("v1")
+    asked = Submit(collection=team.name, snapshot="v1", k=3, job=team.name, save_as=f"{team.name}-picks")
+    async with coordinator(team.cluster) as data:
+        await data.clock.refresh()
+        await data.context.etcd.txn([], [driving(team.name, nobody := team.cluster.node_url("node-0"), 0)])
+        jobs = Jobs(data.context, data, Executor(data.context, data))
+        for token in team.token, new:
+            await jobs.submit(asked, team.name, token=digest(token))
+        team.lose("token")
+        await jobs.catalog.resign(team.name, nobody)
+    assert len(team.admin.job(team.name).wait().ids) == 3
+
+
+async def test_a_revocation_cancels_the_teams_work_that_has_no_token_on_record(team):
+    """As release 0.5.0 left it."""
+    team.client.collection(team.name).snapshot("v1")
+    owners = {team.name: team.name, f"{team.name}-other": "other"}
+    async with driver(team) as (data, transfers):
+        request = ImportRequest(ImportFiles(paths=[str(team.folder)]), None, False)
+        await transfers.submit_import(team.name, team.name, team.name, request)
+        jobs = Jobs(data.context, data, Executor(data.context, data))
+        for job, owner in owners.items():
+            await data.context.etcd.txn([], [driving(job, team.cluster.node_url("node-0"), 0)])
+            await jobs.submit(Submit(collection=team.name, snapshot="v1", k=3, job=job), owner)
+        team.lose("token")
+        states = [(await jobs.record(job)).info.state for job in owners]
+        team.admin.job(f"{team.name}-other").cancel()
+        assert [(await transfers.get(team.name)).state, *states] == ["cancelled", "cancelled", "running"]
+
+
 def test_the_last_of_many_revoked_locations_fences_the_transfers_too(team):
     many = [team.folder / str(number) for number in range(150)]
     team.admin.allow_location(*many, team=team.name)

@@ -7,20 +7,24 @@ receipts/TICKET/answers/REQUEST/done    the answer, put by the very write that c
 All go when the horizon passes the ticket, and from then on the horizon itself stops every copy.
 """
 
+import contextlib
 import zlib
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
 
 import msgspec
 
-from medoid.catalog import etcd
+from medoid.catalog import etcd, records
 from medoid.catalog.clock import horizon_allows, sortable
 from medoid.catalog.data import RECEIPTS
 from medoid.catalog.etcd import Etcd, Fence, Op
 from medoid.catalog.tables import InBackup, Table
-from medoid.errors import Stale
+from medoid.errors import NotFound, Stale
 
 LONGEST_TEXT = 4096  # bytes
 _LONGEST_PACKED = 768 << 10  # encoded twice, it still fits one request to etcd. A backup has a file
 _LONGEST_TO_PACK = 8 << 20
+_LONGEST_ALONG = 256 << 10  # of a reply that shares its request to etcd with the change
 
 
 class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -44,13 +48,34 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 _ANSWERS = Table(RECEIPTS.prefix, Answer, InBackup.DROPPED)
+Concluding = Callable[[object], list[Op]]
+"""`concluding`, for the request that is being served."""
 
 
 def concluding(fence: Fence | None, reply: object) -> list[Op]:
     """For the transaction that carries a request out: every copy then gets this reply, whatever it finds."""
-    if not fence:
+    if not fence or len(body := msgspec.json.encode(reply)) > _LONGEST_ALONG:
         return []
-    return [_ANSWERS.put(fence.conclusion, Answer.of_reply(msgspec.json.encode(reply)))]
+    return [_ANSWERS.put(fence.conclusion, Answer.of_reply(body))]
+
+
+def conclude_on(
+    fence: Fence, table: Table[Any], key: str, reply: Callable[[Any], Awaitable[object]] | None
+) -> None:
+    """Whichever transaction writes or deletes that record carries the request out.
+
+    `reply` is given the new record. With none, the answer is null.
+    """
+
+    async def conclude(ops: Sequence[Op]) -> list[Op]:
+        for written, value in etcd.changes_in(ops):
+            if written == table.prefix + key:
+                with contextlib.suppress(NotFound):  # the answer is then recorded afterwards
+                    answer = await reply(records.decode(value, table.kind)) if reply and value else None
+                    return concluding(fence, answer)
+        return []
+
+    fence.conclude = conclude
 
 
 class Copy:

@@ -87,6 +87,10 @@ class Fenced(Unavailable):
     """A write was stopped by its task's `Fence`."""
 
 
+class Outdated(Unavailable):
+    """What a series of writes rests on has changed, so the rest were not made."""
+
+
 class _Contradicted(Unavailable):
     """Another member gave another answer."""
 
@@ -134,6 +138,8 @@ class Fence:
     last_write: int = 0
     conclusion: str = ""
     """The key under which the write that carries the request out may leave its answer."""
+    conclude: Callable[[Sequence[Op]], Awaitable[list[Op]]] | None = None
+    """It is shown each write, and gives that answer if this is the one."""
 
     def __enter__(self) -> None:
         self._token = _FENCE.set((asyncio.current_task(), self))
@@ -246,6 +252,14 @@ def delete_between(start: str, stop: str) -> Op:
 def only_if(when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op] = ()) -> Op:
     """A transaction within a transaction. Its compares see nothing that the outer one writes."""
     return {"request_txn": {"compare": when, "success": then, "failure": otherwise}}
+
+
+def changes_in(ops: Sequence[Op]) -> Iterator[tuple[str, bytes | None]]:
+    """The keys that they put, with their values, or delete. Ranges and nested transactions are left out."""
+    for op in ops:
+        if (one := op.get("request_put") or op.get("request_delete_range")) and "range_end" not in one:
+            key, value = _unsealed(one)
+            yield key.decode().removeprefix(_ROOT), value
 
 
 def read(key: str, prefix: bool = False, limit: int = 0, revision: int = 0) -> Op:
@@ -421,6 +435,8 @@ class Etcd:
     async def _alone(self, when: Sequence[Compare], then: Sequence[Op], otherwise: Sequence[Op]) -> Outcome:
         writes = any("request_range" not in op for op in then)
         fence, permits = (_of_this_task(_FENCE), _of_this_task(_PERMIT) or []) if writes else (None, [])
+        if fence and fence.conclude:
+            then = [*then, *await fence.conclude(then)]
         for permit in permits:
             when, otherwise = [*when, unchanged(permit)], [*otherwise, read(permit.key)]
         if fence:
@@ -484,18 +500,23 @@ class Etcd:
         return [_entries(found) for found in _ranges(reply)]
 
     async def in_batches(self, ops: Iterable[Op], when: Sequence[Compare] = ()) -> None:
-        """Many operations on different keys, in order but not all at once."""
+        """Many operations on different keys, in order but not all at once. Outdated if `when` fails."""
+
+        async def commit(batch: list[Op]) -> None:
+            if not (await self.txn(when, batch)).succeeded:
+                raise Outdated("the catalog has changed in the middle of a series of writes")
+
         batch: list[Op] = []
         size = 0
         for op in ops:
             more = len(msgspec.json.encode(op))
             if batch and (len(batch) == _BATCH or size + more > _BATCH_BYTES):
-                await self.txn(when, batch)
+                await commit(batch)
                 batch, size = [], 0
             batch.append(op)
             size += more
         if batch:
-            await self.txn(when, batch)
+            await commit(batch)
 
     async def get(self, key: str) -> Entry | None:
         """The key as it is now."""

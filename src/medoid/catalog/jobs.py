@@ -12,6 +12,7 @@ results/DIGEST          the ID of the last job that answered this very request
 Two coordinators may drive one job for a while. They compute the same answer, and only one can end the record.
 """
 
+import contextlib
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -73,6 +74,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Of its snapshot, which may be gone. Release 0.5.0 records none."""
     token: str = ""
     """While it runs: the digest of the one that submitted it."""
+
+    @property
+    def work(self) -> str:
+        """Its name for `permit_of`, which no later job of its ID has."""
+        return f"{self.info.job}@{self.info.submitted}"
 
     @property
     def least_format(self) -> int:
@@ -356,7 +362,10 @@ class JobCatalog:
             return etcd.only_if(still, refusing(stored.record, ERASED))
 
         found = await JOBS.get_many(self._etcd, list(jobs))
-        await self._etcd.in_batches((refuse(each) for each in found if each.record.info.kept == kept), when)
+        with contextlib.suppress(etcd.Outdated):
+            await self._etcd.in_batches(
+                (refuse(each) for each in found if each.record.info.kept == kept), when
+            )
 
     async def mark_unrepeatable(self, job: str, when: Sequence[Compare], also: Sequence[Op]) -> None:
         if stored := await JOBS.get(self._etcd, job):

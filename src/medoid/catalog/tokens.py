@@ -1,5 +1,6 @@
 """Teams' tokens. Only a token's SHA-256 is stored; its 256 random bits make a slow hash needless."""
 
+import contextlib
 import hashlib
 
 import msgspec
@@ -16,6 +17,9 @@ _TOKENS = TOKENS.prefix
 _CHANGED = Table("tokens-changed", bytes, InBackup.REBUILT).prefix
 # Written when a token is revoked or a location changes, so that a new roll is published.
 RIGHTS_CHANGED = Table("rights-changed", bool, InBackup.REBUILT)
+# job or transfer/digest of a token that has asked for it while it ran
+_ALSO_ASKED = Table("also-asked/", str, InBackup.DROPPED)
+_LONGEST_WORK = 30 * 86_400  # seconds
 
 PREFIX = "medoid_"
 
@@ -28,13 +32,40 @@ def digest(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
-async def permit_of(store: Etcd, hashed: str) -> Entry | None:
-    """For the writes of work that outlives its request. The cluster's secret needs none."""
+async def permit_of(store: Etcd, hashed: str, work: str) -> Entry | None:
+    """For the writes of work that outlives its request. The cluster's secret needs none.
+
+    If the token that started it is revoked, one that has asked for the same work will do.
+    """
+    with contextlib.suppress(Unauthorized):
+        return await _valid(store, hashed)
+    for other in await _ALSO_ASKED.scan(store, work + "/"):
+        with contextlib.suppress(Unauthorized):
+            return await _valid(store, other.record)
+    raise Unauthorized("the token that started it has been revoked")
+
+
+async def _valid(store: Etcd, hashed: str) -> Entry | None:
     if not hashed:
         return None
     if (entry := await store.get(_TOKENS + hashed)) is None or TOKENS.decode(entry).record.revoked:
-        raise Unauthorized("the token that started it has been revoked")
+        raise Unauthorized
     return entry
+
+
+async def join_work(store: Etcd, first: str, work: str, hashed: str) -> bool:
+    """Let it outlast its `first` token. False if that comes too late, and it may be ending."""
+    if hashed == first:
+        return True
+    key = f"{work}/{hashed}"
+    while not await _ALSO_ASKED.get(store, key):
+        try:
+            permit = await permit_of(store, first, work)
+        except Unauthorized:
+            return False
+        lease = int((await store.call("lease/grant", {"TTL": _LONGEST_WORK}))["ID"])
+        await store.txn([etcd.unchanged(permit)] if permit else [], [_ALSO_ASKED.put(key, hashed, lease)])
+    return True
 
 
 class Tokens:

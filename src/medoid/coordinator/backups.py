@@ -16,6 +16,7 @@ from medoid.api.operations import Abandoned, HeldBackup, HeldBackups, MakeBackup
 from medoid.catalog import backups, foreign
 from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, File
+from medoid.catalog.etcd import Outdated
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNSAVED, Holds, backup_id, encode_hold
 from medoid.catalog.layout import digest_of
@@ -197,11 +198,12 @@ class Backups:
             raise Conflict(*causes)
         await take_over(context, [catalog, *stand_ins], in_location=folder is not None)
         # Its own name first, after which none of its backups is restored.
-        await self._etcd.in_batches(
-            (ABANDONED.put(name, True) for name in [catalog, *stand_ins]), [unrestored]
-        )
-        if not await ABANDONED.get(self._etcd, catalog):
-            raise Conflict("a restore has begun meanwhile, so nothing was abandoned")
+        try:
+            await self._etcd.in_batches(
+                (ABANDONED.put(name, True) for name in [catalog, *stand_ins]), [unrestored]
+            )
+        except Outdated:
+            raise Conflict("a restore has begun meanwhile, so nothing was abandoned") from None
         if folder:
             await recovery.empty(folder)
         await asyncio.sleep(CONFIRMED_FOR)

@@ -18,7 +18,7 @@ from medoid.catalog.after_restore import open_window
 from medoid.catalog.backups import LEAP, RESTORE, Backup, Done, Progress, Saved
 from medoid.catalog.clock import Time, lease_until, setting
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, name_bucket
-from medoid.catalog.etcd import Compare, Etcd
+from medoid.catalog.etcd import Compare, Etcd, Outdated
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, latest
 from medoid.catalog.jobs import job_blob, snapshot_keys
@@ -69,7 +69,7 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
     request, progress = options.request_id or secrets.token_hex(8), await RESTORE.get(store, "")
     if progress is None or progress.record.finished_by is None:
         await upgrade.require_finished(data.context, "a restore", to=5)
-        with contextlib.suppress(_TakenOver):
+        with contextlib.suppress(_TakenOver, Outdated):
             await _Restore(data, backup, await whereabouts(data.context)).run(options, request)
         progress = await RESTORE.get(store, "")  # another request may have got there first
     if progress is None or progress.record.finished_by is None:

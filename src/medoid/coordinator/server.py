@@ -1,6 +1,7 @@
 """The coordinator process: its parts, wired together."""
 
 import socket
+from functools import partial
 
 from medoid.catalog import history
 from medoid.catalog.lease import Lease
@@ -15,6 +16,7 @@ from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.http.standing import Standing
 from medoid.coordinator.http.transfers import TransferRoutes
+from medoid.coordinator.http.unbound_work import cancel_unbound
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
@@ -73,6 +75,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             quick_copies=steward.quick_health,
             last_copies=steward.last_health,
             checks=checks,
+            stop_work=partial(cancel_unbound, context, jobs, transfers),
         )
 
         async def back_up() -> None:

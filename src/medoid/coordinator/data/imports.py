@@ -13,6 +13,7 @@ import msgspec
 from medoid.api.collections import BeginImport, ImportInfo, MadeIds, Original, Sent
 from medoid.api.headers import MAX_ID_COLUMNS
 from medoid.api.importing import NOT_WHOLE, lacks_rows
+from medoid.catalog.answers import Concluding
 from medoid.catalog.backups import LEAP, RESTORE
 from medoid.catalog.clock import TIME
 from medoid.catalog.data import (
@@ -28,7 +29,7 @@ from medoid.catalog.data import (
     Import,
     Receipt,
 )
-from medoid.catalog.etcd import Compare, Etcd, Op, only_if
+from medoid.catalog.etcd import Compare, Etcd, Op, Outdated, only_if
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, Abandoned
 from medoid.coordinator import upgrade
@@ -121,14 +122,18 @@ class Imports:
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
 
     async def begin(
-        self, collection: Collection, request: BeginImport, id_columns: list[str] | None = None
+        self,
+        collection: Collection,
+        request: BeginImport,
+        id_columns: list[str] | None = None,
+        concluding: Concluding = lambda _: [],
     ) -> ImportInfo:
         """Or resume one. If another run has finished it since the request's `seen`, that is the answer."""
         await refuse_half_saved(self._etcd, collection)
         with_rows = await self._with_stray_rows(collection, request.made_ids) if request.made_ids else set()
         # Each beginning makes all those under way start again, so many at once would swamp the catalog.
         async with self._turns.setdefault(collection.uid, asyncio.Lock()):
-            return await self._begin(collection, request, with_rows, id_columns)
+            return await self._begin(collection, request, with_rows, id_columns, concluding)
 
     async def _with_stray_rows(self, collection: Collection, made: MadeIds) -> set[str]:
         """The files that were never claimed and whose IDs rows have, as those of an imported export do."""
@@ -139,7 +144,12 @@ class Imports:
         return await self._search.made_from(collection, head, made.prefix, names)
 
     async def _begin(
-        self, collection: Collection, request: BeginImport, with_rows: set[str], id_columns: list[str] | None
+        self,
+        collection: Collection,
+        request: BeginImport,
+        with_rows: set[str],
+        id_columns: list[str] | None,
+        concluding: Concluding,
     ) -> ImportInfo:
         while True:
             stored = await COLLECTIONS.get(self._etcd, collection.name)
@@ -188,7 +198,10 @@ class Imports:
             size = RECORD_BYTES + len(msgspec.json.encode([taking.new | taking.reused, plan]))
             await self._quota.reserve(collection.owner, catalog=size)
             if request.copy_of:
-                await self._copy_claims(request.copy_of, stored)
+                try:
+                    await self._copy_claims(request.copy_of, stored)
+                except Outdated:
+                    continue
             new = Import(
                 number=number,
                 fingerprint=request.fingerprint,
@@ -209,11 +222,10 @@ class Imports:
                 COLLECTIONS.put(collection.name, _with_import(stored.record, id_columns)),
                 IMPORTS.put(key, new),
             ]
-            if (await self._etcd.txn([COLLECTIONS.unchanged(stored)], ops)).succeeded:
-                ended = (
-                    import_id_of(collection, known.record) if known and not known.record.lost_rows else None
-                )
-                return msgspec.structs.replace(_info(collection, new), outdated=outdated, in_place_of=ended)
+            ended = import_id_of(collection, known.record) if known and not known.record.lost_rows else None
+            info = msgspec.structs.replace(_info(collection, new), outdated=outdated, in_place_of=ended)
+            if (await self._etcd.txn([COLLECTIONS.unchanged(stored)], ops + concluding(info))).succeeded:
+                return info
 
     async def _parts_of(self, stored: Stored[Import]) -> list[Stored[Receipt]] | None:
         """None if the import has ended since it was read, as its end also deletes them."""
@@ -251,10 +263,16 @@ class Imports:
             parts[part.key.rpartition("/")[0]].append(part)
         return [_progress(collection, stored.record, parts[stored.key]) for stored in found]
 
-    async def finish(self, collection: Collection, import_id: str, sent: Sent | None = None) -> ImportInfo:
+    async def finish(
+        self,
+        collection: Collection,
+        import_id: str,
+        sent: Sent | None = None,
+        concluding: Concluding = lambda _: [],
+    ) -> ImportInfo:
         """Seal the import's rows, count those that replaced others, and let snapshots be taken again."""
         while step := await self.last_step(collection, import_id, sent):
-            if (await self._etcd.txn(step.when, step.ops)).succeeded:
+            if (await self._etcd.txn(step.when, [*step.ops, *concluding(step.done)])).succeeded:
                 return step.done
         return await self.finished(collection, import_id)
 

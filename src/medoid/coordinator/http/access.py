@@ -4,12 +4,14 @@ import asyncio
 import hmac
 import secrets
 import time
+from collections.abc import Awaitable, Callable
 from typing import get_args
 
 import msgspec
 from aiohttp import web
 
 from medoid.api.operations import CreateToken, NewToken, Role, TokenInfo
+from medoid.catalog.etcd import permitted_by
 from medoid.catalog.tokens import PREFIX, RIGHTS_CHANGED, Tokens, digest, id_of
 from medoid.catalog.turns import Turns
 from medoid.coordinator.context import Context
@@ -21,9 +23,14 @@ OPERATOR = Caller("admin", "admin")
 _RANKS = get_args(Role)
 _TRUSTED_FOR = 1.0  # seconds for which a coordinator goes by its copy of the tokens
 
+StopWork = Callable[[TokenInfo], Awaitable[None]]
+
 
 class Access:
-    def __init__(self, context: Context, rolls: Rolls | None = None) -> None:
+    def __init__(
+        self, context: Context, rolls: Rolls | None = None, stop_work: StopWork | None = None
+    ) -> None:
+        self._stop_work = stop_work
         self._security = context.config.security
         self._etcd, self._rolls = context.etcd, rolls
         self._tokens = Tokens(context.etcd)
@@ -73,7 +80,9 @@ class Access:
     async def _create(self, call: Call) -> NewToken:
         """Create a token for a team."""
         asked: CreateToken = call.body
-        message = msgspec.json.encode([asked.team, asked.role, asked.request_id or secrets.token_hex()])
+        message = msgspec.json.encode(
+            [asked.team, asked.role, asked.request_id or call.request_id or secrets.token_hex()]
+        )
         token = PREFIX + hmac.digest(self._security.secret.encode(), message, "sha256").hex()
         info = TokenInfo(id=id_of(token), team=asked.team, role=asked.role, created=time.time())
         await self._tokens.add(digest(token), info)
@@ -88,6 +97,9 @@ class Access:
         """Revoke a token for good. Once this returns, it is refused, and none of its work writes."""
         info = await self._tokens.revoke(call.path["id"])
         await asyncio.sleep(_TRUSTED_FOR)
+        if self._stop_work:
+            with permitted_by():  # it may be the caller's own token
+                await self._stop_work(info)
         if self._rolls and (changed := await RIGHTS_CHANGED.get(self._etcd, "")):
             await self._rolls.publish_revocation(changed.revision)
         return info

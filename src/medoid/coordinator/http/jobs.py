@@ -12,7 +12,7 @@ from aiohttp import web
 from medoid.api.jobs import JobInfo, Result, Submit
 from medoid.api.results import outline_of, read_result, reissued, rescored, with_public_names
 from medoid.api.verdicts import VERDICTS_KEY, SubmitMatch
-from medoid.catalog.jobs import DELETED_JOBS, OUTLINES, JobRecord, job_blob, snapshot_keys
+from medoid.catalog.jobs import DELETED_JOBS, JOBS, OUTLINES, JobRecord, job_blob, snapshot_keys
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.http.allowance import DOWNLOADS
@@ -113,11 +113,18 @@ class JobRoutes:
         uid = call.uid
         if call.fence and not uid:
             uid = (await collection_to_change(self._data, call, call.body.collection, None)).record.uid
-        asked = call.body
+        asked = msgspec.structs.replace(call.body, job=call.body.job or (call.request_id or "")[:16] or None)
+        call.concludes_on(JOBS, asked.job or "", self._as_committed)
         against = asked.against if isinstance(asked, SubmitMatch) else None
         may_be_fresh = not asked.snapshot or asked.with_ or (against and "@" not in against)
         call.request[NOTHING_TO_LOSE] = not (may_be_fresh or asked.save_as)
         return await self._jobs.submit(asked, call.caller.team, uid, call.caller.digest)
+
+    async def _as_committed(self, record: JobRecord) -> JobInfo:
+        """NotFound for a new job whose request is in a file, which nothing lists yet."""
+        if record.info.state == "running":
+            await self._jobs.requests.whole(record)
+        return await self._jobs.shown(record)
 
     async def _list(self, call: Call) -> list[JobInfo]:
         """List the team's jobs, newest first. An admin sees every team's."""
@@ -136,16 +143,19 @@ class JobRoutes:
         """Cancel a job. One that has ended stays as it is."""
         call.request[NOTHING_TO_LOSE] = True
         call.means(OUTLINES.prefix + call.path["job"])
+        call.concludes_on(JOBS, call.path["job"], self._as_committed)
         return await _told(call, await self._jobs.cancel(await self._own(call)))
 
     async def _keep(self, call: Call) -> JobInfo:
         """Keep a finished job's result and its snapshot, in backups too, until the job is deleted."""
         call.means(OUTLINES.prefix + call.path["job"])
+        call.concludes_on(JOBS, call.path["job"], self._as_committed)
         return await self._jobs.keep(await self._own(call))
 
     async def _delete(self, call: Call) -> None:
         """Delete a job that has ended, kept or not, with its result."""
         call.means(OUTLINES.prefix + call.path["job"])
+        call.concludes_on(JOBS, call.path["job"])
         if not await DELETED_JOBS.get(self._data.context.etcd, call.path["job"]):
             await self._jobs.delete(await self._own(call))
 

@@ -13,8 +13,9 @@ from aiohttp import web
 
 from medoid.api import headers
 from medoid.api.operations import Role
-from medoid.catalog.answers import concluding
+from medoid.catalog.answers import conclude_on, concluding
 from medoid.catalog.etcd import Entry, Fence, Op, permitted_by
+from medoid.catalog.tables import Table
 from medoid.catalog.tokens import TOKENS
 from medoid.coordinator.http.admission import RETRY_AFTER, Admission, Overloaded
 from medoid.coordinator.http.allowance import UNFOLDING
@@ -79,8 +80,15 @@ class Call:
         if self.fence:
             self.fence.meant.append(prefix)
 
+    def concludes_on(
+        self, table: Table[Any], key: str, reply: Callable[[Any], Awaitable[object]] | None = None
+    ) -> None:
+        """Commit the answer with the change of that record, so a repeat gets it whatever has followed."""
+        if self.fence:
+            conclude_on(self.fence, table, key, reply)
+
     def concluding(self, reply: object) -> list[Op]:
-        """For a change's last transaction, if a repeat could not tell its own work from another's."""
+        """The same, for the last transaction of a change that no one record stands for."""
         return concluding(self.fence, reply)
 
 

@@ -171,6 +171,10 @@ class Run:
             reason = self.info.waiting_for or f"{stage.done} of {stage.tasks} {stage.name} tasks were done"
             error = Unavailable(f"the job was not finished within {record.timeout:g} s: {reason}")
         except Unauthorized:
+            with contextlib.suppress(Unauthorized):
+                with contextlib.suppress(Unavailable):
+                    await permit_of(self._data.context.etcd, record.token, record.work)
+                return  # another token has asked for it too, so it runs again
             error = Cancelled("the job was cancelled, since the token that submitted it has been revoked")
         except Error as refusal:
             error = refusal
@@ -191,11 +195,11 @@ class Run:
         while True:
             await asyncio.sleep(_LOOK_AT_TOKEN_EVERY)
             with contextlib.suppress(Unavailable, OSError):
-                await permit_of(self._data.context.etcd, self._record.token)
+                await permit_of(self._data.context.etcd, self._record.token, self._record.work)
 
     async def _end(self, result: pa.Buffer) -> None:
         record, data = self._record, self._data
-        with permitted_by(await permit_of(data.context.etcd, record.token)):
+        with permitted_by(await permit_of(data.context.etcd, record.token, record.work)):
             if not record.info.save_as:
                 return await end_job(self._catalog, data, record, result)
             await end_job(self._catalog, data, record, result, *await last_step(data, record.info))

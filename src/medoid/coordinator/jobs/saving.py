@@ -59,7 +59,7 @@ async def save(
 
     `nearest` is the type of that column, which only a match has.
     """
-    with permitted_by(permit := await permit_of(data.context.etcd, record.token)):
+    with permitted_by(permit := await permit_of(data.context.etcd, record.token, record.work)):
         stored = await _annotation(data, record, nearest)
     import_id = import_id_of(stored.record, _import_of(record.info))
     # A purge searches the annotations once it has retired the snapshots, so nothing may come after that.

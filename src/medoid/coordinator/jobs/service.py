@@ -32,6 +32,7 @@ from medoid.catalog.jobs import (
 )
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
+from medoid.catalog.tokens import join_work
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
@@ -118,6 +119,8 @@ class Jobs:
             raise Unavailable(f"the job's snapshot could not be taken within {asked.timeout:g} s") from None
         if record.submission != submission:
             raise Conflict(f"the ID {job!r} belongs to another job")
+        if record.info.state == "running":
+            await join_work(self._context.etcd, record.token, record.work, token)
         if record.info.state == "running" and job not in self._runs:
             with contextlib.suppress(Unavailable):  # the job is accepted, and whoever can will adopt it
                 await self._claim(record, sealing=time.time() - submitted)

@@ -16,6 +16,7 @@ from medoid.api.locations import (
     plain_url,
     with_synonyms,
 )
+from medoid.catalog.answers import Concluding
 from medoid.catalog.backups import no_restore
 from medoid.catalog.etcd import Op
 from medoid.catalog.layout import digest_of
@@ -42,7 +43,9 @@ class Locations:
         self._barred = with_synonyms(recovery.partition("?***")[0].rstrip("/") + "/") if recovery else []
         self._resolved_through = 0
 
-    async def allow(self, asked: Allow, rolls: Rolls) -> list[LocationInfo]:
+    async def allow(
+        self, asked: Allow, rolls: Rolls, concluding: Concluding = lambda _: []
+    ) -> list[LocationInfo]:
         """A folder that the team has already is not resolved again: a link may have taken its place."""
         await require_finished(self._context, "allowing a location", to=5)
         urls = list(dict.fromkeys(map(location_url, asked.urls)))
@@ -52,10 +55,13 @@ class Locations:
             leads_to = old.leads_to if old and old.leads_to else found.get(url, ())
             return Location(url=url, team=asked.team, write=asked.write, leads_to=leads_to)
 
-        await self._change(asked.team, urls, allowed, rolls)
-        return [allowed(url, None).info for url in urls]
+        reply = [allowed(url, None).info for url in urls]
+        await self._change(asked.team, urls, allowed, rolls, concluding(reply))
+        return reply
 
-    async def revoke(self, asked: Revoke, rolls: Rolls) -> list[LocationInfo]:
+    async def revoke(
+        self, asked: Revoke, rolls: Rolls, concluding: Concluding = lambda _: []
+    ) -> list[LocationInfo]:
         urls = sorted(set(map(location_url, asked.urls)))
         # In this order, since a record passes from the first table to the second.
         known = await self.of(asked.team)
@@ -63,8 +69,9 @@ class Locations:
         held = {each.url: each for each in known}
         if unknown := set(urls) - held.keys():
             raise NotFound(f"team {asked.team!r} has no location {min(unknown)}: see `medoid locations list`")
-        await self._change(asked.team, urls, lambda *_: None, rolls)
-        return [held[url].info for url in urls]
+        reply = [held[url].info for url in urls]
+        await self._change(asked.team, urls, lambda *_: None, rolls, concluding(reply))
+        return reply
 
     async def _change(
         self,
@@ -72,6 +79,7 @@ class Locations:
         urls: Sequence[str],
         changed: Callable[[str, Location | None], Location | None],
         rolls: Rolls,
+        at_last: list[Op],
     ) -> None:
         """Each commit that takes a right away also fences the team's transfers."""
         done = 0
@@ -89,6 +97,7 @@ class Locations:
                     ops += [LOCATIONS.delete(key), FORMER.put(key, old)]
                 narrows |= old is not None and (new is None or new.write < old.write)
             marks = [RIGHTS_CHANGED.put("", True), *[REVOCATIONS.put(team + "/", True)] * narrows]
+            marks += at_last if done + len(some) == len(urls) else []
             if not ops or (await self._etcd.txn(when, ops + marks)).succeeded:
                 done += len(some)
         if mark := await REVOCATIONS.get(self._etcd, team + "/"):

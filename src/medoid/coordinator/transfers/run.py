@@ -80,7 +80,9 @@ class Run:
             raise NotFound(f"transfer {self.info.transfer} has ended")
         key = f"{REVOCATIONS.prefix}{self.info.team}/"
         mark = await self._etcd.get(key) or Entry(key, b"", revision=0, created=0, lease=0)
-        self._permits = [each for each in (running, mark, await permit_of(self._etcd, token)) if each]
+        self._permits = [
+            each for each in (running, mark, await permit_of(self._etcd, token, self.info.transfer)) if each
+        ]
 
     def fenced(self) -> contextlib.AbstractContextManager[None]:
         """Once any of those has changed this task writes nothing, however long its coordinator was paused."""

@@ -18,6 +18,7 @@ from medoid.catalog.backups import no_restore
 from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS, IMPORTS
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
+from medoid.catalog.tokens import join_work
 from medoid.catalog.transfers import (
     DRIVERS,
     EXPORTING,
@@ -103,9 +104,16 @@ class Transfers:
             )
             if held := await EXPORTING.get(self._etcd, key):
                 other = await self.get(held.record.transfer)
-                if other.transfer == name or (held.record.tag, other.team) == (request.contents.tag, team):
+                if other.transfer == name:
                     return other
-                raise folder_taken(other)
+                if (held.record.tag, other.team) != (request.contents.tag, team):
+                    raise folder_taken(other)
+                with contextlib.suppress(NotFound):  # it has ended
+                    first = (await self.request_of(other.transfer)).token
+                    if await join_work(self._etcd, first, other.transfer, token):
+                        return other
+                await self.cancel_alone(other)
+                continue
             info = Transfer(
                 transfer=name,
                 kind="export",
@@ -172,6 +180,10 @@ class Transfers:
             await asyncio.sleep(poll := min(1.3 * poll, 0.2))
         raise NotFound(f"there is no transfer {name[:64]!r}")
 
+    async def request_of(self, name: str) -> Request:
+        """Of one that runs."""
+        return msgspec.json.decode(await self._data.blobs.read(transfer_blob(name, "request")), type=Request)
+
     async def with_report(self, info: Transfer) -> TransferInfo:
         with contextlib.suppress(NotFound, *[Unavailable] * (info.state == "running")):
             report = await self._data.blobs.read(report_blob(info.collection, info.transfer))
@@ -192,9 +204,9 @@ class Transfers:
             undecided = [each for each in others if not (info.import_id and each.import_id)]
             twins += await with_same_request(self._data, info, undecided)
         for each in *twins, info:
-            await self._cancel(await self.get(each.transfer))
+            await self.cancel_alone(await self.get(each.transfer))
 
-    async def _cancel(self, info: Transfer) -> None:
+    async def cancel_alone(self, info: Transfer) -> None:
         """Unless another run has finished its import, so that there would be nothing to resume."""
         into = await COLLECTIONS.get(self._etcd, info.collection) if info.import_id else None
         when = [FINISHED_IMPORTS.absent(f"{into.record.uid}/{info.import_id}")] if into else []
@@ -268,8 +280,7 @@ class Transfers:
 
     async def _attempt(self, run: Run) -> bool:
         """False once something that it rests on has changed. The next finds out whether it may go on."""
-        team, blob = run.info.team, transfer_blob(run.info.transfer, "request")
-        request = msgspec.json.decode(await self._data.blobs.read(blob), type=Request)
+        team, request = run.info.team, await self.request_of(run.info.transfer)
         await run.authorize(request.token)
         reach = await self._reach(team, request)
 
