@@ -33,6 +33,10 @@
   `test_a_list_of_the_luckiest_rows_is_worth_greedys` had 0.80 and 0.83.
 - **Sixth fix.** `tests/tree/test_option_pairs.py` showed lists with 0.83 of greedy's value. Five of six picks stayed, which is over four fifths, so nothing was picked anew. But where gains are alike,
   a sixth of the picks is a sixth of the value. A list now counts as whole only if the least gain for each lost pick also comes to at most 4% of its value. Such jobs now pay for picking anew.
+- **Seventh fix.** A tester (a model) saw small `coverage` jobs with 0.77, 0.89 and 0.92, and about 360 random jobs showed one more, with 0.82. In three of them the list had a few picks, well above the least gain.
+  Those came from the rough search and were never tried again, and one row is a tenth of such a value. Where there are at most 2^28 pairs and 2^23 edges, the root now also lists them all, runs plain greedy
+  in 16 orders of ties, and takes the best list (`tree/plain_list.py`, `tests/tree/test_plain_list.py`). That costs one more pass over those pairs. `test_relisting.py` turns it off, so that it still tests the search of large jobs.
+  The job with 0.77 was no fault. It has 40 rows, and its list is exact greedy's: with ties broken at random, greedy ends at that value in 136 runs of 200.
 - **What cannot be done.** Take a least gain equal to the largest gain of any row. Greedy's list is that one row, and any other list is empty. So any share of greedy's value, however small,
   needs the exact maximum over all rows. Under `coverage` with a least gain of 2, that decides whether any two of n vectors have a given cosine, and no method much
   faster than all pairs is known for long vectors. One would refute the strong exponential time hypothesis (Williams, 2005). All pairs of 2B rows of 64 take 22 years of a core.

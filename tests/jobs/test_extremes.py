@@ -30,8 +30,7 @@ def test_a_threshold_of_one_tells_copies_from_rows_that_differ_in_their_last_bit
     assert medoid.select(vectors, 10, objective="coverage", threshold=1.0).value >= 200
 
 
-@pytest.mark.parametrize("more", [{}, {"balance": "one"}, {"candidates": "true"}], ids=str)
-def test_a_threshold_of_one_is_searched_as_it_is_scored_among_rows_that_point_the_same_way(more):
+def share_at_a_threshold_of_one(**more):
     """In three dimensions, rounding decides which pairs have a cosine of 1."""
     random, row = np.random.default_rng(0), np.arange(300)
     vectors = (normal(1, 3, 3)[row % 3] * random.uniform(0.5, 4, (300, 1))).astype(np.float32)
@@ -41,7 +40,17 @@ def test_a_threshold_of_one_is_searched_as_it_is_scored_among_rows_that_point_th
         left[near[(near @ left).argmax()]] = 0
     points = medoid.Points(vectors, attributes={"w": weight, "one": 1})
     result = points.select(3, weight="w", objective="coverage", threshold=1.0, **more)
-    assert result.value >= 0.999 * (weight - left).sum()
+    return result.value / (weight - left).sum()
+
+
+@pytest.mark.parametrize("more", [{}, {"balance": "one"}, {"candidates": "true"}], ids=str)
+def test_a_threshold_of_one_is_searched_as_it_is_scored_among_rows_that_point_the_same_way(more):
+    assert share_at_a_threshold_of_one(**more) >= 0.999
+
+
+@pytest.mark.parametrize("more", [{}, {"routing": "hash"}, {"balance": "one"}], ids=str)
+def test_so_it_is_where_leaves_send_samples(more):
+    assert share_at_a_threshold_of_one(merge_capacity=50, **more) >= 0.95
 
 
 @pytest.mark.parametrize("more", [{}, {"routing": "hash"}, {"balance": "one"}], ids=str)

@@ -115,8 +115,7 @@ def shares(objective, size, combinations, seed=0):
 def test_every_pair_of_options_earns_what_greedy_does(objective, size):
     barred_demand = itertools.product(["avoid"], ["weight", "target"], ["balance", "min_gain", "given"])
     found = shares(objective, size, [*itertools.combinations(OPTIONS, 2), *barred_demand, tuple(OPTIONS)])
-    least = 0.75 if SIZES[size][1] else 0.95  # mergers may lose a topic, and there are only six picks
-    assert not {names: share for names, share in found.items() if share < least}
+    assert not {names: share for names, share in found.items() if share < 0.95}
 
 
 @pytest.mark.parametrize("light", [0, 1e-13, 1e-11])

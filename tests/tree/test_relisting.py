@@ -19,6 +19,12 @@ VECTORS = unit(np.random.default_rng(0).normal(size=(8000, 16)).astype(np.float3
 OBJECTIVE, LEAST = {"objective": "coverage", "threshold": 0.68}, 16
 
 
+@pytest.fixture(autouse=True)
+def as_if_large(monkeypatch):
+    """So few rows would get plain greedy's list, which would hide the faults of the search."""
+    monkeypatch.setattr(relisting, "plain_list", lambda problem, candidates, rows: candidates[np.arange(0)])
+
+
 @cache
 def points():
     return medoid.Points(VECTORS, attributes={"all": True}, partitions=8, threads=2)

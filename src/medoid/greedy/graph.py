@@ -54,6 +54,7 @@ class Graph:
         """
         codes = candidates if len(sites) == len(candidates) else candidates[sites]
         objective = demand.objective
+        is_sharp |= objective.is_finer_than_floats
         is_sharp &= not objective.smooth and isinstance(codes, Traced) and isinstance(demand.codes, Traced)
         error = np.float32(
             max(each.error(objective.reach) for each in (codes, demand.codes)) if is_sharp else 0

@@ -20,6 +20,8 @@ from medoid.greedy.shortlist import Effort, hub_rows, possible_hubs, stand_ins
 from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Traced, total
+from medoid.kernels.exact import cover
+from medoid.kernels.objectives import Coverage
 
 _TRIAL_ROWS, _SERVED_ROWS = 2048, 32
 
@@ -53,8 +55,14 @@ def losses(picks: Codes, rows: Demand, threads: int) -> np.ndarray:
     """What each row has at stake after the picks, as exactly as the codes can tell."""
     if not len(picks):
         return rows.at_stake
-    nearest, distance = search.nearest(rows.codes, picks, threads)
-    if isinstance(picks, Traced) and isinstance(rows.codes, Traced):
+    if not (isinstance(picks, Traced) and isinstance(rows.codes, Traced)):
+        distance = search.nearest(rows.codes, picks, threads)[1]
+    elif isinstance(rows.objective, Coverage) and rows.objective.is_finer_than_floats:
+        points, centres = (each.vectors.take(each.origin, axis=0) for each in (rows.codes, picks))
+        cosine = cover(rows.objective, points, centres, None, threads).closeness
+        distance = np.where(cosine >= rows.objective.threshold, np.float32(0), np.float32(np.inf))
+    else:
+        nearest = search.nearest(rows.codes, picks, threads)[0]
         distance = search.row_distances(rows.codes.exact(np.arange(len(rows))), picks.exact(nearest))
     return rows.capped(distance).at_stake
 

@@ -21,7 +21,8 @@ _DENSE = 1 / 4  # edges of a row to k candidates. With fewer the gain is in smal
 def raced_shortlist(candidates: Codes, demand: Demand, k: int, count: int, effort: Effort) -> np.ndarray:
     """The `shortlist` for all k places. After a race, a part of its effort is enough."""
     kept = max(3 * count, 16 * k + 512)
-    if k > TUNING.few_picks or len(candidates) <= kept or k * _edge_share(candidates, demand) < _DENSE:
+    may_race = k <= TUNING.few_picks and not demand.objective.is_finer_than_floats  # a race measures no pair
+    if not may_race or len(candidates) <= kept or k * _edge_share(candidates, demand) < _DENSE:
         return shortlist(candidates, demand, k, count, effort)
     sites = raced(candidates, demand, k, kept, effort := effort.times(1 / _CUT))
     return sites[shortlist(candidates[sites], demand.among(sites, len(candidates)), k, count, effort)]

@@ -62,6 +62,7 @@ class Sample:
     """A weighted sample of the eligible points, served or not. Its sums estimate theirs without bias."""
 
     codes: Codes
+    """Under the finest thresholds they are the vectors as stored, since scaling would round them."""
     space: Space
     rows: np.ndarray
     """Of type ROW."""
@@ -91,8 +92,9 @@ class Sample:
         """
         demand = Demand.of(problem.objective, self.codes, self.rows["weight"], self.rows["opening"])
         space = self.space
-        # These rows have been scaled in float32, so the finest thresholds cannot take them for stored ones.
-        if space.centre is None and len(self) and not problem.objective.is_finer_than_floats:
+        if problem.objective.is_finer_than_floats:
+            demand = replace(demand, codes=problem.encode(space, self.codes.values))
+        elif space.centre is None and len(self):
             vectors = self.codes.values
             space = Space.around(vectors[spread(demand.urn.draw(TRIAL_ROWS)[0], TRIAL_ROWS)], space.unit)
             demand, space = problem.refitted(
@@ -114,7 +116,8 @@ class Sample:
     def moved_to(self, space: Space, threads: int = 1) -> "Sample":
         if space.centre is self.space.centre:
             return replace(self, space=space)
-        return replace(self, codes=space.encode_means(self.space.decode(self.codes), threads), space=space)
+        encode = space.encode if self.space.centre is None else space.encode_means
+        return replace(self, codes=encode(self.space.decode(self.codes), threads), space=space)
 
     @staticmethod
     def join(parts: Sequence["Sample"]) -> "Sample":

@@ -135,9 +135,10 @@ def coreset(
     twins[sampled[home]] = np.where(times[home] > 1, rows["number"][home], NO_TWIN)
 
     # Under a threshold, rounding can make or break a hub, so a search for hubs needs the rows as they are.
-    if space is not frame.space or not (evidence.is_safe or problem.objective.smooth):
-        space = Space(space.unit, None)
-        sample, bits = Sample(space.encode(vectors[sampled], threads), space, rows), 8
+    is_finest = problem.objective.is_finer_than_floats
+    if is_finest or space is not frame.space or not (evidence.is_safe or problem.objective.smooth):
+        floats = Space(space.unit and not is_finest, None).encode(vectors[sampled], threads)
+        sample, bits = Sample(floats, Space(space.unit, None), rows), 8
     else:
         sample, tried_sites = Sample(codes[sampled], space, rows), codes[spread(sites, 4096)]
         radius = evidence.radius or np.inf

@@ -33,6 +33,7 @@ OFFER = np.dtype(
 )
 
 _HOME_ROWS_PER_OFFER, _HOME_PAIRS, _GROWTH = 4, 1200, 16
+_LEAST_HOME_ROWS = 4096  # or with few offers it is luck which topics seem to have any weight
 _FEW_OFFERS = 512  # a search among so few costs little
 _LEAST_ROWS_PER_PLACE = 64  # with fewer, single pairs decide, and the search must find more of them
 _MOST_EDGES = 1 << 24
@@ -108,7 +109,7 @@ def offers(
 
     # The ceilings are only promises. What the region's own rows lose above them counts too.
     home = replace(opening, floor=demand.loss).take(own := np.flatnonzero(is_home))
-    drawn, times = home.fair_urn(count, threads).draw(_HOME_ROWS_PER_OFFER * count)
+    drawn, times = home.fair_urn(count, threads).draw(max(_HOME_ROWS_PER_OFFER * count, _LEAST_HOME_ROWS))
     known = _nearest_listed(graph.only(picks.index[:kept]), own[drawn], len(demand))
     index, facts = _with_facts(codes, index, home.take(drawn, times), known, count, effort)
     facts["worth"][: len(gain)] += gain

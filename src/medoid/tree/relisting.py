@@ -20,6 +20,7 @@ from medoid.tree import root, target
 from medoid.tree.coreset import Candidates, distinct, joined
 from medoid.tree.finalists import filled, ranked
 from medoid.tree.idle import Check, Pieces, Rows, always
+from medoid.tree.plain_list import plain_list
 from medoid.tree.problem import Problem
 from medoid.tree.target import Target
 
@@ -231,6 +232,8 @@ def _relisted(
     value, weak = (math.fsum(each.tolist()) for each in (gains, gains[gains < _CLOSE * least]))
     if (weak or _CLOSE * tried.max(initial=0) > least) and weak + least > 2 * _SAME_VALUE * value:
         head = _exact(problem, head, gains, len(first), _affordable(problem, head, first, candidates, whole))
+    if len(plain := plain_list(replace(problem, k=len(first)), candidates, rows)):
+        head = max(head, plain, key=lambda each: total((found := whole.gains(problem, each))[found >= least]))
     return filled(head, first)
 
 

@@ -145,29 +145,21 @@ def leaf_picks(
     if len(vectors) <= count or not len(rows.target):
         return np.arange(min(count, len(vectors)))
     scales = magnified(problem, vectors, rows.target) if evidence.earned < FAINT else [problem]
-    wanted = -(-count // len(scales)), leaves, evidence, least_pairs
-    picks = reduce(np.union1d, (_leaf_picks(each, vectors, rows, *wanted) for each in scales))
-    return np.append(picks, np.setdiff1d(np.arange(count), picks)[: max(count - len(picks), 0)])
+    each = -(-count // len(scales))
 
-
-def _leaf_picks(
-    problem: Problem,
-    vectors: np.ndarray,
-    rows: Unserved,
-    count: int,
-    leaves: int,
-    evidence: Evidence,
-    least_pairs: float,
-) -> np.ndarray:
-    # Without stand-ins, every leaf would spend its few picks on the rows that all can serve.
-    opening, demand, space = rows.demand(problem, len(vectors), count < problem.k)
-    codes = problem.encode(space, vectors)
-    picks, finalist, _ = leaf.leaf_picks(problem, codes, demand, count, min(leaves, 8), least_pairs)
-    if not evidence.is_safe and opening.left:
-        effort = problem.effort(len(codes) * TUNING.leaf_pairs[1])
+    def at_scale(scaled: Problem) -> np.ndarray:
+        # Without stand-ins, every leaf would spend its few picks on the rows that all can serve.
+        opening, demand, space = rows.demand(scaled, len(vectors), each < scaled.k)
+        codes = scaled.encode(space, vectors)
+        picks, finalist, _ = leaf.leaf_picks(scaled, codes, demand, each, min(leaves, 8), least_pairs)
+        if evidence.is_safe or not opening.left:
+            return picks
+        effort = scaled.effort(len(codes) * TUNING.leaf_pairs[1])
         found = possible_hubs(codes, demand, finalist[:0], evidence.hubs(opening.left), effort)
-        picks = np.union1d(picks, found[: max(count, 2 * evidence.places)])
-    return picks
+        return np.union1d(picks, found[: max(each, 2 * evidence.places)])
+
+    picks = reduce(np.union1d, map(at_scale, scales))
+    return np.append(picks, np.setdiff1d(np.arange(count), picks)[: max(count - len(picks), 0)])
 
 
 def magnified(problem: Problem, vectors: np.ndarray, target: Target) -> list[Problem]:

@@ -22,6 +22,8 @@ class Tuning:
     """With few picks, candidates differ by less than a smaller sample's noise. The root can take no more."""
     judge_rows: int = 65_536
     """Compare the finalists, and rank the head of the list."""
+    judges_per_pick: int = 32
+    """With so many, the root by region also picks a set for the judges."""
     visits: float = 11
     """Regions that a sampled row visits on average."""
     coarse_error: float = 0.035

@@ -59,7 +59,7 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
         count = -(-max(sizes.k, sizes.capacity - len(loads)) * load.rows // leaves.count("picks"))
         # Every merger offers the same large piles, and those must not crowd out its hubs.
         hubs = min(sizes.k, leaves.costs.most_picks // len(loads)) if usual.radius else 0
-        count, most = min(count, load.rows, 4 * sizes.k), min(max(count, hubs), load.rows)
+        count = min(most := min(max(count, hubs), load.rows), 4 * sizes.k)
         wanted = msgspec.structs.replace(usual, places=sizes.k, count=count, most=most)
         (first, stop), turns = load.buckets, None
         pull = leaves.routed(2 * first, 2 * stop, load.leaves).named("picks")

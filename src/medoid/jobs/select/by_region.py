@@ -17,8 +17,8 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
 from medoid.rows.ipc import decode_table
 from medoid.tree import edge_wire, merge, root, wire
 from medoid.tree.coreset import Candidates
-from medoid.tree.costs import TASK_MEMORY, USUAL_MEMORY
-from medoid.tree.finalists import finalists
+from medoid.tree.costs import TASK_MEMORY, USUAL_MEMORY, judge_rows
+from medoid.tree.finalists import finalists, is_judged, with_judged
 from medoid.tree.packing import Load, best_first, dues, evened, parted, sliced
 from medoid.tree.tuning import TUNING
 
@@ -49,7 +49,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="region"):
             "merger": offers[by_worth[: problem.k]],
             "leaf": wire.candidates_in(inputs.table("finalist"), job.schema),
         }
-        sets = finalists(problem, sets, judges)
+        sets = with_judged(problem, finalists(problem, sets, judges), offers, judges)
         if problem.least_gain:
             sets[LEADS] = offers[by_worth]
         return for_scoring(sets, self.candidates, 3)
@@ -66,6 +66,11 @@ def after_leaves(job: Job, leaves: Leaves, reports: Reports, reason: str) -> Sta
     ]
     order = RootOrder((sum(taken), edges), leaves.count("candidates"), leaves.numbering.size)
     cost = leaves.costs.root_of_graph(sum(taken), edges, leaves.count("sampled"))
+    if is_judged(job.request.k):
+        judges = min(leaves.count("sampled"), judge_rows(job.schema.dim))
+        memory, seconds = leaves.costs.picking(sum(taken), judges, 1.5)
+        # The edges are still held, but only as they were pulled.
+        cost = max(cost[0], memory + 8 * edges), cost[1] + seconds
     reason = (
         f"the best of {sum(len(each.worth) for each in offers):,} offers, judged by their edges to a "
         f"sample of {leaves.count('sampled'):,} rows"
