@@ -99,3 +99,39 @@ By count that is a twenty-fifth of the pairs at 2B rows. Its effect on the map's
 
 Running the real driver over the plans for 2B rows on 800 machines, with made-up reports, showed three faults. A hop put 1.5 GB through each cell, so cells now have about 200 MB. `settle` called 784 machines, so the claims take a hop.
 And `downsample` made each of its hops twice. Now no task calls over 57 machines or asks for over 1.4 GB.
+
+## A second attempt at low thresholds
+
+All figures are from one run each. First, would one greedy on the pairs that the regions see do? The table has the share of all pairs of copies that either row's home sees, and the rows kept against exact greedy. There are 250 regions:
+
+| Data, threshold | 4 visits | 8 | 16 | 32 |
+|---|---|---|---|---|
+| Gaussian, 100,000 x 24, 0.65 | 0.54: 1.69 | 0.74: 1.29 | 0.89: 1.10 | 0.97: 1.02 |
+| Gaussian, 100,000 x 64, 0.43 | 0.31: 2.76 | 0.46: 1.93 | 0.64: 1.44 | 0.82: 1.18 |
+| MiniLM, 80,000, 0.5 | 0.88: 1.27 | 0.94: 1.14 | 0.97: 1.07 | 0.99: 1.03 |
+
+So the estimate of 1.3 above was too kind. To reach 1.2, over four fifths of the pairs of copies must be found, which on noise of 64 numbers took an eighth of all pairs, and one task must then hold them.
+That is little better than one task with the rows. So that task was made to take more.
+
+It had a fault of its own. Where pairs pass its room, `cover` tries only the first uncovered rows. `cover_all` instead lets a sixth of all rows *count* their uncovered copies, which lists no pair, on a sample if they are many.
+Only the best list theirs, and greedy covers an eighth of the rows before the next turn. Rows kept against exact greedy:
+
+| Data, threshold | Copies a row | `cover` | Batches, 12 tried for a pick | 24 | Counts, an eighth tried | a quarter |
+|---|---|---|---|---|---|---|
+| Gaussian, 60,000 x 24, 0.5 | 328 | 1.11 | 1.27 | 1.24 | 1.02 | 1.01 |
+| the same, 0.63 | 23 | 1.14 | 1.15 | 1.07 | 1.01 | 1.00 |
+| MiniLM, 40,000, 0.35 | 284 | 1.23 | 1.76 | 1.47 | 1.03 | 1.02 |
+| the same, 0.5 | 20 | 1.00 | 1.06 | 1.02 | 1.01 | 1.00 |
+
+Stochastic greedy in batches was the first guess, and lost: the rivals for a pick must grow with its copies.
+
+The pairs that are held no longer grow with the rows, so one region now takes up to 2^48 multiplications and 3 GB, which is 1.7M rows of 64 float32 numbers, or 210,000 of 768. Whole jobs on Gaussian rows of 24 numbers:
+
+| Rows, threshold | Kept before | now | CPU s before | now |
+|---|---|---|---|---|
+| 400,000, 0.5 | 1,069 | 790 | 5 | 29 |
+| the same, with `--prefer` | 2,167 | 1,171 | 6 | 15 |
+| 600,000, 0.71 | 122,201 | 49,022 | 10 | 141 |
+
+Such a job needs a box with room for that task. On 500,000 rows of the corpus and of boilerplate, at 0.8 and 0.95, the counts and the times are unchanged.
+**Larger inputs still miss 1.2,** and the last line shows that the miss grows with the rows. `test_such_a_threshold_keeps_nearly_as_few_as_greedy` is still expected to fail.

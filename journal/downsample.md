@@ -84,3 +84,38 @@ For a million of 4M x 64 rows, `link` takes 84 CPU s, `rank` 25, `pick` 31 and `
 ## The classifier
 
 On long-tailed Fashion-MNIST the subset trains better classifiers than a random one at 1% (by 7 to 8 points) and at 10% (by 3 to 5). At 30% it gains 1 to 2, and at 50% nothing. Those pools have 15,000 rows, and so one region.
+
+## A second attempt at the borders
+
+The data were 80,000 MiniLM rows in 160 regions and about 40 districts, and 60,000 x 64 of noise in 120 and about 30. That is harsher than the table of borders. The figures are for 1, 10 and 30% kept, from one run each.
+
+| | MiniLM | Noise |
+|---|---|---|
+| Before | .907 .855 .796 | .208 .340 .270 |
+| Eight guesses at the sites out of sight, 2 levels apart | .910 .864 .808 | .228 .396 .315 |
+| **The same, 4 levels apart** | .914 .868 .816 | .256 .435 .317 |
+| That, in a third as many districts | .924 .890 .842 | .225 .440 .331 |
+| As before, with 8 visits and half as many districts | .928 .891 .852 | .251 .411 .337 |
+| With 16 visits and a quarter as many | .946 .922 .888 | .269 .509 .463 |
+| One district | .941 .947 .940 | .256 .566 .546 |
+
+A site out of sight had counted as surely kept or surely not, by its own region's level, which is a poor guide. A row now starts from its mean loss over eight guesses. That costs 32 bytes a row, and changes nothing in one district.
+It also gained on the corpus (.655 to .696 at 30%, in 60 regions) and on boilerplate, and lost on no set. More visits were not taken: they multiply the time, the disk and a district's memory.
+
+These were tried on the same edges, without swaps:
+
+| | MiniLM | Noise |
+|---|---|---|
+| Before | .902 .841 .776 | .206 .330 .262 |
+| Every edge counts both ways | .904 .841 .777 | .206 .329 .260 |
+| Sites out of sight are demand too | .905 .849 .773 | .217 .378 .249 |
+| They are candidates as well | .820 .759 .684 | .146 .195 .161 |
+| A fourth round: each district hears the others' picks, and picks again | .905 .858 .817 | .230 .361 .301 |
+| Districts pick in 2, 4 or 37 turns, a round each (10 and 30%) | .875 .833, .890 .858, .902 .876 | |
+
+**Wrong guess:** that one more round would mend the borders. Even a round for each district misses 0.9. Only a search that sees the edges together reaches it.
+
+So districts should be larger. Keeping a row's edges only up to its second likely pick, and beyond that only those to two more and to ever better hubs, left 12 to 24 of its 42 to 64, and one district lost at most .003 on the text and .023 on noise.
+That allows districts three times as large, which the first table puts at .01 to .03 on the text. It was not built, since it does not reach the target either.
+
+**Both targets are still missed.** On noise at 1% even one district closes only a quarter of the gap, and four times the visits hardly help. Greedy's lead there is the luck of single pairs, which lie in all regions.

@@ -9,4 +9,7 @@
   The scoring tasks of an open list now check rows against those to avoid, the worst served first, until they have shown a cut or checked all.
   Under `coverage` a barred row counts only if a spare candidate lies within both angles of a row to avoid, since no other could cover it.
   As without `--avoid`, the warning rests on a bound: it says that rows *may* be missing.
+- **Third fix.** A job of up to 8,192 points checks that some row would really gain enough, but did not if it had a target. With up to as many candidates, the scoring tasks now send those too.
+- **Open.** A larger job can still have `cut_short` when k was just enough. To rule that out takes the largest gain of any row, exactly, which is [all pairs](min-gain-list-short-of-greedy.md), and a fourth round.
+  A sample would instead let a cut list pass for whole, which is worse. `test_nor_does_it_in_a_job_whose_rows_no_task_has_at_the_end` is expected to fail.
 - **Test.** `tests/client/test_cut_short.py`.

@@ -10,4 +10,9 @@
 
 **Test.** tests/jobs/test_long_ids.py.
 
-**Cost, and what is left.** An answer with long IDs has more parts, and one whose single partition does not fit a box is refused. The offers of `dedup`, the last stage of `downsample` and a job's assignments still plan for short IDs.
+**Cost.** An answer with long IDs has more parts, and one whose single partition does not fit a box is refused.
+
+**Second fix.** `dedup`, `downsample` and assignments still planned for short IDs. With 10,000 rows and IDs of 4,000 bytes, one task of `dedup` gave 1 GB, since each of a row's 32 words of sightings had its ID twice. They now have none.
+The sample reports the IDs' mean length, and the stages that move rows are planned by it. Tasks that repeat a representative's ID set its bytes aside first and report them, and the last stages are planned by those.
+Planning by the longest ID would have been simpler, but one long ID would then get a sound job refused. `test_a_task_with_verdicts_has_room_for_the_ids_that_it_takes_and_gives` compares each task's plan with its input and output.
+We did not measure a node's memory again. A partition that is only read is still planned for short IDs, in every kind of job.

@@ -9,5 +9,7 @@
 - **Tests.** `tests/tree/test_sieve.py`: `test_a_job_is_not_refused_for_size_once_its_leaves_have_run`, and the one after it.
   `tests/tree/test_hidden_gains.py`: `test_a_group_whose_task_cannot_take_all_its_rows_is_searched_in_pieces`.
 - **Cost.** One more leaf's time, from about 400M rows of 768 or 3,300M of 64. Such a group's search is all in one task. Neither was run at that size.
-- **Open.** A group or a target whose picks reach too little for any such sample is still refused late. A trial would delay every job with a group past
-  1M rows of 768 by a leaf's time, and was not built. For a target only the root's own picks tell. `test_a_group_is_not_refused_for_size_once_its_leaves_have_run` is expected to fail.
+- **Second fix.** A job with a group that one task could not take whole, as past 1M rows of 768, now has such a trial too, at the cost of one leaf's time. If it passes, no other leaf doubts the sample,
+  so none sends every row. `test_a_group_is_not_refused_for_size_once_its_leaves_have_run` had asked that no leaf run at all, which no plan can meet, since only the rows tell. It now asks for the refusal, after just one leaf.
+- **Open.** A target whose picks reach too little for any such sample is still refused late. One leaf's candidates reach less of a target than all do, so a trial would refuse sound jobs.
+  A group within a leaf's noise of the limit may also still be refused late.

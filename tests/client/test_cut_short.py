@@ -14,6 +14,7 @@ DISTINCT = np.random.default_rng(0).standard_normal((400, 64), "f4")
 ROWS = np.r_[DISTINCT, DISTINCT[:120]]
 SIDE = (np.arange(len(ROWS)) % 400 < 50) * 1  # groups of 350 and of 50 distinct rows
 NO_COPIES = {"objective": "coverage", "threshold": 0.95, "min_gain": 1}
+TARGET = {"represent": "id < 360", "candidates": "@rest"}
 SAID = "before --min-gain did"
 
 
@@ -55,13 +56,23 @@ def test_one_group_that_k_cut_is_told_under_any_objective(objective, options):
 
 
 @pytest.mark.parametrize("objective", [{}, {"objective": "rbf", "gamma": 0.02}])
-@pytest.mark.parametrize("options", [{}, {"balance": "side"}, {"given": [0]}, {"weight": "w"}], ids=str)
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"balance": "side"}, {"given": [0]}, {"weight": "w"}, TARGET, TARGET | {"balance": "side"}],
+    ids=str,
+)
 def test_a_k_that_is_just_enough_cuts_nothing_though_much_is_left(objective, options):
     topic = np.arange(480) % 12
     vectors = DISTINCT[topic] + 0.3 * np.random.default_rng(1).standard_normal((480, 64))
     points, k = medoid.Points(vectors, attributes={"side": topic % 2, "w": 2}), 12 - ("given" in options)
     short, whole = (points.select(each, min_gain=8, **objective, **options) for each in (k - 1, k))
     assert (len(whole.ids), is_cut(short), is_cut(whole)) == (k, True, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/cut-short-across-groups.md")
+def test_nor_does_it_in_a_job_whose_rows_no_task_has_at_the_end():
+    vectors = DISTINCT[np.arange(9000) % 12] + 0.3 * np.random.default_rng(1).standard_normal((9000, 64))
+    assert not is_cut(medoid.select(vectors, 12, min_gain=150))
 
 
 @pytest.mark.parametrize("k", [12, 100])

@@ -17,7 +17,6 @@ import medoid
 from medoid.api.jobs import RESULT_KEY
 from medoid.api.results import picks_alone
 from medoid.coordinator.jobs.requests import set_aside
-from medoid.jobs import group_spacing
 from medoid.jobs.request import Request
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain
@@ -192,8 +191,15 @@ def test_a_record_can_be_read_whichever_field_is_set_aside():
         assert msgspec.json.decode(stored, type=Request) == outline
 
 
-def test_groups_that_the_jobs_number_suits_do_not_use_up_the_limit(monkeypatch):
-    monkeypatch.setattr(group_spacing, "MAX_GROUPS", 2)
+def test_thousands_of_narrow_groups_get_their_numbers_from_a_few_rows_each():
+    vectors, group, _ = groups_of([1] * 3000 + [0.05] * 2100, [8] * 5100)
+    result = points_of(group, vectors).select(5100, balance="g", **RBF)
+    numbers = {int(name): gamma for name, gamma in result.request.group_parameters}
+    assert sorted(numbers) == list(range(3000, 5100))
+    assert min(numbers.values()) > 100 * result.request.gamma
+
+
+def test_groups_that_the_jobs_number_suits_get_none_of_their_own():
     vectors, group, _ = groups_of([1, 1, 1, 1, 0.05], [500, 500, 500, 500, 300])
     result = points_of(group, vectors).select(100, stratify="g", **RBF)
     assert [name for name, _ in result.request.group_parameters] == ["4"]

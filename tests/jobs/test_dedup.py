@@ -98,6 +98,21 @@ def test_one_region_takes_all_rows_if_it_can_and_borders_would_cost_much(prefer,
             assert len(kept) <= 1.2 * greedy_cover_size(vectors, threshold)
 
 
+@pytest.mark.parametrize("threshold", [0.5, 0.65, 0.8])
+def test_one_region_keeps_hardly_more_than_greedy_however_many_copies_a_row_has(threshold, monkeypatch):
+    monkeypatch.undo()
+    vectors = np.random.default_rng(0).standard_normal((2 * ROWS, 12), np.float32)
+    kept = assert_covers(medoid.dedup(vectors, threshold).to_arrow(), vectors, threshold)
+    assert len(kept) <= 1.05 * greedy_cover_size(vectors, threshold)
+
+
+def test_hundreds_of_thousands_of_rows_still_get_one_region(monkeypatch):
+    """Regions keep 1,069 of them."""
+    monkeypatch.undo()
+    vectors = np.random.default_rng(0).standard_normal((400_000, 24), np.float32)
+    assert len(assert_covers(medoid.dedup(vectors, 0.5).to_arrow(), vectors, 0.5)) < 850
+
+
 def test_a_pile_does_not_travel(monkeypatch):
     def arrivals(rows, real=atlas.arrivals):
         sizes.extend(len(own) + len(visitors) for own, visitors in real(rows))

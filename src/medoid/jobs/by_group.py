@@ -1,6 +1,7 @@
 """The plan and the tasks of a select with `balance` or `stratify`. Each group is a selection of its own.
 
 census ... census.end   fixes each group's allotment
+trial                   one leaf, if a group might need more than a task can take
 leaf                    a core-set of each large group, or a sample of its target, and every row of the others
 root                    several tasks, each of which picks for some of the groups
 
@@ -47,7 +48,7 @@ from medoid.jobs.select.common import (
     scans,
 )
 from medoid.jobs.select.for_target import as_table
-from medoid.jobs.select.leaves import heavy_rows, is_uneven, lies_in_few
+from medoid.jobs.select.leaves import TRIAL, heavy_rows, is_uneven, lies_in_few
 from medoid.jobs.strata import GROUP, RANK
 from medoid.jobs.sweep import piece_rows, pieces
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -100,7 +101,10 @@ def next_stage(job: Job, reports: Reports) -> Stage:
     frame = ("frame",) if found.large and not has_target(job.request) else ()
     if "leaf" not in reports:
         needs = (costs.leaf(n, found.picks) if found.large else costs.sending(n) for n in job.rows)
-        tasks = on_partitions(job, needs, (census.output(reports),), len(found.seconds), frame, filtered=True)
+        order = len(found.seconds), TRIAL in reports
+        tasks = on_partitions(job, needs, (census.output(reports),), order, frame, filtered=True)
+        if frame and (stage := _trial(job, reports, tasks)):
+            return stage
         reason = (
             f"{found.served:,} of {found.groups:,} groups get picks; each leaf sends a core-set of "
             f"{len(found.large):,} of them, and its rows of the others"
@@ -138,13 +142,32 @@ def next_stage(job: Job, reports: Reports) -> Stage:
 
     tasks = tuple(map(task, range(len(picks))))
     if found.large and max(each.memory for each in tasks) > TASK_MEMORY:
-        raise TooLarge(
-            f"one task would have to take {max(picks):,} candidates, as picks reach too little of a large "
-            "group for its leaves to drop any. Let each pick reach further, as with a lower threshold or "
-            "gamma, or auto; or run a job for each large group, with --where"
-        )
+        raise _too_many(max(picks))
     reason = "each task picks for some of the groups, and for all of each"
     return Stage(name="root", round=3, tasks=tasks, picks=sum(picks), demand=sum(rows), reason=reason)
+
+
+def _trial(job: Job, reports: Reports, leaves: Sequence[Task]) -> Stage | None:
+    """One leaf goes first and stands for all, so that a job is refused before the others have run."""
+    if all(census.can_take_all(job, size) for _, size, _ in census.taken(reports).large):
+        return None
+    largest = int(np.argmax(job.rows))
+    if TRIAL not in reports:
+        task = msgspec.structs.replace(leaves[largest], index=0)
+        return Stage(name=TRIAL, round=1, tasks=(task,), reason="one leaf shows how much all would send")
+    sent, times = msgspec.msgpack.decode(reports[TRIAL][0], type=_Sent), sum(job.rows) / job.rows[largest]
+    for picks, rows in zip(sent.picks, sent.rows, strict=True):
+        if census.root_memory(job, round(picks * times), round(rows * times)) > TASK_MEMORY:
+            raise _too_many(round(picks * times))
+    return None
+
+
+def _too_many(candidates: int) -> TooLarge:
+    return TooLarge(
+        f"one task would have to take about {candidates:,} candidates, as picks reach too little of a large "
+        "group for its leaves to drop any. Let each pick reach further, as with a lower threshold or "
+        "gamma, or auto; or run a job for each large group, with --where"
+    )
 
 
 def _may_have_target(job: Job) -> bool:
@@ -153,7 +176,7 @@ def _may_have_target(job: Job) -> bool:
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    return {"leaf": _leaf, "root": _root}[stage_name](job, task, inputs)
+    return {TRIAL: _leaf, "leaf": _leaf, "root": _root}[stage_name](job, task, inputs)
 
 
 def _numbered(job: Job, inputs: Inputs, barring: avoid.Barring = avoid.passing) -> pa.Table:
@@ -173,7 +196,8 @@ def _numbered(job: Job, inputs: Inputs, barring: avoid.Barring = avoid.passing) 
 
 def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
     assert task.partition is not None
-    rows, groups, tasks = _numbered(job, inputs), inputs.table("groups"), msgspec.msgpack.decode(task.params)
+    rows, groups = _numbered(job, inputs), inputs.table("groups")
+    tasks, is_tried = msgspec.msgpack.decode(task.params)
     number, weight = rows["number"].to_numpy(), rows["weight"].to_numpy()
     is_whole = groups["is_whole"].to_numpy()
     task_of = np.append(np.where(is_whole, groups["task"].to_numpy(), tasks), tasks)
@@ -196,9 +220,8 @@ def _leaf(job: Job, task: Task, inputs: Inputs) -> Output:
         candidates, own_weight = Candidates.of(rows.take(own)), weight[own] if job.request.weight else None
         leaf = frame_of(job, inputs), task.partition, len(job.rows), allowed
         room = -(-group.sizes(job).room * len(own) // group.rows)
-        core = coreset(
-            problem, candidates.vectors, own_weight, budget, *leaf, room, census.can_take_all(job, group.rows)
-        )
+        of_root = room, census.can_take_all(job, group.rows), is_tried
+        core = coreset(problem, candidates.vectors, own_weight, budget, *leaf, *of_root)
         reads_all = bool(job.request.min_gain) or _may_have_target(job) or core.is_unsearched
         held = np.arange(len(own) * (reads_all or idle_picks.needs_rows(job)))
         times = np.ones(len(held))

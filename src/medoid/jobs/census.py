@@ -12,7 +12,7 @@ from medoid.errors import BadRequest, TooLarge
 from medoid.jobs import avoid, eligible, strata
 from medoid.jobs.avoid_in_groups import check_for_allotments
 from medoid.jobs.parts import Parts
-from medoid.jobs.request import allotted_by, has_target, objective_of
+from medoid.jobs.request import MAX_GROUPS, allotted_by, has_target, objective_of
 from medoid.jobs.select.common import costs_of, flat_sizes
 from medoid.jobs.strata import GROUP
 from medoid.jobs.sweep import Sweep, concatenate, share_bytes
@@ -21,8 +21,6 @@ from medoid.kernels.codes import scramble
 from medoid.tree import apportion, costs, few
 from medoid.tree.flat import Flat
 from medoid.tree.screen import Screen
-
-MAX_GROUPS = 100_000
 
 _SUMS = ("points", "weighty", "allowed", "candidates", "given", "rows", "passed", "offered")
 _MOST_SINGLES = (

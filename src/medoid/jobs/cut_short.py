@@ -3,7 +3,7 @@
 A list, or a group's part of it, is *spent* if its last pick gained too little, or it took every candidate.
 Any other was cut short if it leaves a candidate, and the least gain still to be earned. Under `coverage` so
 was any list that leaves a candidate uncovered whose own weight is enough. If the scoring's sample has
-every row, some row must also really gain enough.
+every row, and the candidates are as few, one of them must also really gain enough.
 
 A row that `avoid` bars is no candidate. Under `coverage` its weight is still to be earned only if a candidate
 that passes *borders* on the rows to avoid: lies so near to one that it could cover a barred row.
@@ -116,8 +116,8 @@ def is_cut(job: Job, sums: pa.Table) -> bool:
     return bool(enough_alone.any() or spare[left + barred * (bordering > 0) >= job.request.min_gain].any())
 
 
-def may_gain_enough(job: Job, rows: pa.Table, chosen: pa.Table, threads: int) -> bool:
-    """Whether one of the rows would, after the `chosen`. They are all that count, with their "weight"."""
+def may_gain_enough(job: Job, rows: pa.Table, candidates: pa.Table, chosen: pa.Table, threads: int) -> bool:
+    """Whether a candidate would, after the `chosen`. The rows are all that count, with their "weight"."""
     assert job.request.min_gain
     values = pa.chunked_array([rows[GROUP].unique()]) if allotted_by(job.request) else None
     objectives, places = group_objectives.listed(job.request), group_objectives.places(job.request, rows)
@@ -126,12 +126,12 @@ def may_gain_enough(job: Job, rows: pa.Table, chosen: pa.Table, threads: int) ->
         [np.arange(len(each))]
         if values is None
         else strata.members(strata.numbers(each, values), len(values))
-        for each in (rows, chosen)
+        for each in (rows, candidates, chosen)
     )
-    for own, picks in zip(*members, strict=True):
+    for own, offered, picks in zip(*members, strict=True):
         objective, points = objectives[places[own[0]]], vectors[own]
         base = cover(objective, points, centres[picks], None, threads)
-        for some in np.split(points, [_FIRST_CHECKS]):
+        for some in np.split(to_matrix(candidates[VECTOR].take(offered)), [_FIRST_CHECKS]):
             if (
                 gains_over(objective, base, points, some, weight[own], threads) >= job.request.min_gain
             ).any():

@@ -11,7 +11,6 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.jobs import eligible, group_objectives, parameter, strata
-from medoid.jobs.groups import MAX_GROUPS
 from medoid.jobs.parameter import IS_EXTRA, TIMES, Spacing
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import GroupParameters, Request, has_target
@@ -23,7 +22,7 @@ from medoid.tree import apportion
 
 _SAMPLE_BYTES = 32 << 20
 _LEAST_PROBES = 16
-_LEAST_ROWS = 12  # of a group in the sample
+_LEAST_ROWS, _FEW_ROWS = 4, 12  # of a group in the sample
 _FAR_OFF = 2  # times the distance, or that part of it
 _OFF_HALF = 0.3  # in the share of a group's points that random picks cover
 _CHANCE = 1.5  # three times that share's standard error, for one probe
@@ -67,7 +66,7 @@ def memory(job: Job) -> int:
 
 
 def own_numbers(request: Request, k: int, usual: float, sample: Parts, inputs: Inputs) -> GroupParameters:
-    """For the groups that the `usual` distance does not suit. If too many, those with the most picks."""
+    """For the groups that the `usual` distance does not suit."""
     points, candidates = (sample[f"groups.{name}"].combine_chunks() for name in ("points", "candidates"))
     values = pa.chunked_array([points[strata.GROUP].unique()])
     pool = candidates if has_target(request) else points
@@ -89,20 +88,18 @@ def own_numbers(request: Request, k: int, usual: float, sample: Parts, inputs: I
 
     found: list[tuple[str | None, float]] = []
     for group in np.argsort(-allotments, kind="stable").tolist():
-        if len(found) == MAX_GROUPS:
-            break
         rows, offered, picks = members[0][group], members[1][group], int(allotments[group])
         if len(rows) < _LEAST_ROWS or not room[group]:
             continue
         counts = pa.table({"allowed": [room[group]], "given": [0]})
         own = {"points": points.take(rows), "candidates": candidates.take(offered), "spacing": counts}
         spacing = parameter.measure(alone, picks, own, inputs)
-        if spacing and not _suits(request, usual, spacing, has_picks=len(rows) > picks):
+        if spacing and not _suits(request, usual, spacing, len(rows), has_picks=len(rows) > picks):
             found.append((names[group].as_py(), parameter.number_for(request, spacing.distance)))
     return tuple(found)
 
 
-def _suits(request: Request, usual: float, own: Spacing, has_picks: bool) -> bool:
+def _suits(request: Request, usual: float, own: Spacing, rows: int, has_picks: bool) -> bool:
     """In many dimensions a fifth more distance can be the step from covering nothing to covering all.
 
     So a threshold is judged by what it covers, if the sample has as many random picks as the group gets.
@@ -110,4 +107,7 @@ def _suits(request: Request, usual: float, own: Spacing, has_picks: bool) -> boo
     if request.objective == "coverage" and has_picks and len(own.probes) >= _LEAST_PROBES:
         off_half = abs(int(np.count_nonzero(own.probes <= usual)) / len(own.probes) - 0.5)
         return off_half <= max(_OFF_HALF, _CHANCE / math.sqrt(len(own.probes)))
-    return 1 / _FAR_OFF <= own.distance / usual <= _FAR_OFF
+    if rows >= _FEW_ROWS:
+        return 1 / _FAR_OFF <= own.distance / usual <= _FAR_OFF
+    # So few rows show only a plain difference. If they lack picks, their distance errs on the wide side.
+    return 1 / _FAR_OFF**2 <= own.distance / usual <= (_FAR_OFF**2 if has_picks else math.inf)

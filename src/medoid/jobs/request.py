@@ -9,7 +9,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs.groups import MAX_GROUPS, can_group
+from medoid.jobs.groups import can_group
 from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
 from medoid.rows.filters import check_filter, columns_in
 from medoid.rows.schema import Schema
@@ -20,6 +20,7 @@ GroupParameters = tuple[tuple[str | None, float], ...]
 Numbers = tuple[float, GroupParameters]
 """What `auto` comes to: the job's gamma or threshold, and those of the groups that it does not suit."""
 
+MAX_GROUPS = 100_000
 MAX_K = 200_000
 AUTO: Final = "auto"
 PARAMETERS = {"rbf": "gamma", "coverage": "threshold"}

@@ -99,6 +99,7 @@ def _next_stage(
     sample = estimates.sample_size(round.picks) + len(job.rows)
     sample += parameter.sample_size(job) * _tries_default(job, round)
     sample += round.finalists * round.picks * bool(job.request.min_gain)  # the rows that were missed
+    sample += round.candidates * _sends_candidates(job, round)
 
     share_counted = min((round.counted(job) + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
     dim, lists = job.schema.dim, eligible.id_lists(job)
@@ -159,7 +160,7 @@ def assign(job: Job, inputs: Inputs) -> Output:
     alone = result.nearest < 0
     columns = {
         ID: points[ID],
-        "$representative": centres[ID].take(pa.array(result.nearest, mask=alone)),
+        "$representative": inputs.repeat(centres[ID], pa.array(result.nearest, mask=alone), points[ID]),
         "$similarity": pa.array(result.similarity, mask=alone),
     }
     return Output(pa.table(columns))
@@ -187,6 +188,12 @@ def _tries_default(job: Job, round: Round) -> bool:
     return is_picking(job.request) and parameter.is_default(job.request) and not round.is_second
 
 
+def _sends_candidates(job: Job, round: Round) -> bool:
+    """For `cut_short`. Without a target they are the rows of the sample."""
+    is_small = max(round.points, round.candidates) <= 2 * estimates.PROBES
+    return bool(job.request.min_gain) and has_target(job.request) and is_small
+
+
 def _scans_together(job: Job, task: Task) -> bool:
     """The other parts of a reply are drawn from each partition by itself."""
     round = msgspec.msgpack.decode(task.params, type=Round)
@@ -207,6 +214,8 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     if not estimates.is_plain(job.request):
         candidates = eligible.allowed(job, inputs) & ~eligible.given(inputs)
         reply["random"] = estimates.random_picks(share, candidates, round.picks, round.candidates)
+        if _sends_candidates(job, round):
+            reply["candidates"] = strata.columns(share, VECTOR).filter(candidates)
     reply["sums.$lists"] = pa.table({name: [eligible.listed(inputs, name).sum()] for name in ID_LISTS[1:]})
     columns = attribute_columns(job.request, job.schema)
 
@@ -315,8 +324,9 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     shown = replies[f"examples.{winner}"]
     copies = replies.get(f"sums.$copies.{winner}")
     is_cut = bool(request.min_gain) and cut_short.is_cut(job, replies[f"left.{winner}"])
-    if is_cut and not has_target(request) and len(drawn.vectors) == drawn.candidates <= 2 * estimates.PROBES:
-        is_cut = cut_short.may_gain_enough(job, replies["sample"], _after(given, picks), inputs.threads)
+    pool = replies.get("candidates" if has_target(request) else "sample")
+    if is_cut and pool is not None and len(drawn.vectors) == drawn.candidates <= 2 * estimates.PROBES:
+        is_cut = cut_short.may_gain_enough(job, replies["sample"], pool, _after(given, picks), inputs.threads)
     summary = Summary(
         points=drawn.points,
         excluded=excluded,

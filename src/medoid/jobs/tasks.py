@@ -201,12 +201,24 @@ class Inputs:
         if memory > self.memory and not self.grow(memory):
             raise Outgrown(memory)
 
-    def repeat(self, ids: pa.ChunkedArray, places: np.ndarray | pa.Array) -> pa.ChunkedArray:
-        """`ids.take(places)`, for a task's output. A few long IDs may become far more than all its input."""
-        if not pa.types.is_integer(ids.type):
-            size = pc.sum(pc.binary_length(ids).take(places), min_count=0).as_py()
+    def repeat(
+        self, ids: pa.ChunkedArray, places: np.ndarray | pa.Array, *beside: pa.ChunkedArray
+    ) -> pa.ChunkedArray:
+        """`ids.take(places)`, for an output that has other IDs `beside` them.
+
+        A few long IDs may become far more than all the task's input.
+        """
+        if size := text_bytes(ids, places) + sum(map(text_bytes, beside)):
             self.require(OUTPUT_COPIES * size + (0 if self.share is None else self.share.nbytes))
         return ids.take(places)
+
+
+def text_bytes(ids: pa.ChunkedArray, places: np.ndarray | pa.Array | None = None) -> int:
+    """Of all the IDs, or of those in these places. It follows from their values, so a plan may go by it."""
+    if pa.types.is_integer(ids.type):
+        return 0
+    lengths = pc.binary_length(ids)
+    return int(pc.sum(lengths if places is None else lengths.take(places), min_count=0).as_py())
 
 
 class Outgrown(Exception):

@@ -74,11 +74,13 @@ def coreset(
     allowed: np.ndarray | None = None,
     room: int = 0,
     can_take_all: bool = True,
+    is_tried: bool = False,
 ) -> Coreset:
     """Of that one of so many leaves. `allowed` marks the rows that may be picked.
 
     A root that can read all the rows in pieces has `room` for so many sampled ones. The search for hubs is
     left to it where given points serve the rows well, or if it could not take all but that sample will do.
+    That `is_tried` if another leaf has shown it for all.
     """
     threads, size = problem.threads, len(vectors)
     opening, space = problem.fitted_opening(vectors, weight, frame.space)
@@ -105,7 +107,7 @@ def coreset(
     share = earned(codes[np.sort(tried[~np.isin(tried, held_out)])], trial, threads)
     evidence = problem.evidence(share, opening.mean_score)
     cannot_judge = evidence.rows(TUNING.evidence) > opening.effective_rows
-    is_seen = evidence.rows(GREEDY.rows_per_hub) <= room * budget.leaves
+    is_seen = is_tried or evidence.rows(GREEDY.rows_per_hub) <= room * budget.leaves
     is_unsearched = room > 0 and budget.picks < size and not evidence.is_safe
     is_unsearched = is_unsearched and (evidence.is_served or (cannot_judge and is_seen and not can_take_all))
     if budget.picks >= len(own) or (cannot_judge and not is_unsearched):

@@ -4,8 +4,8 @@ That happens when most rows have many copies, scattered over many regions. See j
 """
 
 from collections.abc import Sequence
+from typing import Any
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 
@@ -13,14 +13,16 @@ from medoid.jobs.regions.atlas import Atlas
 from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.tasks import Job
 from medoid.kernels.codes import total
+from medoid.tree.costs import USUAL_MEMORY
 
-_ONE_REGION = 1 << 43  # multiplications, or about a minute of one core
+_ONE_REGION = 1 << 48  # multiplications, or about half an hour of one core
 _TOO_MANY = 1.15
 _MENDED_BY_VISITS = 3  # copies
 
 
-def may_do_without(job: Job, points: int) -> bool:
-    return points**2 * max(job.schema.dim, 64) <= _ONE_REGION
+def may_do_without(job: Job, points: int, memory: int) -> bool:
+    """If one task would need so much `memory` for all rows."""
+    return points**2 * max(job.schema.dim, 64) <= _ONE_REGION and memory <= USUAL_MEMORY
 
 
 def copies_of_probes(
@@ -35,13 +37,13 @@ def copies_of_probes(
     return [np.bincount(probe[each], minlength=len(probes)).tolist() for each in marks]
 
 
-def cost_too_much(reports: Sequence[bytes], points: int, heads: int) -> bool:
+def cost_too_much(reports: Sequence[Any], points: int, heads: int) -> bool:
     """Greedy keeps about one in (1 + c)^0.75 of the rows that have c copies each.
 
     Each report has `copies_of_probes`, and how many rows are near no head, one and several. A sample chose
     the heads, which is as good as greedy only if their piles lie apart.
     """
-    of_probes, of_piles = zip(*map(msgspec.msgpack.decode, reports), strict=True)
+    of_probes, of_piles = zip(*reports, strict=True)
     (counts, copies, at_home), (_, in_one, in_two) = np.sum(of_probes, axis=0), np.sum(of_piles, axis=0)
     kept = np.append(counts * points / len(counts) / _to_three_quarters(1 + copies), heads)
     excess = _to_three_quarters((_MENDED_BY_VISITS + copies) / (_MENDED_BY_VISITS + at_home))

@@ -6,8 +6,9 @@ import pyarrow as pa
 
 from medoid.jobs.dedup import piles
 from medoid.jobs.dedup.copies import Rows
-from medoid.jobs.dedup.covering import PAIRS_A_ROW, cover
-from medoid.jobs.dedup.offers import offers
+from medoid.jobs.dedup.covering import cover, room_for
+from medoid.jobs.dedup.covering_all import cover_all
+from medoid.jobs.dedup.offers import id_bytes_in, offers
 from medoid.jobs.dedup.options import RANK, best_first, finder_of, own_rows, prefers
 from medoid.jobs.parts import pack, unpack
 from medoid.jobs.regions import atlas, numbering, sampling
@@ -26,7 +27,7 @@ _LARGE_REGION = 150_000
 
 def memory_for(job: Job, arrivals: int, largest: int = _LARGE_REGION) -> int:
     """Of a task of regions: its rows, and the pairs of its `largest` region."""
-    return rows_bytes(job, arrivals) + min(arrivals, largest) * PAIRS_A_ROW * _PAIR_BYTES
+    return rows_bytes(job, arrivals) + room_for(min(arrivals, largest)) * _PAIR_BYTES
 
 
 def draw_map(job: Job, task: Task, inputs: Inputs) -> Output:
@@ -53,27 +54,31 @@ def route(job: Job, task: Task, inputs: Inputs) -> Output:
 
 
 def cover_regions(job: Job, task: Task, inputs: Inputs) -> Output:
-    """A bucket for each range, with the offers to its rows."""
-    ranges, rows = msgspec.msgpack.decode(task.params), inputs.joined("rows")
+    """A bucket for each range, with the offers to its rows. It reports the bytes of their IDs."""
+    (ranges, is_all), rows = msgspec.msgpack.decode(task.params), inputs.joined("rows")
     inputs.require(memory_for(job, len(rows), atlas.most_at_home(rows)))
     rows, nobody = rows.combine_chunks(), np.empty(0, np.int64)
     found = [(nobody, nobody, np.empty(0), nobody)]
     for own, visitors in atlas.arrivals(rows):
-        found += _offers_of(job, rows, own, visitors, inputs.threads)
+        found += _offers_of(job, rows, own, visitors, is_all, inputs.threads)
     row, other, cosine, merit = map(np.concatenate, zip(*found, strict=True))
-    table = offers(rows, row, rows, other, cosine, merit)
-    return numbering.in_buckets(table, numbering.range_of(job, table[ROW].to_numpy(), ranges), ranges)
+    table = offers(inputs, rows, row, rows, other, cosine, merit)
+    bucket = numbering.range_of(job, table[ROW].to_numpy(), ranges)
+    return numbering.in_buckets(table, bucket, ranges, id_bytes_in(table))
 
 
 def _offers_of(
-    job: Job, table: pa.Table, own: np.ndarray, visitors: np.ndarray, threads: int
+    job: Job, table: pa.Table, own: np.ndarray, visitors: np.ndarray, is_all: bool, threads: int
 ) -> list[tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]]:
     """Of one region: to whom, of whom, their cosine, and the offer's merit."""
     vectors, rank, finder = to_matrix(table[VECTOR]), table[RANK].to_numpy(), finder_of(job, threads)
     own = own[best_first(job, rank[own], table[ROW].to_numpy()[own])]
     space = Space.around(at_home := vectors[own], True)
     rows, everyone = Rows.of(at_home, space, threads), np.arange(len(own))
-    pick, gain = cover(rows, finder, in_order=prefers(job))
+    if is_all and not prefers(job):
+        gain = np.bincount(pick := cover_all(rows, finder), minlength=len(own))
+    else:
+        pick, gain = cover(rows, finder, in_order=prefers(job))
 
     cosine, dropped = np.ones(len(own)), np.flatnonzero(pick != everyone)
     cosine[dropped] = finder.cosines(rows, dropped, rows, pick[dropped])

@@ -72,6 +72,14 @@ class Finder:
         passes[doubtful] = self.cosines(points, point[doubtful], sites, site[doubtful]) >= self.threshold
         return point[passes], site[passes]
 
+    def counts(self, points: Rows, sites: Rows) -> np.ndarray:
+        """About how many copies each site has among the points. Only the codes are asked."""
+        span = self.reach**2 / 256 + _SLACK
+        limit, slope = (np.full(len(points), each, np.float32) for each in (self.reach**2 + span, 1 / span))
+        return np.ceil(
+            search.gains(sites.codes, points.codes, limit, slope, span, self.threads) - 0.01
+        ).astype(int)
+
     def marks(self, points: Rows, sites: Rows) -> np.ndarray:
         """For each point and site, whether they are copies. Only the doubtful are measured exactly."""
         distance, error = search.distances(points.codes, sites.codes), self._error(points.codes)[:, None]

@@ -4,8 +4,13 @@ import numpy as np
 
 from medoid.jobs.dedup.copies import Finder, Rows
 
-PAIRS_A_ROW = 32
-_LEAST_ROOM = 1 << 17
+_PAIRS_A_ROW = 32
+_LEAST_ROOM, _MOST_ROOM = 1 << 17, 1 << 23
+
+
+def room_for(rows: int) -> int:
+    """The pairs that are held at a time. Those of one row always fit."""
+    return max(min(_PAIRS_A_ROW * rows, _MOST_ROOM), _LEAST_ROOM, rows)
 
 
 def cover(
@@ -17,7 +22,7 @@ def cover(
     With `in_order` they win whatever they gain, and no pick is a copy of another.
     """
     pick, gain = np.full(len(rows), -1), np.zeros(len(rows), np.int64)
-    room, most = max(PAIRS_A_ROW * len(rows), _LEAST_ROOM), candidates or len(rows)
+    room, most = room_for(len(rows)), candidates or len(rows)
     left, tried = np.arange(len(rows)), most
     while len(left):
         # Where copies are dense, a few candidates cover them about as well as all would.

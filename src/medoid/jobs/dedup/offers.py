@@ -16,13 +16,13 @@ import pyarrow.compute as pc
 from medoid.jobs.dedup import sightings
 from medoid.jobs.regions import numbering
 from medoid.jobs.regions.numbering import ROW
-from medoid.jobs.tasks import Inputs, Job, Output, Task
+from medoid.jobs.tasks import Inputs, Job, Output, Task, text_bytes
 from medoid.rows.schema import ID
 
 ROUNDS = 3
 OTHER = "$other"
 """The number of the row that is offered."""
-OFFER_BYTES = 1024  # for each row of a range, with IDs of up to about 100 bytes
+OFFER_BYTES = 1024  # for each row of a range, or more if its IDs are long
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):
@@ -34,6 +34,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
 
 
 def offers(
+    inputs: Inputs,
     rows: pa.Table,
     row: np.ndarray,
     others: pa.Table,
@@ -42,7 +43,12 @@ def offers(
     merit: np.ndarray,
 ) -> pa.Table:
     columns = {ROW: rows[ROW].take(row), ID: rows[ID].take(row), OTHER: others[ROW].take(other)}
-    return pa.table(columns | {"representative": others[ID].take(other), "cosine": cosine, "merit": merit})
+    offered = inputs.repeat(others[ID], other, columns[ID])
+    return pa.table(columns | {"representative": offered, "cosine": cosine, "merit": merit})
+
+
+def id_bytes_in(table: pa.Table) -> int:
+    return text_bytes(table[ID]) + text_bytes(table["representative"])
 
 
 def choose(job: Job, task: Task, inputs: Inputs) -> Output:

@@ -15,16 +15,16 @@ from medoid.jobs.dedup import sightings
 from medoid.jobs.dedup.borders import copies_of_probes
 from medoid.jobs.dedup.copies import Rows
 from medoid.jobs.dedup.covering import cover
-from medoid.jobs.dedup.offers import OTHER, offers
+from medoid.jobs.dedup.offers import OTHER, id_bytes_in, offers
 from medoid.jobs.dedup.options import RANK, finder_of, own_rows, prefers
 from medoid.jobs.parts import Parts, unpack
 from medoid.jobs.regions import numbering, sampling
 from medoid.jobs.regions.atlas import Atlas
 from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.sweep import Sweep, concatenate
-from medoid.jobs.tasks import Inputs, Job, Output, Task
+from medoid.jobs.tasks import OUTPUT_COPIES, Inputs, Job, Output, Task
 from medoid.kernels.codes import Space
-from medoid.rows.schema import VECTOR, to_matrix
+from medoid.rows.schema import ID, VECTOR, to_matrix
 
 PROBES = sightings.PROBES
 LEAST_SAMPLE = 8_192
@@ -56,7 +56,10 @@ def members(job: Job, rows: pa.Table, heads: pa.Table, threads: int) -> tuple[np
 
 
 def probe(job: Job, task: Task, inputs: Inputs) -> Output:
-    """A bucket for each range, with the offers to its rows in piles; then one with its `sightings`."""
+    """A bucket for each range, with the offers to its rows in piles; then one with its `sightings`.
+
+    It reports the bytes of their IDs, and what `borders` goes by.
+    """
     (ranges, has_choice), parts = msgspec.msgpack.decode(task.params), unpack(inputs.table("map"))
     rows, heads, probes = own_rows(job, task, inputs), parts["heads"], parts["probes"]
     itself = pc.index_in(rows[ROW], probes[ROW].combine_chunks()).fill_null(-1).to_numpy()
@@ -65,8 +68,9 @@ def probe(job: Job, task: Task, inputs: Inputs) -> Output:
     near = np.unique(_copies(job, rows, probes, _NEAREST, inputs.threads)[0])
     dropped = piled[~np.isin(rows[ROW].to_numpy()[piled], heads[ROW].to_numpy())]
     may_stay = near if has_choice else np.setdiff1d(near, dropped)
-    offered = offers(rows, piled, heads, head, cosine, np.zeros(len(piled), np.int64))
-    table = pa.concat_tables([offered, _sighted(job, rows, may_stay, probes, itself, inputs.threads)])
+    offered = offers(inputs, rows, piled, heads, head, cosine, np.zeros(len(piled), np.int64))
+    table = pa.concat_tables([offered, _sighted(job, rows, may_stay, probes, itself, inputs)])
+    inputs.require(OUTPUT_COPIES * table.nbytes + rows.nbytes)
     bucket = numbering.range_of(job, table[ROW].to_numpy(), ranges)
     bucket[len(offered) :] += ranges
     report = None
@@ -77,14 +81,14 @@ def probe(job: Job, task: Task, inputs: Inputs) -> Output:
         copies = copies_of_probes(Atlas.of(parts), rows, probes, *pairs, inputs.threads)
         near_heads = np.bincount(_copies(job, rows, heads, 2, inputs.threads)[0])
         report = copies, np.bincount(near_heads, minlength=3).tolist()
-    return numbering.in_buckets(table, bucket, 2 * ranges, report)
+    return numbering.in_buckets(table, bucket, 2 * ranges, (id_bytes_in(table), report))
 
 
 def _sighted(
-    job: Job, rows: pa.Table, near: np.ndarray, probes: pa.Table, itself: np.ndarray, threads: int
+    job: Job, rows: pa.Table, near: np.ndarray, probes: pa.Table, itself: np.ndarray, inputs: Inputs
 ) -> pa.Table:
     """The `sightings` of the `near` rows and of the probes. `itself` numbers the rows that are probes."""
-    own, finder = np.flatnonzero(itself >= 0), finder_of(job, threads)
+    own, finder = np.flatnonzero(itself >= 0), finder_of(job, threads := inputs.threads)
     found, sites = [sightings.of_probes(own, itself[own].astype(np.int64))], _coded(job, probes, threads)
     for start in range(0, len(near), _BLOCK):
         some = near[start : start + _BLOCK]
@@ -94,7 +98,8 @@ def _sighted(
         row, number, bits = sightings.of_copies(marks)
         found.append((some[row], number, bits))
     row, number, bits = map(np.concatenate, zip(*found, strict=True))
-    table = offers(rows, row, rows, row, np.zeros(len(row)), bits)
+    nameless = pa.table({ROW: rows[ROW], ID: pa.nulls(len(rows), rows[ID].type)})  # a row may have 32 words
+    table = offers(inputs, nameless, row, nameless, row, np.zeros(len(row)), bits)
     return table.set_column(table.column_names.index(OTHER), OTHER, pa.array(number, table[OTHER].type))
 
 

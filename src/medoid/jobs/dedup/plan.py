@@ -18,10 +18,19 @@ from medoid.jobs.dedup.options import Options, own_rows, prefers
 from medoid.jobs.kind import Kind
 from medoid.jobs.regions import atlas, numbering, sampling
 from medoid.jobs.regions.sampling import on_shares
-from medoid.jobs.regions.stages import in_small_pieces, of_regions, on_sample, routing, seconds_for, with_map
+from medoid.jobs.regions.stages import (
+    ID_COPIES,
+    in_small_pieces,
+    of_regions,
+    on_sample,
+    routing,
+    seconds_for,
+    with_map,
+    with_room,
+)
 from medoid.jobs.request import columns_read, with_seed
 from medoid.jobs.sweep import FAN_IN, share_bytes
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tasks import OUTPUT_COPIES, Inputs, Job, Output, Pull, Reports, Stage, Task
 
 REGION_ROWS = 4_096
 """At least. Smaller regions would be quicker, but more copies would lie across their borders."""
@@ -47,7 +56,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 def _preparing(job: Job, reports: Reports, points: int) -> Stage:
     regions, sampled = _regions_for(points), min(_sample_size(points), points)
-    task = on_sample(job, sampled, regions, regions)
+    task = on_sample(job, sampled, regions, sampling.id_bytes(job, reports), regions)
     if "piles" not in reports:
         return Stage(name="piles", round=0, tasks=(task,))
     heads, count = Pull("piles", (0, 1), name="heads"), numbering.total(reports["piles"])
@@ -70,7 +79,7 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
 
     def of_range(index: int, *pulls: Pull) -> Task:
         rows = points // ranges
-        memory = offers.OFFER_BYTES * rows + 2**24
+        memory = max(offers.OFFER_BYTES * rows, (ID_COPIES + OUTPUT_COPIES) * offered // ranges) + 2**24
         return Task(index=index, pulls=pulls, params=_encode(ranges), memory=memory, seconds=5e-7 * rows)
 
     def choosing(index: int) -> Task:
@@ -85,22 +94,25 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
             Pull("probe", partitions, (ranges + index, ranges + index + 1), name="probed"),
         )
 
-    has_choice = regions > 1 and borders.may_do_without(job, points)
+    id_bytes, for_all = sampling.id_bytes(job, reports), by_region.memory_for(job, points, points)
+    for_ids = 3 * ID_COPIES * id_bytes  # an offer has two
+    has_choice = regions > 1 and borders.may_do_without(job, points, for_all + for_ids * points)
     if "probe" not in reports:
         scan = msgspec.structs.replace(with_map(job, regions), params=_encode((ranges, has_choice)))
-        return on_shares(job, "probe", 1, scan, 4, seconds_for(job, piles.PROBES))
-    if in_one := has_choice and borders.cost_too_much(
-        reports["probe"], points, numbering.total(reports["piles"])
-    ):
+        stage = on_shares(job, "probe", 1, scan, 4, seconds_for(job, piles.PROBES))
+        return with_room(stage, ID_COPIES * id_bytes, job.rows)
+    sizes, copies = zip(*map(msgspec.msgpack.decode, reports["probe"]), strict=True)
+    offered = sum(sizes) + numbering.total(reports.get("cover", ()))
+    if in_one := has_choice and borders.cost_too_much(copies, points, numbering.total(reports["piles"])):
         regions, loads = 1, [points]
     if "route" not in reports:
-        return routing(job, regions, loads, by_region.ALL_IN_ONE * in_one)
+        return routing(job, regions, loads, id_bytes, by_region.ALL_IN_ONE * in_one)
     if "cover" not in reports:
-        task = Task(index=0, params=_encode(ranges))
+        task = Task(index=0, params=_encode((ranges, regions == 1)))
         tasks = of_regions(job, task, loads, by_region.memory_for, points // regions)
-        return Stage(
-            name="cover", round=2, tasks=tasks, joins=in_small_pieces(64 * points, len(loads), ranges)
-        )
+        tasks = (msgspec.structs.replace(tasks[0], memory=for_all),) if in_one else tasks
+        joins = in_small_pieces(64 * points, len(loads), ranges)
+        return with_room(Stage(name="cover", round=2, tasks=tasks, joins=joins), for_ids, loads)
     if "choose" not in reports:
         return Stage(name="choose", round=3, tasks=tuple(map(choosing, range(ranges))), joins=True)
     if (chosen := numbering.total(reports["choose"])) != points:
@@ -112,7 +124,7 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
 
 _TASKS = {
     "count": sampling.count,
-    "sample": lambda job, task, inputs: sampling.sample(job, task, own_rows(job, task, inputs)),
+    "sample": lambda job, task, inputs: sampling.sample(job, task, inputs, own_rows(job, task, inputs)),
     "piles": piles.find_heads,
     "map": by_region.draw_map,
     "route": by_region.route,

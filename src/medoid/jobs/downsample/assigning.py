@@ -15,7 +15,7 @@ from medoid.jobs.downsample.linking import memory_for
 from medoid.jobs.parts import pack, unpack
 from medoid.jobs.regions import atlas
 from medoid.jobs.regions.numbering import ROW
-from medoid.jobs.tasks import Inputs, Job, Output, Task
+from medoid.jobs.tasks import Inputs, Job, Output, Task, text_bytes
 from medoid.kernels import exact
 from medoid.kernels.codes import total
 from medoid.rows.schema import ID, VECTOR, to_matrix
@@ -34,7 +34,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
 
 
 def assign(job: Job, task: Task, inputs: Inputs) -> Output:
-    """It reports how many rows it has, and how many are kept."""
+    """It reports how many rows it has, how many are kept, and the bytes of the IDs in its answer."""
     rows, probes, threads = inputs.joined("rows"), unpack(inputs.table("map"))["probes"], inputs.threads
     inputs.require(memory_for(job, len(rows)))
     rows = rows.combine_chunks()
@@ -46,7 +46,8 @@ def assign(job: Job, task: Task, inputs: Inputs) -> Output:
     own = np.flatnonzero(rows[atlas.SLOT].to_numpy() % 2 == 0)
     kept, similarity = is_kept[own], np.ones(len(own))
     similarity[~kept] = exact.cosines(vectors, own[~kept], vectors, pick[own[~kept]], threads)
-    answer = {"id": rows[ID].take(own), "kept": kept, "representative": inputs.repeat(rows[ID], pick[own])}
+    ids = rows[ID].take(own)
+    answer = {"id": ids, "kept": kept, "representative": (others := inputs.repeat(rows[ID], pick[own], ids))}
 
     best = _nearest(to_matrix(probes[VECTOR]), vectors[own[kept]], threads).closeness.clip(0)
     assigned = np.full(len(probes), np.nan)
@@ -56,7 +57,8 @@ def assign(job: Job, task: Task, inputs: Inputs) -> Output:
         "rows": pa.table(answer | {"similarity": similarity, ROW: numbers[own]}),
         "probes": pa.table({"best": best, "assigned": assigned}),
     }
-    return Output(pack(parts), msgspec.msgpack.encode((len(own), int(kept.sum()))), np.arange(2))
+    report = len(own), int(kept.sum()), text_bytes(ids) + text_bytes(others)
+    return Output(pack(parts), msgspec.msgpack.encode(report), np.arange(2))
 
 
 def _nearest(points: np.ndarray, sites: np.ndarray, threads: int) -> exact.Cover:

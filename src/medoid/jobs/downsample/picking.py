@@ -4,6 +4,7 @@ The rows that only visit it take part as well, so that two districts mostly agre
 """
 
 from dataclasses import dataclass, replace
+from functools import reduce
 
 import msgspec
 import numpy as np
@@ -21,11 +22,13 @@ from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.tasks import Inputs, Job, Output, Task
 
 _SWAP_PASSES = 3
+_GUESSES = 8
+_DOUBT = 4  # levels from one guess to the next. A region's own level is a poor guide: journal/downsample.md
 _LISTS_AT_ONCE = 1 << 17
 
 
 def memory_for(lists: int, listed: int) -> int:
-    return 64 * lists + 24 * listed + 64 * min(listed, 20 * _LISTS_AT_ONCE) + 2**25
+    return 72 * lists + 24 * listed + 64 * min(listed, 20 * _LISTS_AT_ONCE) + 2**25
 
 
 @dataclass(frozen=True)
@@ -55,8 +58,18 @@ class _District:
         return order[np.argsort((SURE - level[order]).astype(np.uint8), kind="stable")], level
 
 
+def _guess(guesses: np.ndarray, row: np.ndarray, listed: np.ndarray, likely: int) -> None:
+    """Lowers each guess at the rows' losses, by edges to sites out of sight.
+
+    Such a site is kept in half of the guesses if its own region gave it the level `likely`.
+    """
+    level, lot = low(listed >> LOSS_BITS, LEVEL_BITS), (listed >> LEVEL_BITS + LOSS_BITS) % _GUESSES
+    for number, loss in enumerate(guesses):
+        kept = level + _DOUBT * ((lot + number) % _GUESSES) > likely + _DOUBT * (_GUESSES - 1) // 2
+        np.minimum.at(loss, row[kept], edges.loss_of(listed[kept]))
+
+
 def _district(job: Job, task: Task, inputs: Inputs, likely: int) -> _District:
-    """A site out of sight counts as kept if its own region gave it more than the level `likely`."""
     lists, drawn = inputs.joined("edges"), Atlas.of(unpack(inputs.table("map")))
     counts, slots = pc.list_value_length(lists["edges"]).to_numpy(), lists[SLOT].to_numpy()
     inputs.require(memory_for(len(lists), int(counts.sum())))
@@ -67,7 +80,7 @@ def _district(job: Job, task: Task, inputs: Inputs, likely: int) -> _District:
     def places_of(some: np.ndarray) -> np.ndarray:
         return pc.index_in(some, pa.array(numbers)).fill_null(-1).to_numpy()
 
-    place, loss = places_of(lists[ROW].to_numpy()), np.ones(len(numbers), np.float32)
+    place, guesses = places_of(lists[ROW].to_numpy()), np.ones((_GUESSES, len(numbers)), np.float32)
     found, filled = np.empty(len(numbers) + counts.sum(), np.int64), len(numbers)
     found[:filled] = edges.packed(everyone, everyone, 0)
     for start in range(0, len(lists), _LISTS_AT_ONCE):
@@ -75,10 +88,10 @@ def _district(job: Job, task: Task, inputs: Inputs, likely: int) -> _District:
         listed, row = pc.list_flatten(lists["edges"][some]).to_numpy(), place[some].repeat(counts[some])
         site = places_of(listed >> LEVEL_BITS + LOSS_BITS)
         unseen = np.flatnonzero(site < 0)
-        kept = unseen[low(listed[unseen] >> LOSS_BITS, LEVEL_BITS) > likely]
-        np.minimum.at(loss, row[kept], edges.loss_of(listed[kept]))
+        _guess(guesses, row[unseen], listed[unseen], likely)
         seen = edges.packed(site, row, low(listed, LOSS_BITS))[site >= 0]
         found[filled : (filled := filled + len(seen))] = seen
+    loss = reduce(np.add, guesses) / np.float32(_GUESSES)
     is_own = districts_of(drawn.loads.tolist())[drawn.task[home]] == task.index
     graph = edges.as_graph(found[:filled], len(numbers))
     return _District(numbers, home, is_own, graph, loss, (place, drawn.task[slots // 2]))

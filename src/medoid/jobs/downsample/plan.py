@@ -20,15 +20,24 @@ from medoid.jobs.downsample import assigning, edges, linking, picking
 from medoid.jobs.downsample.options import Options, rows_to_keep
 from medoid.jobs.kind import Kind
 from medoid.jobs.regions import atlas, numbering, sampling
-from medoid.jobs.regions.stages import MAP, in_small_pieces, of_regions, on_sample, routing
+from medoid.jobs.regions.stages import (
+    ID_COPIES,
+    MAP,
+    in_small_pieces,
+    of_regions,
+    on_sample,
+    routing,
+    with_room,
+)
 from medoid.jobs.request import with_seed
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tasks import OUTPUT_COPIES, Inputs, Job, Output, Pull, Reports, Stage, Task
 
 REGION_ROWS = 4_096
 """At least. Short vectors get larger regions, since they can afford to miss fewer neighbours."""
 _REGION_NUMBERS = 1 << 21
 _LEAST_REGIONS = 8
-_ROW_BYTES = 1024  # in a part of the answer, with IDs of up to about 100 bytes
+_ROW_BYTES = 512  # in a part of the answer, beside its IDs
+_GATHERED_COPIES = OUTPUT_COPIES + 2
 _encode = msgspec.msgpack.encode
 
 
@@ -47,24 +56,25 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     if stage := sampling.next_stage(job, reports, sample_size):
         return stage
     regions = _regions_for(job, points := sampling.points(job, reports))
+    id_bytes = sampling.id_bytes(job, reports)
     if "map" not in reports:
-        task = on_sample(job, min(sample_size(points), points), regions, (regions, points))
+        task = on_sample(job, min(sample_size(points), points), regions, id_bytes, (regions, points))
         return Stage(name="map", round=0, tasks=(task,), reason=f"up to {regions:,} regions")
     loads, keep = msgspec.msgpack.decode(reports["map"][0], type=list[int]), rows_to_keep(job, points)
     districts, size = linking.districts_of(loads), points // regions
     if "route" not in reports:
-        return routing(job, regions, loads)
+        return routing(job, regions, loads, id_bytes)
     if "link" not in reports:
         task = Task(index=0, params=_encode((keep / max(points, 1), int(districts[-1]) + 1)))
         tasks = of_regions(job, task, loads, linking.memory_for, size + 10_000)
         joins = in_small_pieces(16 * linking.EDGES * sum(loads), len(loads), int(districts[-1]) + 1)
-        return Stage(name="link", round=2, tasks=tasks, joins=joins)
+        return with_room(Stage(name="link", round=2, tasks=tasks, joins=joins), ID_COPIES * id_bytes, loads)
     if "pick" not in reports:
         return _of_districts(reports, loads, districts, keep)
     if "assign" not in reports:
         kept = Pull("pick", (0, len(reports["pick"])), name="kept")
         tasks = of_regions(job, Task(index=0, pulls=(MAP,)), loads, linking.memory_for, size // 4, kept)
-        return Stage(name="assign", round=3, tasks=tasks)
+        return with_room(Stage(name="assign", round=3, tasks=tasks), 2 * ID_COPIES * id_bytes, loads)
     return None if "gather" in reports else _gathering(reports, points, keep)
 
 
@@ -92,7 +102,7 @@ def _of_districts(reports: Reports, loads: list[int], districts: np.ndarray, kee
 
 
 def _gathering(reports: Reports, points: int, keep: int) -> Stage:
-    rows, kept = np.array([msgspec.msgpack.decode(report) for report in reports["assign"]]).T
+    rows, kept, text = np.array([msgspec.msgpack.decode(report) for report in reports["assign"]]).T
     if (rows.sum(), kept.sum()) != (points, keep):
         raise Error(f"{kept.sum():,} of {rows.sum():,} rows were kept, and not {keep:,} of {points:,}")
     part = (rows.cumsum() - rows) * numbering.ranges_for(points) // max(points, 1)
@@ -100,7 +110,8 @@ def _gathering(reports: Reports, points: int, keep: int) -> Stage:
 
     def task(index: int, run: tuple[int, int]) -> Task:
         count, pull = int(rows[slice(*run)].sum()), Pull("assign", run, (0, 1), name="parts")
-        return Task(index=index, pulls=(pull,), memory=_ROW_BYTES * count + 2**24, seconds=2e-7 * count)
+        memory = _ROW_BYTES * count + _GATHERED_COPIES * int(text[slice(*run)].sum()) + 2**24
+        return Task(index=index, pulls=(pull,), memory=memory, seconds=2e-7 * count)
 
     return Stage(
         name="gather", round=3, tasks=tuple(itertools.starmap(task, enumerate(itertools.pairwise(bounds))))
@@ -109,7 +120,9 @@ def _gathering(reports: Reports, points: int, keep: int) -> Stage:
 
 _TASKS = {
     "count": sampling.count,
-    "sample": lambda job, task, inputs: sampling.sample(job, task, numbering.counted(job, task, inputs)),
+    "sample": lambda job, task, inputs: sampling.sample(
+        job, task, inputs, numbering.counted(job, task, inputs)
+    ),
     "map": linking.draw_map,
     "route": linking.route,
     "link": linking.link,

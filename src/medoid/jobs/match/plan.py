@@ -7,7 +7,6 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from medoid.jobs import eligible
 from medoid.jobs.kind import Kind
@@ -15,7 +14,7 @@ from medoid.jobs.match import against
 from medoid.jobs.match.options import Options
 from medoid.jobs.regions.sampling import on_shares
 from medoid.jobs.request import with_seed
-from medoid.jobs.tasks import OUTPUT_COPIES, Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tasks import OUTPUT_COPIES, Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
 from medoid.kernels import exact
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
@@ -84,9 +83,7 @@ def _top(job: Job, similarity: np.ndarray) -> np.ndarray:
 
 
 def _bytes(rows: pa.Table) -> int:
-    """By their values alone, since the plan depends on it."""
-    texts = [rows[name] for name in ("id", "nearest") if not pa.types.is_integer(rows[name].type)]
-    return 24 * len(rows) + sum(pc.sum(pc.binary_length(each), min_count=0).as_py() for each in texts)
+    return 24 * len(rows) + text_bytes(rows["id"]) + text_bytes(rows["nearest"])
 
 
 def _passing(job: Job, own: pa.Table, others: pa.Table, inputs: Inputs) -> pa.Table:

@@ -10,8 +10,11 @@ from medoid.jobs import eligible
 from medoid.jobs.regions import numbering
 from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.sweep import share_bytes
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
 from medoid.rows.placement import gather
+from medoid.rows.schema import ID
+
+_USUAL_ID = 40  # bytes
 
 
 def on_shares(
@@ -45,6 +48,11 @@ def points(job: Job, reports: Reports) -> int:
     return numbering.total(reports["count"]) if job.request.where else sum(job.rows)
 
 
+def id_bytes(job: Job, reports: Reports) -> int:
+    """What the mean ID has beyond the length that `share_bytes` allows for."""
+    return max(numbering.total(reports["sample"]) // max(points(job, reports), 1) - _USUAL_ID, 0)
+
+
 def pull(job: Job) -> Pull:
     return Pull("sample", (0, len(job.rows)), (0, 1), name="sample")
 
@@ -65,8 +73,8 @@ def count(job: Job, task: Task, inputs: Inputs) -> Output:
     return Output(pa.table({ROW: np.empty(0, np.int64)}), report, np.zeros(2, np.int64))
 
 
-def sample(job: Job, task: Task, rows: pa.Table) -> Output:
-    drawn = rows.take(
-        np.flatnonzero(_draws(job, rows[ROW].to_numpy()) <= msgspec.msgpack.decode(task.params))
-    )
-    return Output(drawn, offsets=np.array([0, len(drawn)]))
+def sample(job: Job, task: Task, inputs: Inputs, rows: pa.Table) -> Output:
+    """It reports the bytes of all the rows' IDs."""
+    places = np.flatnonzero(_draws(job, rows[ROW].to_numpy()) <= msgspec.msgpack.decode(task.params))
+    drawn = rows.drop_columns(ID).take(places).add_column(0, rows.field(ID), inputs.repeat(rows[ID], places))
+    return Output(drawn, msgspec.msgpack.encode(text_bytes(rows[ID])), np.array([0, len(drawn)]))
