@@ -1,6 +1,8 @@
 """What is known of a purge afterwards: its state, and that its list has been purged."""
 
 import asyncio
+from functools import partial
+from unittest.mock import patch
 
 import pyarrow as pa
 import pytest
@@ -10,6 +12,7 @@ from medoid.catalog.purges import PURGED_LISTS
 from medoid.coordinator.data import purges
 from medoid.errors import BadRequest, Unavailable
 from tests.data.helpers import coordinator
+from tests.support.annotating import annotated
 from tests.support.backups import back_up
 from tests.support.purging import Crowd, scan
 
@@ -48,6 +51,39 @@ def test_a_list_that_misses_fails_afterwards_if_it_could_not_be_tried(
         points.delete(file, purge=True)
 
 
+@pytest.mark.parametrize("kind", ["rows", "several requests", "entries of a dropped collection"])
+def test_each_list_that_could_not_be_tried_must_name_a_row_before_it_counts_as_purged(
+    cluster, steward, tmp_path, monkeypatch, kind
+):
+    crowd = Crowd(cluster, partitions=1)
+    points, names = crowd.points, crowd.names
+    if kind == "several requests":
+        monkeypatch.setattr("medoid.client.collection.MAX_DELETE", 3)
+    elif kind != "rows":
+        annotated(cluster, crowd, "label")
+        points.drop()
+        points = cluster.client().dropped_collection(crowd.name)
+    for file, ids in {"a": names[:2], "b": ["nobody"], "c": [names[1], "nobody"]}.items():
+        (tmp_path / f"{file}.txt").write_text("\n".join(ids))
+
+    def finish(*arguments, wait=points._await_purge):
+        steward.until()
+        return wait(*arguments)
+
+    def purge_untried(path):
+        with patch.object(points, "_matched", side_effect=Unavailable):
+            return points.delete(path, purge=True)
+
+    monkeypatch.setattr(points, "_await_purge", finish)
+    for path in tmp_path, tmp_path / "b.txt":
+        for purge in purge_untried, partial(points.delete, purge=True):
+            with pytest.raises(BadRequest, match="begins with 'nobody' names no row"):
+                purge(path)
+    (tmp_path / "b.txt").unlink()
+    assert not any(each.matched for each in points.delete(tmp_path, purge=True).purges)
+    assert not any(each.matched for each in purge_untried(tmp_path).purges)
+
+
 @pytest.mark.parametrize("were_together", [True, False])
 def test_a_folder_of_purged_lists_may_gain_one_that_names_a_row(
     cluster, steward, tmp_path, monkeypatch, were_together
@@ -75,7 +111,7 @@ def test_only_a_teams_latest_lists_are_remembered(cluster, monkeypatch):
         async with coordinator(cluster) as data:
             for name in "abac":
                 await data.context.etcd.txn(
-                    (), await data.purges._remembering(stored.record, pa.array([name]))
+                    (), await data.purges.remembering(stored.record, pa.array([name]))
                 )
             return [name for name in "abc" if await data.purges.is_repeat(stored.record, pa.array([name]))]
 

@@ -5,6 +5,7 @@ import base64
 
 import pytest
 
+from medoid.catalog.data import SEALERS
 from medoid.catalog.layout import decode_layout
 from medoid.catalog.losses import CONTENTS
 from medoid.coordinator.data import tail
@@ -55,6 +56,32 @@ def test_a_later_purge_goes_on_while_an_annotation_is_out_of_reach(cluster, stew
     assert sorted(entries(cluster, labels.name)) == crowd.names[2:]
 
 
+def test_annotations_lose_their_entries_while_a_partition_is_out_of_reach(cluster, steward):
+    crowd = Crowd(cluster)
+    crowd.points.snapshot()
+    before, (first, second) = file_names(cluster), crowd.names[:2]
+    (groups := crowd.points.annotate(f"{crowd.name}-groups")).insert(
+        crowd.names[1:3], representative=[first, second]
+    )
+    (labels := annotated(cluster, crowd, "label")).snapshot("v1")
+    bring_back = stop_without(cluster, lambda path: "-segment-" in path.name and path.name in before)
+    cluster.up()
+    state = crowd.purge([first])
+    steward.do("purge", "purge", "purge")
+    assert (state()["state"], state()["matched"]) == ("erasing", None)
+    assert [sorted(entries(cluster, each.name)) for each in (labels, groups)] == [
+        crowd.names[1:],
+        crowd.names[2:3],
+    ]
+    with pytest.raises(NotFound, match="retired"):
+        list(labels.read_rows("v1"))
+    groups.insert([second], representative=[first])  # as a job on a snapshot that is not yet retired may
+    bring_back()
+    cluster.up()
+    steward.until()
+    assert (state()["matched"], crowd.left_of([first])) == (1, set())
+
+
 def test_a_kept_result_that_is_out_of_reach_leaves_no_snapshot_readable(cluster, steward):
     crowd = Crowd(cluster)
     snapshot, before = crowd.points.snapshot("v1").name, file_names(cluster)
@@ -95,14 +122,17 @@ def test_a_backup_that_was_made_without_its_layout_loses_the_rows(cluster, stewa
 def test_no_layout_keeps_the_fingerprint_of_a_purged_row(cluster, steward, tmp_path, monkeypatch):
     crowd = Crowd(cluster)
     crowd.points.snapshot()
-    crowd.write(crowd.names[:100])
     monkeypatch.setattr(tail, "_FEW_TABLETS", 0)
 
-    async def seal_into_the_tail():
+    async def seal_into_the_tail(write, names):
+        """It holds the lock, since the running coordinator would fold the tail of so few tablets."""
         async with steward.steward() as (data, _):
-            await data.sealer.seal((await data.collections.get(crowd.name)).record)
+            collection = (await data.collections.get(crowd.name)).record
+            await data.context.etcd.txn((), [SEALERS.put(collection.uid, "test", data.context.lease.id)])
+            await asyncio.to_thread(write, names)
+            await data.sealer.seal(collection)
 
-    asyncio.run(seal_into_the_tail())
+    asyncio.run(seal_into_the_tail(crowd.write, crowd.names[:100]))
     back_up(cluster, tmp_path / "backup.json")
 
     async def count():
@@ -123,12 +153,9 @@ def test_no_layout_keeps_the_fingerprint_of_a_purged_row(cluster, steward, tmp_p
             ]
 
     assert asyncio.run(count()) == [(True, 100)] * 2
-    crowd.purge(crowd.names[:3])
+    asyncio.run(seal_into_the_tail(crowd.purge, crowd.names[:3]))
     steward.until()
-    live, backed_up = asyncio.run(count())
-    assert backed_up == (True, 97)
-    # If the running coordinator seals the purge's delete first, it folds the tail of so few tablets.
-    assert live in [(True, 97), (False, 0)]
+    assert asyncio.run(count()) == [(True, 97)] * 2
 
 
 @pytest.mark.xfail(

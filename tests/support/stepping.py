@@ -61,7 +61,7 @@ class Stepper:
             retention = self._cluster.layout.retention
             async with coordinator(self._cluster, **retention) as data, lease_held(data):
                 await data.clock.refresh()
-                with contextlib.suppress(NotFound):
+                with contextlib.suppress(NotFound, Unavailable):
                     store = data.context.etcd
                     for stored in [] if await is_being_restored(store) else await PURGES.scan(store):
                         await data.sealer.seal(

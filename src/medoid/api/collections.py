@@ -38,6 +38,7 @@ AUTOMATIC = "auto-"
 """How the names of automatic snapshots start, and no others."""
 PART_WAITS = 30.0
 """Seconds for which a part of an import may wait for the sealing of earlier ones."""
+MAX_LISTS = 2_000
 MAX_DELETE = 1_000_000
 MAX_CLAIMS = 10_000
 EVERY_FILE = ""
@@ -147,6 +148,8 @@ class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     """Also erase the rows from every snapshot, result and file."""
     dry_run: bool = False
     """With `purge`: change nothing, and say what would be touched."""
+    list_sizes: Annotated[list[Annotated[int, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_LISTS)] = []
+    """With `purge`: the lengths of the lists that `ids` joins. The purge then says which name no row."""
     during: RequestId | None = None
     """An import's ID. The delete is made only while that import may write. With a request ID and no
     ticket, it takes effect once for as long as the import lasts."""

@@ -20,6 +20,8 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     """How many different IDs it was given."""
     matched: int | None = None
     """How many of them the collection, its kept results or its backups held. Null until it has looked."""
+    unmatched_lists: list[int] = []
+    """The places in `list_sizes` of the lists that have named no row so far, and repeat no purge."""
     snapshots: int = 0
     """How many it retires."""
     named: list[str] = []

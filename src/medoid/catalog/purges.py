@@ -14,6 +14,8 @@ Moment = tuple[float, int]
 EVERY_EPOCH = 1 << 32
 RECORD_KEY = b"medoid.purge"
 """The file of a purge's IDs has its first record under this key, for a restore."""
+LISTS = "$lists"
+"""In a purge whose lists are unchecked, that file's column with the numbers of those that have each ID."""
 _ANYONES = "*"  # after a shared key: its last value by release 0.3.0
 _BY_NAME, _BUT = "@", "!"
 

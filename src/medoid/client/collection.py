@@ -12,11 +12,13 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Unpack
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.api.collections import (
     MAX_DELETE,
+    MAX_LISTS,
     NAME_PATTERN,
     PART_WAITS,
     BeginImport,
@@ -227,21 +229,40 @@ class Collection:
         self._refuse_stray_spaces(shown(ids), distinct := lists.unique())
         if lists.num_chunks and not (len(lists) or allow_unmatched):
             raise BadRequest(f"{shown(ids)} holds no ID to delete. {_IF_MEANT}")
-        if must_match := purge and not (dry_run or allow_unmatched):
-            with contextlib.suppress(Unavailable):  # a purge is accepted, and waits, where a dry run cannot
+        if purge and not (dry_run or allow_unmatched):
+            try:
                 self._refuse_misses(shown(ids), lists.chunks)
-                must_match = False  # another purge may yet take the rows first
-        done = self._delete(distinct, asked, progress)
-        if must_match and done.never_purged and not _count_matches(done):
-            raise self._miss(shown(ids), distinct)
+            except Unavailable:  # a purge is accepted, and waits, where a dry run cannot
+                if lists.num_chunks > MAX_LISTS:
+                    raise
+                return self._purge_unchecked(shown(ids), lists.chunks, asked, progress)
+        return self._delete(distinct, asked, progress)
+
+    def _purge_unchecked(
+        self, file: str, lists: list[pa.Array], asked: Delete, progress: Callable[[PurgeInfo], None] | None
+    ) -> Deleted:
+        """The purge itself finds out which lists name no row."""
+        lists = [each.unique() for each in lists if len(each)]
+        joined, sizes = pa.concat_arrays(lists), list(map(len, lists))
+        try:
+            done = self._delete(joined, msgspec.structs.replace(asked, list_sizes=sizes), progress)
+        except BadRequest as refusal:
+            if "unknown field `list_sizes`" not in str(refusal):  # as a coordinator of release 0.5.0 says
+                raise
+            done = self._delete(joined, asked, progress)
+            lists = [joined]
+        missed = set.intersection(*(set(each.unmatched_lists) for each in done.purges))
+        if missed or (len(lists) == 1 and done.never_purged and not _count_matches(done)):
+            raise self._miss(file, lists[min(missed, default=0)], "it purged nothing")
         return done
 
     def _delete(
         self, distinct: pa.Array, asked: Delete, progress: Callable[[PurgeInfo], None] | None
     ) -> Deleted:
-        total = Deleted(rows=0, ticket=self._ticket[0])
+        total, ends = Deleted(rows=0, ticket=self._ticket[0]), np.cumsum([0, *asked.list_sizes])
         for start in range(0, len(distinct), MAX_DELETE):
-            message = msgspec.structs.replace(asked, ids=distinct.slice(start, MAX_DELETE).to_pylist())
+            ids, sizes = distinct.slice(start, MAX_DELETE), np.diff(ends.clip(start, start + MAX_DELETE))
+            message = msgspec.structs.replace(asked, ids=ids.to_pylist(), list_sizes=sizes.tolist())
             try:
                 part = self._call("POST", "deletes", reply=Deleted, message=message, query=self._once())
             except Conflict as error:
@@ -280,10 +301,10 @@ class Collection:
             for each in (each for each in missed if are_new([each])):
                 raise self._miss(file, each)
 
-    def _miss(self, file: str, ids: pa.Array) -> BadRequest:
+    def _miss(self, file: str, ids: pa.Array, outcome: str = "nothing was purged") -> BadRequest:
         return BadRequest(
             f"{file}: the list that begins with {show_id(ids[0].as_py())} names no row of {self.name!r} and "
-            f"repeats no purge on record, so nothing was purged. Check how the IDs are spelled. {_IF_MEANT}"
+            f"repeats no purge on record, so {outcome}. Check how the IDs are spelled. {_IF_MEANT}"
         )
 
     def _refuse_stray_spaces(self, file: str, ids: pa.Array) -> None:

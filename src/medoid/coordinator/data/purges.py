@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import math
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from time import monotonic
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from medoid.api.collections import Write
@@ -21,6 +23,7 @@ from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import (
     ERASED_BY,
     FINISHED_PURGES,
+    LISTS,
     PURGED_LISTS,
     PURGES,
     RECORD_KEY,
@@ -78,12 +81,20 @@ async def new_purge(
     return Purge(info=info, uid=collection.uid, owner=collection.owner, through=through, at=0), wanted
 
 
+def _with_lists(wanted: pa.Table, ids: pa.Array, sizes: Sequence[int]) -> pa.Table:
+    numbered = pa.table({ID: ids, LISTS: np.repeat(np.arange(len(sizes), dtype=np.int32), sizes)})
+    by_id = numbered.group_by(ID, use_threads=False).aggregate([(LISTS, "distinct")])
+    places = pc.index_in(wanted[ID], by_id[ID].combine_chunks())
+    return wanted.append_column(LISTS, by_id[f"{LISTS}_distinct"].take(places))
+
+
 async def former_purges(
     purge: Purge, wanted: pa.Table, formers: Mapping[str, Identity]
 ) -> list[tuple[Purge, pa.Table]]:
     """As `new_purge`, for each dropped collection that could have had any of the IDs."""
     tables = {uid: await asyncio.to_thread(ids_for, wanted[ID], former) for uid, former in formers.items()}
-    part = Purge(info=purge.info, uid="", owner=purge.owner, through=0, at=0, part_of=purge.key)
+    info = replace(purge.info, unmatched_lists=[])
+    part = Purge(info=info, uid="", owner=purge.owner, through=0, at=0, part_of=purge.key)
     return [
         (replace(part, uid=uid, successor=purge.successor), ids) for uid, ids in tables.items() if len(ids)
     ]
@@ -139,20 +150,27 @@ class Purges:
         return [BLOBS.none_under(HOLDS)]
 
     async def start(
-        self, collection: Collection, purge: str, ids: pa.Array, delete: Callable[[Along], Awaitable[object]]
+        self,
+        collection: Collection,
+        purge: str,
+        ids: pa.Array,
+        delete: Callable[[Along], Awaitable[object]],
+        list_sizes: Sequence[int] = (),
     ) -> None:
         """It keeps its place while it checks again, so only the parts that came before it can make it."""
         async with self._place(collection, f"{collection.uid}/{purge}"):
             for left in reversed(range(_MOST_CHECKS)):
                 with contextlib.suppress(*(CheckOutdated,) if left else ()):
-                    async with self.starting(collection, purge, ids) as along:
+                    async with self.starting(collection, purge, ids, list_sizes) as along:
                         await delete(along)
                         break
         if stored := await PURGES.get(self._etcd, f"{collection.uid}/{purge}"):
             await erase_reports(self._etcd, stored)
 
     @contextlib.asynccontextmanager
-    async def starting(self, collection: Collection, purge: str, ids: pa.Array) -> AsyncIterator[Along]:
+    async def starting(
+        self, collection: Collection, purge: str, ids: pa.Array, list_sizes: Sequence[int] = ()
+    ) -> AsyncIterator[Along]:
         """What the transaction that commits the delete must also do."""
         still_allowed = await self.check_allowed()
         key = f"{collection.uid}/{purge}"
@@ -162,10 +180,14 @@ class Purges:
             no_later_part = await self._check_imports(collection, wanted)
             record, formers = await self.widened(record)
             files, ops = {}, [MISSED.delete(collection.uid)]
+            if list_sizes and not await ASK_AGAIN.get(self._etcd, collection.uid):  # then any may be a repeat
+                wanted = await asyncio.to_thread(_with_lists, wanted, ids, list_sizes)
+                record = replace(record, info=replace(record.info, unmatched_lists=[*range(len(list_sizes))]))
+            else:
+                ops += await self.remembering(collection, ids)
             for each, its_ids in (record, wanted), *await former_purges(record, wanted, formers):
                 files[ids_name(each.key)] = encode_list(each, its_ids)
                 ops += [PURGES.put(each.key, each), ASK_AGAIN.delete(each.uid)]
-            ops += await self._remembering(collection, ids)
             await self._quota.reserve(collection.owner, catalog=RECORD_BYTES * len(files))
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
@@ -244,16 +266,20 @@ class Purges:
             unfinished = await PURGES.scan(self._etcd, uid + "/")
             marks = {each.key: each.record for each in await ERASED_BY.scan(self._etcd, mark_of(uid))}
             return bool(unfinished) or erased_by(marks, uid) >= 0
+        return await self.is_remembered(collection, ids)
+
+    async def is_remembered(self, collection: Collection, ids: pa.Array) -> bool:
         return await PURGED_LISTS.get(self._etcd, await _list_key(collection, ids)) is not None
 
-    async def _remembering(self, collection: Collection, ids: pa.Array) -> list[Op]:
-        key, known = (
-            await _list_key(collection, ids),
-            await PURGED_LISTS.scan(self._etcd, collection.owner + "/"),
-        )
-        others = sorted((each for each in known if each.key != key), key=lambda each: -each.revision)
-        oldest = others[_REMEMBERED - 1 :][-_FORGOTTEN_AT_ONCE:]
-        return [PURGED_LISTS.put(key, True), *(PURGED_LISTS.delete(each.key) for each in oldest)]
+    async def remembering(self, collection: Collection, *lists: pa.Array) -> list[Op]:
+        keys = {await _list_key(collection, ids) for ids in lists}
+        known = await PURGED_LISTS.scan(self._etcd, collection.owner + "/")
+        others = sorted((each for each in known if each.key not in keys), key=lambda each: -each.revision)
+        oldest = others[max(_REMEMBERED - len(keys), 0) :][-_FORGOTTEN_AT_ONCE - len(keys) :]
+        return [
+            *(PURGED_LISTS.put(key, True) for key in keys),
+            *(PURGED_LISTS.delete(it.key) for it in oldest),
+        ]
 
     async def find(self, name: str, purge: str) -> PurgeInfo:
         """Of whichever collection had that name, since it may have been dropped or replaced by now."""

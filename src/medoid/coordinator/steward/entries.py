@@ -72,10 +72,11 @@ class Entries:
                 stuck.append(each.identity.name)
         return replace(purge.info, annotations=losing[:MOST_NAMED], waits_for_annotations=stuck[:MOST_NAMED])
 
-    async def step(self, stored: Stored[Purge]) -> tuple[Stored[Purge], bool]:
+    async def step(self, stored: Stored[Purge], so_far: set[str] | None = None) -> tuple[Stored[Purge], bool]:
         """The purge's record as it is afterwards, and whether any annotation may still have such entries.
 
         Call it once the snapshots with the rows are retired: from then on no job can save an entry of theirs.
+        Before that, give `so_far`. It gains the annotations that have been searched, and the record does not.
         """
         if not (concerned := await self._concerned(stored.record, stored.created)):
             return stored, False
@@ -83,14 +84,18 @@ class Entries:
         left, stuck = {each.uid for each in parts if each.info.state == "erasing"}, []
         left &= {each.uid for each in concerned}
         for each in concerned:
-            if each.uid in left or each.uid in stored.record.followed:
+            if each.uid in left or each.uid in stored.record.followed or each.uid in (so_far or ()):
                 continue
             try:
                 for part in (found := await self._find(each)):
                     stored = await self._follow(stored, each, part)
                     left.add(each.uid)
-                if sum(len(part.ids) for part in found) < MAX_DELETE:
+                if sum(len(part.ids) for part in found) >= MAX_DELETE:
+                    continue
+                if so_far is None:
                     stored = await self._note(stored, followed=[*stored.record.followed, each.uid])
+                else:
+                    so_far.add(each.uid)
             except Error as error:
                 log.warning("a purge must wait for the annotation %s: %s", each.identity.name, error)
                 stuck.append(each.identity.name)

@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Mapping
 from functools import partial
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
@@ -33,9 +34,10 @@ from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
 from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
+from medoid.coordinator.steward.unchecked_lists import UncheckedLists
 from medoid.errors import Error, NotFound, Unavailable
 from medoid.rows.ipc import decode_table
-from medoid.rows.schema import ID
+from medoid.rows.schema import HASH, ID
 
 log = logging.getLogger(__name__)
 
@@ -80,7 +82,7 @@ class Purger:
         # A restore by release 0.3.0 may have left this catalog's rows under another name, and no word of it.
         is_restored = await RESTORE.get(self._etcd, "") is not None
         others = await self._survey.other_catalogs(listing) if listing and is_restored else []
-        uncounted = {stored.key for stored in purges if stored.record.is_uncounted}
+        uncounted = {(it.key, uid) for it in purges if it.record.is_uncounted for uid in it.record.formers}
         # A restore searches for such entries anew, with the list of the purge that was asked for.
         needed = {each.record.part_of for each in purges if each.record.scope and not each.record.ids_file}
 
@@ -100,7 +102,8 @@ class Purger:
             except Error as error:
                 log.warning("a purge of %s must wait: %s", purge.info.collection, error)
 
-        ready = [each for each in purges if each.record.part_of not in uncounted]  # which count their rows
+        # A dropped namesake keeps its rows until the purge that was asked for has counted them.
+        ready = [each for each in purges if (each.record.part_of, each.record.uid) not in uncounted]
         await each_by_itself(partial(step, stored) for stored in self._in_turn(ready))
         return busy
 
@@ -188,9 +191,43 @@ class Purger:
             layout = await self._data.layouts.load(collection.uid, head)
             reach = await look.take_in_reach(self._stocktaker, layout, obstacle)
             reach.unsearched = [obstacle.backup] if isinstance(obstacle, HoldOutOfReach) else []
-            await Erasure(self._data, stored, reach).step()
+            await self._erase_in_reach(stored, reach)
+
+    async def _erase_in_reach(self, stored: Stored[Purge], reach: Reach) -> None:
+        """Annotations and outlived results are searched for the IDs themselves, so they need not wait."""
+        wanted, clean = await self._wanted(stored), self._clean[stored.key]
+        with contextlib.suppress(HoldOutOfReach):
+            holds = await self._held.read()
+            stored = await self._check_lists(stored, reach, holds)
+            stored, _ = await Entries(self._data, wanted, holds).step(stored, so_far=clean)
+            await self._add_orphans(stored, reach)
+        await Erasure(self._data, stored, reach).step()
+
+    async def _add_orphans(self, stored: Stored[Purge], reach: Reach) -> None:
+        if not (stored.record.erased or stored.record.part_of):
+            stock, ids = await self._stocktaker.take(), (await self._wanted(stored))[ID]
+            await add_orphans(
+                reach, self._data, stock, stored.record, ids, self._clean[stored.key], stored.created
+            )
+
+    async def _check_lists(self, stored: Stored[Purge], reach: Reach, holds: list[Held]) -> Stored[Purge]:
+        if not stored.record.info.unmatched_lists:
+            return stored
+
+        async def is_named_elsewhere(places: np.ndarray) -> bool:
+            some, its = (await self._wanted(stored)).take(places), Reach(reach.matched[places])
+            await add_orphans(its, self._data, await self._stocktaker.take(), stored.record, some[ID], set())
+            return bool(
+                its.results or (await Entries(self._data, some, holds).told(stored.record)).annotations
+            )
+
+        lists = UncheckedLists(self._data, stored, await self._listed(stored))
+        return await lists.step(reach.matched, is_named_elsewhere)
 
     async def _wanted(self, stored: Stored[Purge]) -> pa.Table:
+        return (await self._listed(stored)).select([ID, HASH]).replace_schema_metadata()
+
+    async def _listed(self, stored: Stored[Purge]) -> pa.Table:
         async def read() -> pa.Table:
             if (blob := await BLOBS.get(self._etcd, ids_name(stored.key))) is None:
                 raise NotFound("another steward has finished it")
@@ -210,15 +247,14 @@ class Purger:
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
         reach = await look.take(self._stocktaker, holds)
         if reach.obstacle:
-            return await Erasure(self._data, stored, reach).step()
+            await self._erase_in_reach(stored, reach)
+            return False
         if purge.is_uncounted:
             await self._count_formers(reach, purge, wanted, holds)
+        stored = await self._check_lists(stored, reach, holds)
         if not (purge.erased or reach.snapshots):
             stored, reach.in_annotations = await Entries(self._data, wanted, holds).step(stored)
         # Last, since an annotation may be dropped while its entries wait for their turn.
-        if not (purge.erased or purge.part_of) and (purge.is_uncounted or not reach.in_catalog):
-            stock = await self._stocktaker.take()
-            await add_orphans(
-                reach, self._data, stock, purge, wanted[ID], self._clean[stored.key], stored.created
-            )
+        if purge.is_uncounted or not reach.in_catalog:
+            await self._add_orphans(stored, reach)
         return await Erasure(self._data, stored, reach).step() or stored.record != purge
