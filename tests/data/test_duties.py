@@ -17,7 +17,7 @@ from medoid.protocol.files import COPY, Taken
 from medoid.storage.preparing import IdsToDelete, prepare
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up
-from tests.support.purging import Crowd, file_under, problems, scan, stop_without
+from tests.support.purging import Crowd, file_under, lose_everywhere, problems, scan
 from tests.support.stepping import tick
 
 
@@ -132,8 +132,7 @@ def test_a_backup_whose_list_is_out_of_reach_is_named_and_leaves_no_row_readable
     crowd = Crowd(cluster)
     crowd.points.snapshot("v1")
     back_up(cluster, tmp_path / "backup.json")
-    hold = file_under(cluster, HOLDS)
-    bring_back = stop_without(cluster, lambda path: path.stem == hold)
+    bring_back = lose_everywhere(cluster, file_under(cluster, HOLDS))
     cluster.up()
     state = crowd.purge(crowd.names[:1])
     steward.do("purge", "purge")

@@ -63,7 +63,7 @@ def test_each_list_that_could_not_be_tried_must_name_a_row_before_it_counts_as_p
         annotated(cluster, crowd, "label")
         points.drop()
         points = cluster.client().dropped_collection(crowd.name)
-    for file, ids in {"a": names[:2], "b": ["nobody"], "c": [names[1], "nobody"]}.items():
+    for file, ids in {"a": names[:2], "b": ["nobody"], "c": [names[1], "no one"]}.items():
         (tmp_path / f"{file}.txt").write_text("\n".join(ids))
 
     def finish(*arguments, wait=points._await_purge):

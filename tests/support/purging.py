@@ -178,6 +178,14 @@ def stop_without(cluster, chosen):
     return bring_back
 
 
+def lose_everywhere(cluster, name):
+    """As `stop_without`, for a file that the recovery location loses too."""
+    bring_back = stop_without(cluster, lambda path: path.stem == name)
+    (copy,) = cluster.home.recovery.rglob(name)
+    copy.unlink()
+    return bring_back
+
+
 def assert_waits(cluster, path, message):
     headers = {"Authorization": f"Bearer {cluster.token}"}
     reply = urllib3.request("POST", cluster.urls[0] + path, json=message, headers=headers, timeout=60)
