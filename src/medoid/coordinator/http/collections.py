@@ -216,6 +216,8 @@ class _Handlers:
         _refuse_column_names(call.query)
         if call.query.import_id is not None:
             raise BadRequest("an import cannot delete rows")
+        if (sizes := call.body.list_sizes) and not (call.body.purge and sum(sizes) == len(call.body.ids)):
+            raise BadRequest("`list_sizes` is for a purge, and must add up to the number of its IDs")
         if not call.body.purge:
             await refuse_half_saved(self._data.context.etcd, collection)
         ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, collection.schema)
@@ -242,7 +244,9 @@ class _Handlers:
             try:  # a late copy of the request must not put the IDs on the disks again
                 info = await purges.get(collection.uid, purge)
             except NotFound:
-                await purges.start(collection, purge, ids, partial(write, digest + "-purge"))
+                await purges.start(
+                    collection, purge, ids, partial(write, digest + "-purge"), call.body.list_sizes
+                )
                 info = await purges.get(collection.uid, purge)
             await self._data.rolls.publish(purge)
             now = await self._data.clock.now()
