@@ -6,12 +6,13 @@ from unittest import mock
 
 import pytest
 
-from medoid.api.operations import Health, Process
+from medoid.api.operations import Health, Process, Status
 from medoid.catalog.data import File
 from medoid.catalog.member import deputies
 from medoid.catalog.member.config import name_of
 from medoid.catalog.member.roster import SPARES, Roster
 from medoid.catalog.member.spare import Spare
+from medoid.client.status import until_healthy
 from medoid.coordinator.looks import Looks
 from medoid.coordinator.safety import Domains, margins
 from medoid.net.addresses import Address
@@ -106,3 +107,24 @@ async def test_a_check_that_always_outlasts_the_patience_is_still_heard():
     for problem in "begun before the call", "begun after it":
         answers.put_nowait(Health(problems=[problem]))
     assert await looks.take(["up"], 600) == Health(problems=["begun after it"])
+
+
+@pytest.mark.parametrize("verdict", [[], ["a disk is full"]])
+def test_one_call_of_status_gets_the_verdict_of_a_slow_check(verdict):
+    async def check():
+        while len(calls) < 4:
+            await asyncio.sleep(0.001)
+        calls.clear()
+        return Health(problems=verdict)
+
+    def ask():
+        calls.append(None)
+        found = runner.run(looks.take(["up"], 0.01))
+        lasting = [each for each in found.problems if each not in found.passing]
+        rest = {"notes": [], "gauges": [], "processes": []}
+        return Status(healthy=not found.problems, problems=found.problems, needs_person=lasting, **rest)
+
+    calls, looks = [], Looks(check)
+    with asyncio.Runner() as runner:
+        found = until_healthy(ask, timeout=0)
+    assert (found.healthy, found.problems) == (not verdict, verdict)

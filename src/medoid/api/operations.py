@@ -64,6 +64,11 @@ class StatusQuery(msgspec.Struct, forbid_unknown_fields=True):
     """Wait only until it is safe."""
 
 
+UNREAD = "part of the status could not be read"
+STILL_LOOKING = f"{UNREAD}: timed out"
+"""The coordinator goes on looking, and a later call gets what it finds."""
+
+
 class Status(msgspec.Struct, kw_only=True):
     healthy: bool
     """It is safe, and every process is up."""

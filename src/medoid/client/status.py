@@ -3,11 +3,12 @@
 import time
 from collections.abc import Callable
 
-from medoid.api.operations import Status
+from medoid.api.operations import STILL_LOOKING, Status
 from medoid.client.transport import Transport
 from medoid.errors import Unavailable
 
 WAIT = 600.0  # seconds; a thousand nodes on new machines join in about one minute
+_LONGEST_LOOK = 120.0
 
 
 def ask(transport: Transport, nodes: int | None) -> Status:
@@ -22,11 +23,17 @@ def unreachable(why: str) -> Status:
 
 
 def until_healthy(look: Callable[[], Status], timeout: float, safe: bool = False) -> Status:
-    """The first status that is healthy, or `safe`; or the last one when time is up."""
+    """The first status that is healthy, or `safe`; or the last one when time is up.
+
+    With no time it is the first verdict. That a slow cluster is still looking is none.
+    """
     deadline = time.monotonic() + timeout
     while True:
         began = time.monotonic()
-        if (found := look()).is_well(safe) or time.monotonic() >= deadline:
+        found = look()
+        is_open = set(found.problems) == {STILL_LOOKING} and not found.needs_person
+        is_open = is_open and (safe or all(each.up for each in found.processes))
+        if found.is_well(safe) or time.monotonic() >= deadline + _LONGEST_LOOK * (is_open and not timeout):
             return found
         # A look asks every node, so rest for longer than it took.
         time.sleep(max(0, min(0.25 + time.monotonic() - began, deadline - time.monotonic())))

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from medoid.api.operations import Health
+from medoid.api.operations import STILL_LOOKING, UNREAD, Health
 from medoid.errors import Error
 
 Check = Callable[[], Awaitable[Health]]
@@ -57,7 +57,7 @@ class Looks:
             health = late.task.result()
             note = f"the cluster is slow, so part of this status is {now - late.began:.0f} s old"
             return replace(health, notes=[*health.notes, note])
-        return _unread("timed out")
+        return Health(problems=[STILL_LOOKING], passing=[STILL_LOOKING])
 
     def _start(self) -> _Look:
         self._running = look = _Look(self._basis)
@@ -69,10 +69,6 @@ class Looks:
             async with asyncio.timeout(_LONGEST):
                 return await self._check()
         except (Error, TimeoutError) as error:
-            return _unread(str(error) or "timed out")
+            return Health(problems=[f"{UNREAD}: {str(error) or 'it took too long'}"])
         finally:
             look.ended, self._running, self._late = time.monotonic(), None, look if look.is_late else None
-
-
-def _unread(cause: str) -> Health:
-    return Health(problems=[f"part of the status could not be read: {cause}"])

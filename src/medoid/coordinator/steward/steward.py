@@ -137,8 +137,11 @@ class Steward:
 
     async def _completed(self, health: Health) -> Health:
         health.problems += await self._reporter.stalled() if health.passing else []
-        health.problems += await self.purger.problems() + await self._failures.problems()
-        health.notes += await self.purger.notes()
+        purges, duties, notes = await asyncio.gather(
+            self.purger.problems(), self._failures.problems(), self.purger.notes()
+        )
+        health.problems += purges + duties
+        health.notes += notes
         return health
 
     async def _lost_catalogs(self, names: list[str]) -> list[str]:

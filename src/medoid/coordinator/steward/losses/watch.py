@@ -1,5 +1,6 @@
 """What follows from missing files without anyone's say: writes are refused, and derived files made again."""
 
+import asyncio
 import logging
 from itertools import chain
 
@@ -120,13 +121,12 @@ class LossWatch:
 
     async def check(self, listing: Listing, health: Health) -> None:
         """For `status`. Once that names a loss, the collection takes no writes."""
-        found = await self.look(listing)
+        found, _ = await asyncio.gather(self.look(listing), self.note_accepted(health))
         losses: list[Loss] = [await report(self._etcd, each) for each in found if each.files]
         health.losses += losses
         health.problems += map(explain, losses[:_MOST_EXPLAINED])
         if others := sorted({each.collection for each in losses[_MOST_EXPLAINED:]}):
             health.problems.append(f"Files of {some_of(others)} are missing too: see `medoid status --json`.")
-        await self.note_accepted(health)
 
     async def note_accepted(self, health: Health) -> None:
         accepted = [each.record for each in await ACCEPTED.scan(self._etcd)]
