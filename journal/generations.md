@@ -85,7 +85,7 @@ The repair for a catalog that 0.3.0 restored after 0.4.0 had restored it is gone
 
 ## Limits
 
-- After `--skip-lost` or `abandon`, a lost catalog that cannot reach the location, and keeps enough untold machines to vouch for it, goes on until it meets two that know. To it, that looks just like an outage.
+- After a false [`--stopped`](bugs/skip-lost-leaves-lost-catalog-writing.md), or `abandon` of a catalog that left no roll, a lost catalog that cannot reach the location, and keeps enough untold machines to vouch for it, goes on until it meets two that know. To it, that looks just like an outage.
 - A lost catalog's coordinator of 0.4.0 or earlier does not look at the location.
 - fsspec has an atomic exclusive create for S3 and GCS, and ours for a folder is a hard link. Elsewhere, as over SFTP, it is a check and then a write. Two restores can then both get past it, so [each also leaves a claim](bugs/location-vouches-for-lost-catalog.md).
 

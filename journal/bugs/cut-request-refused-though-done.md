@@ -12,5 +12,15 @@
 
 **Dropped on paper.** Shielding the handler from cancellation does nothing if the coordinator dies. Writing the final answer at once would let a repeat skip the steps after the commit, such as publishing the roll.
 
-**Left.** Drains, undrains, removals and drops conclude in this way. The other routes rely on their repeats, so one may still be refused if
-somebody else has changed the same thing in between.
+## The other routes
+
+At first only drains, undrains, removals and drops concluded in this way. The others relied on their repeats, which went wrong once somebody else had changed the same thing.
+The repeat of a create got 412 after a drop, and that of `locations allow` after a revocation, so the client asked anew and did it twice. A submit with no job ID, or a new token with no `request_id`,
+was carried out twice under one `Medoid-Request` with no rival at all. Both now take their ID from that header.
+
+Passing the answer down through every service would have touched a dozen signatures. A route instead names the record whose change carries it out (`Call.concludes_on`), and the request's fence adds the answer
+to whichever transaction writes that record. Imports and locations, whose answers are not in one record, are handed `Call.concluding`.
+`test_the_repeat_of_a_cut_change_gets_its_answer_after_it_was_undone` shows each.
+
+**Left.** `accept-loss` takes many commits, so a cut one's repeat reports only what was still to go. Backups and restores keep their own receipts.
+An answer of over 256 KiB, a job whose request lies in a file, and the first snapshot of a very wide schema may be recorded afterwards, as before.

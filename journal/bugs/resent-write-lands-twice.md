@@ -25,4 +25,4 @@ A call that gives up also closes its connections (client/hanging_up.py). That is
 **Cost.** One more record and compare for each write, so a shared commit holds about 57 writes in place of 115. Writes to the very same IDs no longer share a commit, and one that follows another client's unseen write is sent twice. None of this was timed.
 For the request window the catalog has a digest of each write's IDs, purged ones too, as it has of the body in the receipt.
 
-**What it does not do.** A proxy that holds a request back can still deliver it, if no write to just that set of IDs has followed. Coordinators of 0.5.0 leave and check no marks, and for a large write that a node of 0.5.0 checks, the mark is by the body.
+**What it does not do.** A late copy still landed if no write to just that set of IDs had followed: see [late-write-undoes-other-writes.md](late-write-undoes-other-writes.md). Coordinators of 0.5.0 leave and check no marks, and for a large write that a node of 0.5.0 checks, the mark is by the body.

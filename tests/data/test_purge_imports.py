@@ -41,6 +41,20 @@ def test_rows_that_a_missing_part_could_bring_back_are_not_purged_yet(cluster, e
     points.check(points.snapshot(partial=True))
 
 
+def test_a_part_that_a_failed_save_never_wrote_holds_up_no_purge(cluster, name):
+    parent, call = Tracked(cluster), cluster.transport().call
+    call("POST", "/v1/collections", message={"name": name, "annotates": parent.name, "request_id": "job"})
+    begun = call("POST", f"/v1/collections/{name}/imports", message={"fingerprint": "job"})
+
+    async def save_second_part():
+        async with coordinator(cluster) as data:
+            part, rows = Write(import_id=begun["import_id"], part=1), pa.table({ID: [7], "kept": [True]})
+            await data.intake.write(await data.collections.get(name), part, lambda _: rows, 0, "part")
+
+    asyncio.run(save_second_part())
+    assert call("POST", f"/v1/collections/{name}/deletes", message={"ids": [7], "purge": True})["rows"] == 1
+
+
 async def test_a_part_that_lands_after_the_check_makes_the_purge_start_again(cluster, monkeypatch):
     monkeypatch.setattr(
         purges, "_STARTING", Table("unseen/", str, InBackup.DROPPED)

@@ -104,6 +104,10 @@ async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, name, before,
                 saving, "JOBS", mock.Mock(get=mock.AsyncMock(return_value=mock.Mock(record=later)))
             ):
                 assert (await saving.left_over(data, name, "admin")).name == name
+            await data.snapshots.create((await data.collections.get(name)).record, "by-0.5.0", True)
+            with pytest.raises(medoid.Conflict, match="exists already"):
+                await saving.left_over(data, name, "admin")
+            half.delete_snapshot("by-0.5.0")
     else:
         assert name not in [each.name for each in client.collections()]
     crowd.points.select(2, save_as=name)

@@ -64,6 +64,8 @@ class ImportOrder:
         """For each import that lacks a part below one that has landed, the origin of the first such."""
         store, gaps = self._context.etcd, {}
         for each in await IMPORTS.scan(store, collection.uid + "/"):
+            if each.record.fingerprint == collection.request_id:  # a `--save-as`, which has each ID once
+                continue
             landed = {int(part.key.rpartition("/")[2]) for part in await PARTS.scan(store, each.key + "/")}
             if (gap := next(part for part in itertools.count() if part not in landed)) < len(landed):
                 gaps[import_id_of(collection, each.record)] = origin_of(each.record.number, gap)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from medoid.api.collections import Write
+from medoid.api.collections import AUTOMATIC, Write
 from medoid.api.jobs import JobInfo
 from medoid.catalog.data import COLLECTIONS, IMPORTS, SNAPSHOTS, Collection, Import, Relative
 from medoid.catalog.etcd import Compare, Op, permitted_by
@@ -37,8 +37,10 @@ async def left_over(data: Data, name: str, team: str) -> Collection | None:
     store = data.context.etcd
     if (known := await COLLECTIONS.get(store, name)) is None:
         return None
-    # Release 0.5.0 let other imports into it.
-    is_untouched = known.record.owner == team and known.record.imports == 1
+    # Release 0.5.0 let other imports into it, and let its snapshots be named.
+    snapshots = [each.record for each in await SNAPSHOTS.scan(store, known.record.uid + "/")]
+    is_named = any(not (each.deleted or each.name.startswith(AUTOMATIC)) for each in snapshots)
+    is_untouched = known.record.owner == team and known.record.imports == 1 and not is_named
     if is_untouched and (begun := await unfinished_save(store, known.record)):
         job = await JOBS.get(store, begun.source.removeprefix(_SOURCE))
         if job is None or job.record.info.state in ("refused", "cancelled"):
