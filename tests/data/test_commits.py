@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import json
+import secrets
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +18,7 @@ from aiohttp.test_utils import TestClient, TestServer
 
 import medoid
 from medoid.api import headers
+from medoid.api.collections import BeginImport
 from medoid.api.operations import MOST_BACKUPS, HeldBackup, MakeBackup
 from medoid.catalog import etcd
 from medoid.catalog.after_restore import AFTER_RESTORE
@@ -23,9 +27,14 @@ from medoid.catalog.holds import LEDGER, Holds, backup_id
 from medoid.catalog.jobs import JOBS, JobCatalog
 from medoid.coordinator.backups import Backups
 from medoid.coordinator.http.collections import collection_routes
+from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.nodes import NodeRoutes
 from medoid.coordinator.http.once import Once
 from medoid.coordinator.http.routes import Caller, Router
+from medoid.coordinator.http.transfers import TransferRoutes
+from medoid.coordinator.jobs.executor import Executor
+from medoid.coordinator.jobs.service import Jobs
+from medoid.coordinator.transfers.service import Transfers
 from medoid.errors import Unavailable
 from tests.data.helpers import coordinator
 from tests.support.backups import back_up, lose_catalog
@@ -61,7 +70,12 @@ async def cut_and_repeat(data, monkeypatch):
 
     router = Router(app := web.Application(), admit, Once(data.context, data.clock), nothing)
     router.add(
-        *NodeRoutes(data.context, nothing).routes(), *collection_routes(data, nothing, nothing, nothing)
+        *NodeRoutes(data.context, nothing).routes(),
+        *collection_routes(data, nothing, nothing, nothing),
+        *JobRoutes(
+            data, executor := Executor(data.context, data), Jobs(data.context, data, executor)
+        ).routes(),
+        *TransferRoutes(data, Transfers(data)).routes(),
     )
 
     async def send(method, path, message=None, meanwhile=lambda: None):
@@ -93,6 +107,92 @@ async def test_the_repeat_of_a_cut_drain_gets_its_answer(cluster, cut_and_repeat
 async def test_the_repeat_of_a_cut_drop_gets_its_answer(client, points, cut_and_repeat):
     assert await cut_and_repeat("DELETE", f"/v1/collections/{points.name}") == (200, "null")
     assert points.name not in [each.name for each in client.collections()]
+
+
+@pytest.mark.parametrize(
+    "change", ["create", "snapshot", "unname", "begin", "finish", "abandon", "submit", "keep", "link"]
+)
+async def test_the_repeat_of_a_cut_change_gets_its_answer_after_it_was_undone(
+    client, points, cut_and_repeat, change
+):
+    def delete_job():
+        client.job(new).wait()
+        client.job(new).delete()
+
+    own, new = f"/v1/collections/{points.name}", secrets.token_hex(8)
+    points.snapshot("v1")
+    scores = points.annotate(f"{points.name}-scores")
+    begun = f"{own}/imports/{points.begin_import(BeginImport(fingerprint='first')).import_id}"
+    job = {"collection": points.name, "snapshot": "v1", "k": 1, "job": new}
+    if change == "keep":
+        client._transport.call("POST", "/v1/jobs", message=job)
+        client.job(new).wait()
+    *request, expected = {
+        "create": (
+            "POST",
+            "/v1/collections",
+            {"name": new, "dim": 2},
+            lambda: client.collection(new).drop(),
+            {"name": new},
+        ),
+        "snapshot": (
+            "POST",
+            f"{own}/snapshots",
+            {"name": "v2", "partial": True},
+            lambda: points.delete_snapshot("v2"),
+            {"rows": 2},
+        ),
+        "unname": ("DELETE", f"{own}/snapshots/v1", None, points.drop, None),
+        "begin": (
+            "POST",
+            f"{own}/imports",
+            {"fingerprint": "second", "source": "x"},
+            points.drop,
+            {"source": "x"},
+        ),
+        "finish": ("POST", f"{begun}/finish", None, points.drop, {"rows": 0}),
+        "abandon": ("DELETE", begun, None, points.drop, None),
+        "submit": ("POST", "/v1/jobs", job, delete_job, {"job": new}),
+        "keep": ("POST", f"/v1/jobs/{new}/keep", None, delete_job, {"kept": True}),
+        "link": ("POST", f"/v1/collections/{scores.name}/link", {"to": points.name}, scores.drop, None),
+    }[change]
+    status, text = await cut_and_repeat(*request)
+    assert status == 200, text
+    assert json.loads(text).items() >= expected.items() if expected else text == "null"
+    assert new not in [each.name for each in client.collections()]
+
+
+@pytest.mark.parametrize("path", ["jobs", "tokens"])
+async def test_the_header_alone_names_a_job_or_a_token(cluster, points, cut_and_repeat, path):
+    if path == "jobs":
+        assert (await cut_and_repeat("POST", "/v1/jobs", {"collection": points.name, "k": 1}))[0] == 200
+    else:
+        sent = {headers.REQUEST: answered(cluster, "GET", path).headers[headers.NOW] + ".same"}
+        for _ in range(2):
+            assert (
+                answered(cluster, "POST", path, {"team": points.name, "role": "read"}, **sent).status == 200
+            )
+    assert sum(points.name in each.values() for each in answered(cluster, "GET", path).json()) == 1
+
+
+@pytest.mark.parametrize("change", ["create", "drop", "drain", "submit"])
+def test_a_late_first_copy_does_not_undo_what_followed_its_repeat(cluster, client, points, change):
+    sent = {headers.REQUEST: answered(cluster, "GET", "collections").headers[headers.NOW] + ".late"}
+    node = {"names": ["node-3"]}
+    request = {
+        "create": ("POST", "collections", {"name": points.name, "dim": 2}),
+        "drop": ("DELETE", f"collections/{points.name}"),
+        "drain": ("POST", "nodes/drain", node),
+        "submit": ("POST", "jobs", {"collection": points.name, "k": 1}),
+    }[change]
+    if change == "drain":
+        assert [answered(cluster, "POST", f"nodes/{each}", node).status for each in ("drain", "undrain")] == [
+            200
+        ] * 2
+    points.drop()
+    if change != "create":
+        client.create_collection(points.name, 2)
+    assert answered(cluster, *request, **sent).status == 412
 
 
 async def test_a_job_is_not_kept_if_its_annotation_was_dropped_since_the_check(points, data):
@@ -134,6 +234,20 @@ async def test_copies_and_repeats_of_a_backup_that_fails_keep_one_backup(data, m
             assert set(map(str, failures)) == {"the location is full"}
     (held,) = (await LEDGER.get(data.context.etcd, "")).record
     assert held.id.encode() in await make()
+
+
+async def test_a_copy_that_loses_while_it_writes_its_hold_leaves_no_backup(data, monkeypatch):
+    async def after_the_other_copy(*arguments):
+        monkeypatch.setattr(data.replicas, "write", write)
+        await Backups(data).make(MakeBackup(), request="raced")
+        return await write(*arguments)
+
+    write, holds = data.replicas.write, Holds(data.context.etcd)
+    await holds.release(None)
+    monkeypatch.setattr(Backups, "_seal", AsyncMock(return_value=set()))  # so the first file is the hold
+    monkeypatch.setattr(data.replicas, "write", after_the_other_copy)
+    await Backups(data).make(MakeBackup(), request="raced")
+    assert [each.saved for each in await holds.held()] == [False]
 
 
 async def test_backups_that_nobody_has_never_push_out_a_saved_one(data):

@@ -147,12 +147,14 @@ class Holds:
     async def held(self) -> Ledger:
         return await self._change(lambda ledger: ledger)
 
-    async def add(self, new: HeldBackup) -> None:
-        """Call it before the blob is written."""
+    async def add(self, new: HeldBackup, when: Sequence[Compare] = (), also: Sequence[Op] = ()) -> None:
+        """Call it before the blob is written or, if it may be released meanwhile, with the blob in `also`."""
         if new.automatic and new.restored:
             new = replace(new, left=_KEEP_AUTOMATIC_RESTORED)
 
-        await self._change(lambda ledger: [*ledger, new] if _place(ledger, new.id) is None else ledger)
+        await self._change(
+            lambda ledger: [*ledger, new] if _place(ledger, new.id) is None else ledger, when, also
+        )
 
     async def choose(
         self, backup: str, mark: str, whole: bool, when: Sequence[Compare], also: Sequence[Op]

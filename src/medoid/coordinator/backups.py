@@ -211,8 +211,10 @@ class Backups:
         return Abandoned(str(location.under(catalog)) if location and not folder else None)
 
     async def _hold(self, backup: Backup, entry: HeldBackup, files: dict[str, set[str]]) -> None:
-        await self._holds.add(entry)
-        await self._data.blobs.put(HOLDS + backup.id, encode_hold(backup.label, files))
+        """In one commit, since a hold with no entry is taken for a saved backup of release 0.1.0."""
+        hold = {HOLDS + backup.id: encode_hold(backup.label, files)}
+        async with self._data.blobs.staged(hold) as (in_time, named):
+            await self._holds.add(entry, in_time, named)
 
     async def _catalog(self) -> str:
         await self._data.clock.refresh()

@@ -17,7 +17,16 @@ from medoid.api.jobs import ARROW
 from medoid.api.losses import AcceptedLoss, AcceptLoss
 from medoid.api.purges import PurgeInfo
 from medoid.api.results import as_json
-from medoid.catalog.data import DROPPED, IMPORT_ENDS, SNAPSHOTS, Collection, Head, SnapshotRecord
+from medoid.catalog.data import (
+    COLLECTIONS,
+    DROPPED,
+    IMPORT_ENDS,
+    IMPORTS,
+    SNAPSHOTS,
+    Collection,
+    Head,
+    SnapshotRecord,
+)
 from medoid.catalog.tables import Stored
 from medoid.coordinator import members
 from medoid.coordinator.data.dropped import stand_ins
@@ -117,6 +126,7 @@ class _Handlers:
     async def create_collection(self, call: Call) -> api.CollectionInfo:
         """Create a collection, which the caller's team then owns."""
         call.means(f"{DROPPED.prefix}{call.body.name}/")
+        call.concludes_on(COLLECTIONS, call.body.name, lambda new: self._info(new, Head(schema=new.schema)))
         if call.body.annotates:
             await require_finished(self._data.context, "an annotation", to=5)
         return await self._info(await self._data.collections.create(_named(call), call.caller.team, call.uid))
@@ -147,6 +157,7 @@ class _Handlers:
 
     async def link_nearest(self, call: Call) -> None:
         """Say whose IDs an annotation's column `nearest` holds, so that their purges reach its entries."""
+        call.concludes_on(COLLECTIONS, call.path["collection"])
         await self._data.collections.link(await self._find_own(call), call.body.to, call.body.uid)
 
     async def accept_loss(self, call: Call) -> AcceptedLoss:
@@ -275,6 +286,10 @@ class _Handlers:
         """Name the collection as it is now, with every write that has been acknowledged."""
         request: api.CreateSnapshot = _named(call)
         collection = (await self._find_own(call)).record if request.name else await self._find(call)
+        if request.name:
+            call.concludes_on(
+                SNAPSHOTS, f"{collection.uid}/{request.name}", partial(self._snapshot_info, collection)
+            )
         if request.name or not request.partial:
             await refuse_half_saved(self._data.context.etcd, collection)
         record = await self._data.snapshots.create(
@@ -320,6 +335,7 @@ class _Handlers:
         stored, name, caller = await self._stored(call), call.path["snapshot"], call.caller
         collection = stored.record
         call.means(f"{SNAPSHOTS.prefix}{collection.uid}/{name}")
+        call.concludes_on(SNAPSHOTS, f"{collection.uid}/{name}")
         if caller.role == "admin" or (caller.role, caller.team) == ("write", collection.owner):
             await self._data.snapshots.delete(collection, name)
         elif name.startswith(api.AUTOMATIC):
@@ -333,7 +349,7 @@ class _Handlers:
         collection = (await self._find_own(call)).record
         call.means(f"{IMPORT_ENDS.prefix}{collection.uid}/")
         id_columns = _header(call, ID_COLUMNS, list[str], "list of names")
-        return await self._data.imports.begin(collection, call.body, id_columns)
+        return await self._data.imports.begin(collection, call.body, id_columns, call.concluding)
 
     async def list_imports(self, call: Call) -> list[api.ImportInfo]:
         """List a collection's unfinished imports."""
@@ -346,12 +362,13 @@ class _Handlers:
             _header(call, SENT, api.Sent, "object with rows"),
         )
         await refuse_half_saved(self._data.context.etcd, collection)  # only its job knows when it is whole
-        return await self._data.imports.finish(collection, call.path["import_id"], sent)
+        return await self._data.imports.finish(collection, call.path["import_id"], sent, call.concluding)
 
     async def abandon_import(self, call: Call) -> None:
         """Give up an import. The rows that it has written stay."""
         collection = (await self._find_own(call)).record
         await refuse_half_saved(self._data.context.etcd, collection)  # or it would pass for whole
+        call.concludes_on(IMPORTS, f"{collection.uid}/{call.path['import_id']}")
         await self._data.imports.abandon(collection, call.path["import_id"])
 
     async def _stored(self, call: Call) -> Stored[Collection]:
