@@ -167,3 +167,21 @@ def test_credentials_reach_neither_the_catalog_nor_a_log(cluster, client, name, 
         assert [(each.status, b"hunter2" in each.data) for each in replies] == [(403, False), (400, False)]
         assert not client.import_files(name, url).transfer
     assert "hunter2" not in asyncio.run(catalog()) + repr(cluster.log("node", "coordinator"))
+
+
+@pytest.mark.parametrize("place", ["{}/My%20Data", "http://127.0.0.1:9{}/My%2520Data%23"])
+def test_a_location_is_changed_by_the_url_that_is_listed(client, tmp_path, place):
+    def listed():
+        return [each for each in client.locations() if str(tmp_path) + "/" in each.url]
+
+    client.allow_location(place.format(tmp_path), team="admin", write=True)
+    client.allow_location(listed()[0].url, team="admin")
+    assert [each.write for each in listed()] == [False]
+    client.revoke_location(listed()[0].url, team="admin")
+    assert not listed()
+
+
+def test_the_nodes_read_a_location_with_an_escape_in_its_name(client, name, tmp_path):
+    write_points(tmp_path / "My%20Data/a.parquet", range(3))
+    client.allow_location(str(tmp_path / "My%20Data"), team="admin")
+    assert client.import_files(name, tmp_path / "My%20Data").transfer

@@ -10,7 +10,7 @@ import posixpath
 import re
 from collections.abc import Container
 from typing import Annotated
-from urllib.parse import unquote
+from urllib.parse import quote, unquote
 
 import msgspec
 
@@ -46,7 +46,7 @@ class Whose(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class LocationInfo(msgspec.Struct, frozen=True, kw_only=True):
     url: str
-    """It ends in a slash, and stands for all that lies under it."""
+    """It ends in a slash, and stands for all that lies under it. It can be given back as it is."""
     team: str
     write: bool
 
@@ -102,6 +102,17 @@ def location_url(given: str) -> str:
             f"or s3://bucket/prefix. The protocols are {', '.join(SCHEMES)}"
         )
     return url if url.endswith("/") else url + "/"
+
+
+def escaped(url: str) -> str:
+    """The spelling of a plain URL that `unescaped` and `location_url` take for it again."""
+    if not url.startswith((LOCAL, "http")):
+        return url
+    return re.sub("[%?#]", lambda sign: quote(sign[0]), url)
+
+
+def unescaped(url: str) -> str:
+    return plain_url(decoded(url)) or url
 
 
 def is_inside(path: str, locations: Container[str]) -> bool:

@@ -4,7 +4,7 @@ from typing import ClassVar
 
 import msgspec
 
-from medoid.api.locations import LocationInfo
+from medoid.api.locations import LocationInfo, escaped
 from medoid.api.transfers import TransferInfo
 from medoid.catalog.tables import InBackup, Table
 
@@ -24,7 +24,7 @@ class Location(LocationInfo, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def info(self) -> LocationInfo:
-        return LocationInfo(url=self.url, team=self.team, write=self.write)
+        return LocationInfo(url=escaped(self.url), team=self.team, write=self.write)
 
     @property
     def grant(self) -> Grant:

@@ -10,7 +10,7 @@ from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection
 from medoid.api.export import Stamp
 from medoid.api.importing import NOTHING_WRITTEN, check_placing, new_placing
 from medoid.api.jobs import JobInfo
-from medoid.api.locations import Allow, LocationInfo, Revoke, folder_url, is_inside
+from medoid.api.locations import Allow, LocationInfo, Revoke, folder_url, is_inside, unescaped
 from medoid.api.losses import AcceptedLoss
 from medoid.api.operations import Status, some_of
 from medoid.api.transfers import TransferInfo, folder_taken
@@ -385,5 +385,5 @@ class Client:
             own = self._transport.call("GET", "/v1/locations", list[LocationInfo], query={"own": True})
         except NotFound:  # an earlier release
             return False
-        allowed = {each.url for each in own if each.write >= write}
+        allowed = {unescaped(each.url) for each in own if each.write >= write}
         return all(is_inside(for_nodes(path), allowed) for path in paths)
