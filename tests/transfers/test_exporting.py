@@ -27,6 +27,7 @@ from tests.client.helpers import cli, cli_json, refusal
 from tests.data.helpers import coordinator
 from tests.support.cluster import eventually, team_client
 from tests.support.exports import Steps
+from tests.support.importing import column
 
 ROWS = 600
 IDS = np.arange(ROWS)
@@ -302,3 +303,16 @@ def test_a_file_url_is_decoded_once(client, name, points, tmp_path, by):
     assert client.import_files(f"{name}-2", url, read_by=by).rows == ROWS
     with pytest.raises(medoid.BadRequest, match="NUL"):
         client.export(name, f"{url}%00")
+
+
+@WRITERS
+def test_a_check_notices_an_empty_neighbour_among_files_of_0_5(client, name, points, shared, by, monkeypatch):
+    one = min(column(client.collection(name)))
+    with monkeypatch.context() as patch:
+        patch.setattr("medoid.exporting.parts._PARTITION", b"unknown")
+        client.export(name, shared, where=f"id = {one!r}", write_by="client")
+    assert client.export(name, shared, where=f"id = {one!r}", write_by=by).resumed == 1
+    empty, *_, full = sorted(shared.iterdir(), key=lambda path: pq.read_metadata(path).num_rows)
+    shutil.copy(empty, full)
+    with pytest.raises(medoid.Conflict, match=full.name):
+        client.export(name, shared, where=f"id = {one!r}", write_by=by)

@@ -112,6 +112,9 @@ class Parts:
                 self._tell(len(rows), True)
             if count != noted and not self._contents.is_whole:  # a whole one has the snapshot's digest
                 raise Conflict("its rows have been changed; use a new folder")
+            may_be_anothers = not (count.rows or _PARTITION in file.metadata.metadata)
+            if may_be_anothers and any(map(len, self._read(range(partition, partition + 1)))):
+                raise Conflict("its rows have been changed; use a new folder")
         return msgspec.structs.replace(count, resumed=count.rows)
 
     def _hashed(self, rows: pa.Table) -> pa.Table:
