@@ -7,5 +7,6 @@
   which only progress moves.
 - **Test.** `test_a_read_from_a_silent_store_ends` and `test_one_deadline_holds_for_all_tries` in `tests/transfers/test_unsteady_stores.py`.
 - **Cost.** A thread for each call to a store. A single read that takes over nine minutes fails.
-- **Not chosen.** Cutting first tries at ten minutes too would end the sound examination of a large input, which reports no progress. So a mount that
-  hangs without an error is still waited for.
+- **Not chosen.** Cutting first tries at ten minutes too would end the sound examination of a large input, which reports no progress.
+- **A mount that hangs** was still waited for after that fix. Now each check, listing, opening and read of a folder's files has the same nine minutes (`test_a_read_from_a_hanging_mount_ends`, and the next).
+  The file is closed beneath its buffer, whose lock the hung read holds. The tests use a silent pipe, and no real mount was hung.

@@ -86,13 +86,23 @@ def test_one_deadline_holds_for_all_tries(monkeypatch):
         asyncio.run(asyncio.wait_for(dealer.run(work, "a.npy"), 60))
 
 
-@pytest.mark.xfail(strict=True, reason="a mount that hangs is waited for")
 def test_a_read_from_a_hanging_mount_ends(tmp_path, monkeypatch):
     (tmp_path / "a.npy").write_bytes(bytes(100))
     [found] = find_files(tmp_path / "a.npy", Confinement(Reach("team", [f"file://{tmp_path}/"], []), 1 << 20))
     filesystem = found.files[0].filesystem
-    descriptor = filesystem.descriptor
-    filesystem.descriptor = lambda path: threading.Event().wait(1) or descriptor(path)
+    descriptor, wakes = filesystem.descriptor, threading.Event()
+    filesystem.descriptor = lambda path: wakes.wait() and descriptor(path)
     monkeypatch.setattr(outages, "_LONGEST_CALL", 0.01)
     with pytest.raises(medoid.Unavailable):
         found.files[0].first(10)
+
+
+def test_so_does_one_from_a_file_that_is_open(tmp_path, monkeypatch):
+    (tmp_path / "a.npy").write_bytes(bytes(100))
+    [found] = find_files(tmp_path / "a.npy", Confinement(Reach("team", [f"file://{tmp_path}/"], []), 1 << 20))
+    silent, its_end = os.pipe()
+    found.files[0].filesystem.descriptor = lambda _: silent
+    with found.files[0].open() as source, pytest.raises(medoid.Unavailable, match="has not answered"):
+        monkeypatch.setattr(outages, "_LONGEST_CALL", 0.01)
+        source.read(10)
+    os.close(its_end)

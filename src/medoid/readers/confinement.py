@@ -13,7 +13,7 @@ import fsspec
 from fsspec.implementations.local import LocalFileSystem
 
 from medoid.api.locations import LOCAL, is_inside, not_allowed, origin_of, plain_url
-from medoid.errors import Forbidden
+from medoid.errors import Forbidden, Unavailable
 from medoid.protocol.transfers import Reach
 from medoid.readers.outages import in_time
 from medoid.readers.web_files import WebFileSystem
@@ -70,9 +70,8 @@ def _confined(origin: str, allowed: frozenset[str], barred: frozenset[str], fold
     if origin == LOCAL:
         # Not resolved again, since the team may have put a link in a folder's place.
         as_granted = [url.removeprefix(LOCAL) for url in allowed]
-        return _Folders(
-            as_granted + (real_paths(allowed) if folders is None else folders), real_paths(barred)
-        )
+        folders = in_time(real_paths, allowed) if folders is None else folders
+        return _Folders(as_granted + folders, in_time(real_paths, barred))
     if origin.startswith(WebFileSystem.protocol):
         return WebFileSystem(check=partial(_check, allowed, barred))
     return _store(origin.partition("://")[0], allowed, barred)
@@ -124,6 +123,8 @@ class _Folders(LocalFileSystem):  # type: ignore[misc]
         super().__init__()
         self._allowed, self._barred = set(map(Path, allowed)), set(map(Path, barred))
         self._is_private = cache(self._is_the_clusters)
+        for name in "check", "info", "ls", "open":  # a mount may hang without an error
+            setattr(self, name, partial(in_time, getattr(self, name)))
 
     def check(self, path: str, leads_to: str | None = None) -> None:
         real = Path(os.path.realpath(leads_to or path))
@@ -160,7 +161,19 @@ class _Folders(LocalFileSystem):  # type: ignore[misc]
         return super().ls(path, detail, **named)
 
     def open(self, path: str, mode: str, **_: Any) -> io.BufferedReader:
-        return open(path, "rb", opener=lambda path, _: self.descriptor(path))
+        return _TimedFile(io.FileIO(path, opener=lambda path, _: self.descriptor(path)))
+
+
+class _TimedFile(io.BufferedReader):
+    def read(self, size: int | None = -1) -> bytes:
+        try:
+            return in_time(super().read, size)
+        except Unavailable:
+            self.close()  # or any other call would wait for the lock that the late one holds
+            raise
+
+    def close(self) -> None:
+        self.raw.close()
 
 
 class _FoldersAbove(_Folders):
