@@ -276,7 +276,6 @@ def test_nor_does_one_that_came_through_a_data_frame(client, name, shared, read_
     assert column(client.collection(name)).keys() == {1, 2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a large input with stated types is read once")
 def test_nor_does_one_far_into_a_large_input(client, name, tmp_path, monkeypatch):
     monkeypatch.setattr(guessed_types, "_TYPED_ROWS_CHECKED", 1)
     monkeypatch.setattr(guessed_types, "_SHARDS_LOOKED_AT", 1)
