@@ -47,4 +47,3 @@ The records stay while a transfer from before them runs, and the last 256 stay a
 
 - If a later file is changed or removed so that it no longer corrects a row, `--skip-known` keeps the correction, like any change to a known file's row. A full import takes it back. The old file's IDs are not stored, and reading every earlier file again would undo their deletes (`test_a_correction_that_is_withdrawn_is_taken_back`).
 - A command that is started after its import has ended is a new import. Nothing can tell it from one that is meant.
-- A client that stalls before it begins, while other files of the same paths are imported in full, still writes its own afterwards.

@@ -48,6 +48,7 @@ class Files(http.server.BaseHTTPRequestHandler):
         headers |= {"Content-Encoding": "aws-chunked"} if way == "mislabelled" else {}
         headers |= {"ETag": f'W/"{turn}"'} if "mirrors" in way else {}
         headers |= {"ETag": '"1"'} if way in ("tagged", "terse") else {}
+        headers |= {"Last-Modified": "Fri, 01 Jan 2021 00:00:00 GMT"} if way == "dated" else {}
         headers |= {"Last-Modified": f"Fri, 01 Jan 2021 00:00:0{turn % 2} GMT"} if way == "clocks" else {}
         if wanted and not re.search("whole|chunks|endless", way):
             first, size = int(wanted[1]), len(body) // 2 if way == "shrunk" else len(body)
@@ -133,7 +134,7 @@ def test_an_encoded_stream_that_was_stored_in_part_is_refused(url):
         read_ids(f"{url}/labelled/b.txt", "string")
 
 
-@pytest.mark.parametrize("way", ["tagged", "terse"])
+@pytest.mark.parametrize("way", ["tagged", "dated", "terse"])
 def test_a_server_with_ranges_needs_no_room_on_the_disk(url, way, monkeypatch):
     monkeypatch.delattr(web_files.tempfile, "TemporaryFile")
     assert read_ids(f"{url}/{way}/a.txt", "string").to_pylist() == NAMES

@@ -73,7 +73,8 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
         for kind, ids, part in batches:
             value += 1
             number = int(kind[-1]) if kind.startswith("import") else 0
-            origin = origin_of(number, part, is_of_files=number != 2) if number else 0
+            series = "files" if number % 2 else number
+            origin = origin_of(number, part, is_of_files=series == "files") if number else 0
             if origin in parts or (number and epoch > imports_end):
                 continue
             parts |= {origin} - {0}
@@ -84,8 +85,8 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
                     replaced[number] = replaced.get(number, 0) + 1
                 if kind == "delete":
                     model.pop(one, None)
-                elif not number or highest.get((one, number == 2), 0) < origin:
-                    highest[one, number == 2] = origin
+                elif not number or highest.get((one, series), 0) < origin:
+                    highest[one, series] = origin
                     model[one] = (value, value if kind == "tagged" else None, origin)
         if not pieces:
             continue

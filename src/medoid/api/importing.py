@@ -17,6 +17,9 @@ PARTS_A_FEED = 1 << 20
 NOTHING_WRITTEN = "nothing was written"
 NOT_WHOLE = "run the import again to complete it"
 """Ends the refusal to finish an import that lacks some of what was sent."""
+OUT_OF_TURN = "this import began out of turn with another, and must begin again"
+MOST_BEGINNINGS = 4
+BY_THE_NODES = " (by the nodes)"
 _IN_PARTS = " in parts of "
 
 Options = Mapping[str, Any]
@@ -44,6 +47,10 @@ def claim_digest(name: str) -> str:
 def makes_ids_of_urls(paths: Sequence[str], options: Options) -> bool:
     """Then it must know how earlier imports have spelled the files' names."""
     return options.get("id_from_path") is not None and any(re.search("(?i)https?://", each) for each in paths)
+
+
+def must_begin_again(refusal: Conflict) -> bool:
+    return OUT_OF_TURN in str(refusal)
 
 
 def lacks_rows(counted: int, sent: int) -> Conflict:
@@ -98,9 +105,17 @@ def supersedes(done: ImportInfo, other: ImportInfo) -> bool:
     If a bad file was removed instead, part of it is still there, and the user must decide.
     """
     same = done.source  # of which release 0.2.0 left out the last word
-    earlier = other.source in (same, same.rpartition(" ")[0]) and _number(other) < _number(done)
+    is_same = other.source in (same, same.rpartition(" ")[0], _by_nodes(same)) or same == _by_nodes(
+        other.source
+    )
+    earlier = is_same and _number(other) < _number(done)
     # URLs that differ only in their hidden users or queries may be different inputs.
     return earlier and HIDDEN not in other.source and other.rows <= (done.replaced or 0)
+
+
+def _by_nodes(source: str) -> str:
+    """How the nodes would describe what a client has read."""
+    return source.rpartition(" (on ")[0] + BY_THE_NODES
 
 
 def _number(info: ImportInfo) -> int:

@@ -9,13 +9,19 @@ from itertools import chain
 from typing import Any
 
 from medoid.api.collections import BeginImport, ImportsSeen
-from medoid.api.importing import claim_digest, describe_input, makes_ids_of_urls
+from medoid.api.importing import (
+    MOST_BEGINNINGS,
+    claim_digest,
+    describe_input,
+    makes_ids_of_urls,
+    must_begin_again,
+)
 from medoid.api.transfers import MAX_FILES
 from medoid.client.collection import Collection
 from medoid.client.importer import Import, Imported, Part, Progress
 from medoid.client.stored_shards import stored_among
 from medoid.client.transport import Transport, path_of
-from medoid.errors import NotFound
+from medoid.errors import Conflict, NotFound
 from medoid.pool import Pool
 from medoid.readers.cutting import feeds_of, parts_of
 from medoid.readers.files import shown
@@ -43,6 +49,28 @@ class FileImport:
         target: Target,
         progress: Progress | None,
     ) -> Imported:
+        def kept(source: Source) -> Collection:
+            self.found = target(source)
+            return self.found
+
+        for _ in range(MOST_BEGINNINGS - 1):
+            try:
+                return self._run_once(paths, options, into, kept, progress, in_turn=True)
+            except Conflict as refusal:
+                if not (self.found and must_begin_again(refusal)):
+                    raise
+                into = self.found.refresh().schema
+        return self._run_once(paths, options, into, target, progress, in_turn=False)
+
+    def _run_once(
+        self,
+        paths: Sequence[str],
+        options: Mapping[str, Any],
+        into: Schema | None,
+        target: Target,
+        progress: Progress | None,
+        in_turn: bool,
+    ) -> Imported:
         seen, earlier = self._look_back(into, self._claimed(paths, options))
         try:
             with Pool(THREADS) as pool:
@@ -64,6 +92,8 @@ class FileImport:
         )
         if len(source.files) <= MAX_FILES:
             running.note_files(planned.marks, seen if self.skip_known and is_counted else None)
+        if in_turn and is_counted:
+            running.check_turn(seen)
         places = feeds_of(source.recipe, [shard.rows for shard in source.files], running.part_bytes)
         feeds = [partial(_feed, source, own, running.part_bytes) for own in places]
         done = running.run(feeds, source.expected_rows, progress, source)

@@ -35,7 +35,7 @@ from medoid.api.importing import (
 )
 from medoid.api.transfers import TransferInfo
 from medoid.client.collection import Collection
-from medoid.client.transport import Transport
+from medoid.client.transport import Transport, path_of
 from medoid.client.window import Window
 from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
 from medoid.pool import Pool
@@ -120,9 +120,21 @@ class Import:
 
     def note_files(self, marks: dict[str, str], seen: ImportsSeen | None) -> None:
         """Before it is run."""
+        with self._preparing():
+            self._collection.note_files(self._info.import_id, marks, seen if self._info.plan else None)
+
+    def check_turn(self, seen: ImportsSeen) -> None:
+        """Once its files are noted."""
+        if self._info.plan:
+            path = path_of("collections", self._collection.name, "imports", self._info.import_id, "turn")
+            with self._preparing():
+                self._transport.call("POST", path, message=seen)
+
+    @contextmanager
+    def _preparing(self) -> Iterator[None]:
         try:
             with suppress(NotFound):  # it has ended, or the cluster runs an earlier release
-                self._collection.note_files(self._info.import_id, marks, seen if self._info.plan else None)
+                yield
         except (Error, KeyboardInterrupt) as error:
             raise self._explained(error) from None
 

@@ -14,7 +14,6 @@ from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.batch import kind_of
 from medoid.storage.part_origins import import_in, series_of
-from medoid.storage.part_origins import origin_of as origin_of
 from medoid.storage.recounting import fingerprints
 from medoid.storage.segment import (
     CHECKSUM,

@@ -46,8 +46,8 @@ from medoid.rows.origins import after_write, origins_in
 from medoid.rows.placement import hash_ids
 from medoid.rows.schema import ID, Schema
 from medoid.storage.container import Packed
+from medoid.storage.part_origins import origin_of
 from medoid.storage.preparing import ArrowRows, Check, IdsToDelete, Prepared, Shape, id_set_of, prepare
-from medoid.storage.writes import origin_of
 
 _CHECKED_INLINE = 16 << 10
 _HANDED_OVER = range(1 << 20, 64 << 20)  # bytes of Arrow that a node checks; its memory is for jobs
@@ -440,7 +440,7 @@ class Intake:
             raise BadRequest("import_id and part go together")
         if write.import_id is not None and write.part is not None:
             running = await still_writing(self._etcd, collection, write.import_id)
-            origin = origin_of(running.record.number, write.part)
+            origin = origin_of(running.record.number, write.part, is_of_files=bool(running.record.plan))
             return _Once(PARTS, f"{running.key}/{write.part}", IMPORTS.unchanged(running), origin=origin)
         named = f"@{collection.name}/{write.request_id}" if by_name and write.request_id else None
         if write.request_id is not None and write.ticket is None:

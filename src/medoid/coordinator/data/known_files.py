@@ -5,7 +5,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from medoid.api.collections import ImportsSeen
-from medoid.catalog.data import IMPORTS, Collection
+from medoid.api.importing import OUT_OF_TURN
+from medoid.catalog.data import COLLECTIONS, IMPORTS, Collection
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, RUN_AFTER, Marks
 from medoid.coordinator.data.imports import import_number, no_such_import, still_writing
@@ -23,7 +24,7 @@ class _Noted:
     marks: dict[str, str] = field(default_factory=dict)
     is_finished: bool = True
     run_after: int = 0
-    """The number of the last import that had begun when this one was last run, if that is another."""
+    """The number of the last import that had begun when this one was last run, unless it has a plan."""
 
 
 class KnownFiles:
@@ -65,15 +66,35 @@ class KnownFiles:
         packed = bytes.fromhex("".join(place + version for place, version in sorted(marks.items())))
         await self._quota.reserve(collection.owner, catalog=2 * len(packed))
         pieces = {str(start): packed[start : start + _A_RECORD] for start in range(0, len(packed), _A_RECORD)}
-        if collection.imports > running.record.number:
+        if collection.imports > running.record.number and not running.record.plan:
             pieces[f"{RUN_AFTER}{collection.imports}"] = b""
         for name, piece in pieces.items():
             put = KNOWN_FILES.put(f"{running.key}/{name}", Marks(piece))
             if not (await self._etcd.txn([IMPORTS.exists(running.key)], [put])).succeeded:
                 raise no_such_import(collection, import_id)
 
+    async def require_turn(self, collection: Collection, import_id: str, seen: ImportsSeen) -> None:
+        """Of two imports of files, the one that began later wins. Call it once this one's files are noted."""
+        running = await still_writing(self._etcd, collection, import_id)
+        number = running.record.number
+        if not running.record.plan or await has_parts(self._etcd, running):
+            return
+        if import_id in seen.unfinished and seen.begun > number:  # with nothing to resume, it is a new one
+            raise Conflict(OUT_OF_TURN)
+        now = await COLLECTIONS.get(self._etcd, collection.name)
+        if now and now.record.imports <= number <= seen.begun + 1:  # no other has begun meanwhile
+            return
+        found = await self._by_import(collection)
+        own = found.pop(running.key, _Noted()).marks.items()
+        for key, noted in found.items():
+            other = import_number(collection, key.partition("/")[2])
+            first, last = (own, noted.marks.items()) if number < other else (noted.marks.items(), own)
+            # The last may have listed the files earlier, and would undo what the others correct in them.
+            if other > seen.begun and first & last and first - last:
+                raise Conflict(OUT_OF_TURN)
+
     async def _by_import(self, collection: Collection) -> dict[str, _Noted]:
-        """In the order in which they were last run."""
+        """In the order in which they take effect."""
         revision, under = (await self._etcd.txn((), ())).revision, collection.uid + "/"
         unfinished = {each.key for each in await IMPORTS.scan(self._etcd, under, revision)}
         found = defaultdict[str, _Noted](_Noted)

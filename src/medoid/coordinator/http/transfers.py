@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import asdict
 
 from medoid.api import transfers as api
-from medoid.api.collections import NAME_PATTERN
+from medoid.api.collections import NAME_PATTERN, ImportsSeen
 from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
 from medoid.catalog.data import DROPPED
 from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, Transfer
@@ -47,6 +47,7 @@ class TransferRoutes:
             Route("GET", of + "/known-files", self.list_known_files, "write", reply=api.KnownFiles),
             Route("GET", of + "/id-claims/{prefix}", self.list_id_claims, "write", reply=list[str]),
             Route("POST", of + "/imports/{import_id}/files", self.note_files, "write", body=api.KnownFiles),
+            Route("POST", of + "/imports/{import_id}/turn", self.check_turn, "write", body=ImportsSeen),
         ]
 
     async def allow_locations(self, call: Call) -> list[LocationInfo]:
@@ -126,6 +127,11 @@ class TransferRoutes:
             await self._data.known_files.note(
                 stored.record, call.path["import_id"], call.body.marks, call.body.seen
             )
+
+    async def check_turn(self, call: Call) -> None:
+        """Refuse an import of files that has written nothing, if it would take effect out of turn."""
+        stored = owned(await self._data.collections.get(call.path["collection"], call.uid), call)
+        await self._data.known_files.require_turn(stored.record, call.path["import_id"], call.body)
 
     async def _own(self, call: Call) -> Transfer:
         if not _may_see(call, info := await self._transfers.get(call.path["transfer"])):

@@ -32,8 +32,8 @@ from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.files import COMPACT_SPAN, Compact, Target
 from medoid.rows.placement import Span
+from medoid.storage.part_origins import import_in
 from medoid.storage.recounting import united
-from medoid.storage.segment import PART_BITS
 
 log = logging.getLogger(__name__)
 
@@ -125,7 +125,7 @@ class Compaction:
             imports[stored.key.partition("/")[0]].add(stored.record.number)
         batches = await BATCHES.scan(store)
         for part in (each for each in batches if each.record.origin):  # its import may have ended
-            imports[uid := part.key.partition("/")[0]].add(part.record.origin >> PART_BITS)
+            imports[uid := part.key.partition("/")[0]].add(import_in(part.record.origin))
             self._last_part[uid] = now
         self._last_part = {uid: self._last_part.get(uid, now) for uid in imports}
         self._seals_wait = bool(batches)

@@ -8,11 +8,19 @@ import pyarrow as pa
 from msgspec.structs import asdict, replace
 
 from medoid.api import importing
-from medoid.api.collections import BeginImport, CreateCollection, ImportInfo, ImportPlan, Sent, Write
+from medoid.api.collections import (
+    BeginImport,
+    CreateCollection,
+    ImportInfo,
+    ImportPlan,
+    ImportsSeen,
+    Sent,
+    Write,
+)
 from medoid.catalog.data import COLLECTIONS, DROPPED, FINISHED_IMPORTS, IMPORT_ENDS, IMPORTS, Collection
 from medoid.catalog.etcd import Fence, Fenced
 from medoid.catalog.tables import Stored
-from medoid.catalog.transfers import RUNNING, Transfer
+from medoid.catalog.transfers import RUNNING, Transfer, transfer_blob
 from medoid.coordinator.data import claims, reruns
 from medoid.coordinator.data.export import export_rows
 from medoid.coordinator.data.imports import still_writing
@@ -56,18 +64,37 @@ class _Import:
         if not (running := await RUNNING.get(self._etcd, self._info.transfer)):
             return
         self._submitted = running.created
-        info, found = self._info, await self._run.decided("files", Examined, self._examine_in_turn)
+        for tried in range(importing.MOST_BEGINNINGS):
+            again = f"seen{tried + 1}"
+            try:
+                if not await self._data.blobs.find(transfer_blob(self._info.transfer, again)):
+                    return await self._run_once(str(tried or ""), tried + 1 < importing.MOST_BEGINNINGS)
+            except Conflict as refusal:
+                if not importing.must_begin_again(refusal):
+                    raise
+            seen = await self._run.decided(again, ImportsSeen, self._seen_now)
+            self._request = replace(self._request, seen=seen)
+            self._info.import_id, self._info.files, self._info.expected_rows = None, 0, 0
+
+    async def _seen_now(self) -> ImportsSeen:
+        if (collection := await self._existing()) is None:
+            raise _dropped(self._info.collection)
+        unfinished = await IMPORTS.scan(self._etcd, collection.uid + "/")
+        return ImportsSeen(collection.imports, [each.key.partition("/")[2] for each in unfinished])
+
+    async def _run_once(self, attempt: str, in_turn: bool) -> None:
+        info, found = self._info, await self._run.decided(f"files{attempt}", Examined, self._examine_in_turn)
         info.known_files = found.known_files
         if (files := found.new) is None:
             return
         info.files, info.expected_rows = len(files.shards), files.recipe.rows
         info.notes, info.ignored_columns = list(files.notes), files.ignored_columns
-        plan = await self._run.decided("plan", _Plan, partial(self._begin, files))
+        plan = await self._run.decided(f"plan{attempt}", _Plan, partial(self._begin, files))
         info.import_id, info.resumed = plan.import_id, plan.resumed
         await self._run.report()
         stored = await self._data.collections.get(info.collection, plan.uid)
         try:
-            await self._write(stored, files, plan)
+            await self._write(stored, files, plan, in_turn)
             await self._finish(stored, files, plan)
         except Error as error:
             error.add_note(await self._what_is_left(stored.record, plan.import_id, error))
@@ -196,7 +223,8 @@ class _Import:
         memory = min(node.memory or 1 << 40 for node in self._data.context.members.nodes.values())
         begin = BeginImport(
             fingerprint=importing.in_parts(files.fingerprint, part_bytes_for(files, memory)),
-            source=f"{importing.describe_input(self._request.asked.paths, self._options)} (by the nodes)",
+            source=importing.describe_input(self._request.asked.paths, self._options)
+            + importing.BY_THE_NODES,
             made_ids=files.made_ids,
             plan=files.plan,
             seen=self._request.seen,
@@ -210,7 +238,7 @@ class _Import:
         part_bytes = importing.part_bytes_in(begun.fingerprint)
         return _Plan(collection.uid, begun.import_id, part_bytes, begun.rows, begun.outdated)
 
-    async def _write(self, stored: Stored[Collection], files: Input, plan: _Plan) -> None:
+    async def _write(self, stored: Stored[Collection], files: Input, plan: _Plan, in_turn: bool) -> None:
         """An earlier driver, or another transfer of the same files, may have finished the import."""
         key = f"{plan.uid}/{plan.import_id}"
         await self._let_earlier_ones_end()
@@ -218,6 +246,8 @@ class _Import:
             await still_writing(self._etcd, stored.record, plan.import_id)
             seen = self._request.seen if self._request.asked.skip_known else None
             await self._data.known_files.note(stored.record, plan.import_id, files.marks, seen)
+            if in_turn and self._request.seen:
+                await self._data.known_files.require_turn(stored.record, plan.import_id, self._request.seen)
             await Feeds(self._run, stored, files, plan.part_bytes, self._reach).write_all(self._submitted)
             if plan.outdated:
                 await self._delete_outdated(stored, files, plan)

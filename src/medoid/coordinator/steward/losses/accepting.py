@@ -53,7 +53,7 @@ from medoid.coordinator.upgrade import is_finished, require_finished
 from medoid.errors import Conflict, Unavailable
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
-from medoid.storage.segment import PART_BITS
+from medoid.storage.part_origins import import_in, part_in
 
 _ROUNDS = 30
 _MOST_NAMED = 1000  # in each list of the report, which is one record
@@ -311,7 +311,7 @@ class _Steps:
         ]
         rows, (number, part) = (
             contents.rows if contents else None,
-            divmod(batch.record.origin, 1 << PART_BITS),
+            (import_in(batch.record.origin), part_in(batch.record.origin)),
         )
         for each in await IMPORTS.scan(self._etcd, self._under):
             if each.record.number == number:
