@@ -10,6 +10,7 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.registry import _registry
 from fsspec.utils import infer_storage_options
 
+from medoid.coordinator.data.recovery import folder_of
 from medoid.errors import BadRequest, Unavailable
 from medoid.storage import location as module
 from medoid.storage.location import Location
@@ -153,3 +154,20 @@ async def test_of_two_that_find_a_name_free_over_sftp_the_first_keeps_it(tmp_pat
     monkeypatch.setattr(Sftp, "pipe_file", write_second)
     assert not await Location.at(f"{sftp}{tmp_path}").create("mark", b"second")
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"first"]
+
+
+@pytest.mark.parametrize("scheme", ["", "share://", "vault://"])
+@pytest.mark.parametrize(
+    "call",
+    [("write", "b/d", b"2"), ("create", "b/c", b"2"), ("read", "b/c"), ("names", "b"), ("delete", "b/c")],
+)
+async def test_a_share_that_goes_after_its_mark_was_read_is_out_of_reach(tmp_path, scheme, call):
+    context = SimpleNamespace(config=SimpleNamespace(recovery=Location.at(f"{scheme}{tmp_path}/mount")))
+    for name in "a/mark", "a/b/c":
+        await context.config.recovery.write(name, b"1")
+    files = (await folder_of(context, "a")).files
+    (tmp_path / "mount").rename(tmp_path / "away")
+    (tmp_path / "mount").mkdir()
+    with pytest.raises(Unavailable, match="no longer mounted"):
+        await getattr(files, call[0])(*call[1:])
+    assert scheme or not os.listdir(tmp_path / "mount")

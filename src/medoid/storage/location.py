@@ -35,9 +35,10 @@ class Location:
     A change that has failed may still take effect later. A URL may hold a password, so show only `str()`.
     """
 
-    def __init__(self, store: "_Store", prefix: str = "") -> None:
+    def __init__(self, store: "_Store", prefix: str = "", mark: str = "") -> None:
         self._store = store
         self._prefix = prefix
+        self._mark = mark
 
     @staticmethod
     def at(url: str) -> "Location":
@@ -52,11 +53,23 @@ class Location:
         return self._store.shown
 
     def under(self, folder: str) -> "Location":
-        return Location(self._store, self._path(folder))
+        return Location(self._store, self._path(folder), self._mark)
+
+    def marked_by(self, name: str) -> "Location":
+        """The same, but out of reach whenever that file is not there. A share can go between any two calls."""
+        return Location(self._store, self._prefix, self._path(name))
+
+    async def _require_mark(self) -> None:
+        """After a call that a bare mount point would have answered in the same way."""
+        if self._mark and await self._store.call(_PATIENCE, self._store.read, self._mark) is None:
+            raise Unavailable(f"the recovery location {self} is out of reach (it is no longer mounted)")
 
     async def read(self, name: str) -> bytes | None:
         """None if there is no such file."""
-        return await self._store.call(_PATIENCE_WITH_CONTENT, self._store.read, self._path(name))
+        content = await self._store.call(_PATIENCE_WITH_CONTENT, self._store.read, self._path(name))
+        if content is None:
+            await self._require_mark()
+        return content
 
     async def write(self, name: str, content: bytes) -> None:
         """Durably. A reader finds the old content or the new, whole."""
@@ -68,12 +81,15 @@ class Location:
         return await self.read(name) == content  # a client that retries takes its own file for another's
 
     async def _write(self, name: str, content: bytes, exclusive: bool) -> None:
-        store = self._store
+        store, within = self._store, posixpath.dirname(self._mark)
         try:
-            await store.call(_PATIENCE_WITH_CONTENT, store.write, self._path(name), content, exclusive)
+            await store.call(
+                _PATIENCE_WITH_CONTENT, store.write, self._path(name), content, exclusive, within
+            )
         except Unavailable:
             store.refused = min(max(store.refused, len(content), 1), _LARGEST_TRIAL)
             raise
+        await self._require_mark()
 
     @property
     def has_refused(self) -> bool:
@@ -90,12 +106,15 @@ class Location:
     async def names(self, folder: str = "") -> list[str]:
         """Of what lies directly in the folder, sorted. There are none if there is no such folder."""
         found = await self._store.call(_PATIENCE, self._store.names, self._path(folder))
+        if not found:
+            await self._require_mark()
         return sorted(name for name in found if not name.startswith("."))
 
     async def delete(self, name: str) -> None:
         """A file, if there is one, and what is left of any write of it that was cut short."""
         await self._store.call(_PATIENCE, self._store.delete, self._path(name))
         await self.delete_drafts(posixpath.dirname(name), of=posixpath.basename(name))
+        await self._require_mark()
 
     async def delete_drafts(self, folder: str, before: float = math.inf, of: str = "") -> None:
         """What writes that began before this Unix time left behind, when they were cut short."""
@@ -150,7 +169,8 @@ class _Store:
     def read(self, name: str) -> bytes | None:
         raise NotImplementedError
 
-    def write(self, name: str, content: bytes, exclusive: bool) -> None:
+    def write(self, name: str, content: bytes, exclusive: bool, within: str) -> None:
+        """It makes the folders that it needs, but on a mount never the folder `within`."""
         raise NotImplementedError
 
     def names(self, folder: str) -> list[str]:
@@ -172,9 +192,12 @@ class _Folder(_Store):
             return (self._root / name).read_bytes()
         return None
 
-    def write(self, name: str, content: bytes, exclusive: bool) -> None:
+    def write(self, name: str, content: bytes, exclusive: bool, within: str) -> None:
         path = self._root / name
-        for folder in reversed([each for each in path.parents if not each.exists()]):
+        missing = [each for each in path.parents if not each.exists()]
+        if within and self._root / within in missing:
+            raise FileNotFoundError(f"{within} is no longer mounted")
+        for folder in reversed(missing):
             folder.mkdir(mode=0o700, exist_ok=True)
             sync_folder(folder.parent)
         draft = path.with_name(_draft_of(name))
@@ -232,7 +255,7 @@ class _Remote(_Store):
             return filesystem.cat_file(path)
         return None
 
-    def write(self, name: str, content: bytes, exclusive: bool) -> None:
+    def write(self, name: str, content: bytes, exclusive: bool, within: str) -> None:
         filesystem, path = self._open(name)
         if filesystem.async_impl:  # an object store, which shows an object only once it is whole
             try:

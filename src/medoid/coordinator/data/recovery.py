@@ -75,7 +75,7 @@ async def folder_of(context: Context, catalog: str) -> Folder | None:
         return None
     files = context.config.recovery.under(catalog)
     mark = await files.read(_MARK)
-    return None if mark is None else Folder(files, mark.decode(errors="replace"))
+    return None if mark is None else Folder(files.marked_by(_MARK), mark.decode(errors="replace"))
 
 
 async def sign(context: Context, files: Location) -> None:
