@@ -223,6 +223,30 @@ def unseat(rig, seats, rng):
             time.sleep(0.2)
 
 
+@contextlib.contextmanager
+def move(rig, seats, rng):
+    """A node comes back at another address, with its disk."""
+    (seat,) = seats
+    free = next(each for each in rig.all_seats if each.machine == seat.machine and not each.name)
+    rig.kill(seats)
+    for name in "host", "port", "enter":
+        own, other = getattr(seat, name), getattr(free, name)
+        setattr(seat, name, other)
+        setattr(free, name, own)
+    rig.start(seats)
+    yield
+
+
+@contextlib.contextmanager
+def unmount(rig, seats, rng):
+    """The recovery location is an empty folder, as a mount point is."""
+    place = rig.folder / "recovery"
+    hidden = place.rename(rig.folder / "recovery-away")
+    place.mkdir(exist_ok=True)
+    yield
+    hidden.rename(place)  # it fails if anything was left in the mount point
+
+
 def overload(rig, seats, rng):
     return rig.workload.rush(rng)
 
@@ -296,9 +320,8 @@ RECORD_FLIPS = {
     fault.__name__: fault for fault in (flip_records, flip_records_offline, flip_records_blackout)
 }
 STRAINS = {fault.__name__: fault for fault in (overload, flood, slow_disk, power_cut)}
-ON_REQUEST = (
-    STRAINS | RENAMINGS | RECORD_FLIPS | {"lossy": functools.partial(_cut, out="numgen random mod 10 < 3")}
-)
+_OTHERS = {"lossy": functools.partial(_cut, out="numgen random mod 10 < 3"), "move": move, "unmount": unmount}
+ON_REQUEST = STRAINS | RENAMINGS | RECORD_FLIPS | _OTHERS
 """These are run only if they are asked for, and do not overlap with others."""
 NEED_ISOLATION = {*CUTS, "full_disk", "lossy"}
 LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline", "unseat", *RECORD_FLIPS}

@@ -21,6 +21,7 @@ from tests.faults.backups import Backups
 from tests.faults.corpus import Corpus
 from tests.faults.draws import tight_capacity
 from tests.faults.faults import FAULTS, NEED_ISOLATION, ON_REQUEST, RENAMINGS, back_up
+from tests.faults.governor import Governed
 from tests.faults.history import Recorder
 from tests.faults.late import FLUSH, users_post
 from tests.faults.rig import IN_A_RACK, MACHINES, Rig
@@ -151,6 +152,8 @@ def run(args, steps):
         options = {"seed": seed, "scale": args.scale, "pace": args.pace, "extremes": args.extremes}
         if args.corpus:
             workload = Corpus(recorder, access, folder / "disks/location", **options)
+        elif args.governed:
+            workload = Governed(recorder, access, folder / "disks/location", **options)
         else:
             workload = Workload(recorder, access, **options)
         if "flood" in kinds:
@@ -201,6 +204,7 @@ def main():
     parser.add_argument("--in-a-rack", type=int, default=IN_A_RACK, help="machines; from 13, jobs use a grid")
     parser.add_argument("--dead", type=int, default=2, help="with --racks; each further one once all is safe")
     parser.add_argument("--corpus", action="store_true", help="add annotations, verdicts and transfers")
+    parser.add_argument("--governed", action="store_true", help="add revocations, and purges beside imports")
     parser.add_argument("--wide", action="store_true", help="drive jobs as in a large cluster")
     parser.add_argument("--shrunk", action="store_true", help="--wide, and plan jobs as on large data")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")

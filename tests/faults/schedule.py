@@ -70,7 +70,7 @@ def draw_schedule(seed, count, kinds, overlap=False, hold=0):
 
 
 def _targets(kind):
-    if kind in ("replace_node", "twin"):
+    if kind in ("replace_node", "twin", "move"):
         return ["node"]
     if kind in ("relabel", "retire_machine"):
         return ["nodes"]

@@ -55,6 +55,9 @@ class Access:
     def allow(self, location, team):
         self._admin.call("POST", "/v1/locations", message={"urls": [location], "team": team, "write": True})
 
+    def disallow(self, location, team):
+        self._admin.call("POST", "/v1/locations/revoke", message={"urls": [location], "team": team})
+
     def token(self, team):
         return self._tokens[team]
 
@@ -63,7 +66,10 @@ class Access:
         return [medoid.Client([url], token, self._ca_file, patience=0.3) for url in self._admin.urls]
 
     def client(self, team, **options):
-        return medoid.Client(self._admin.urls, self._tokens[team], self._ca_file, **options)
+        return self.client_with(self._tokens[team], **options)
+
+    def client_with(self, token, **options):
+        return medoid.Client(self._admin.urls, token, self._ca_file, **options)
 
     def rows(self, collection, snapshot):
         path = path_of("collections", collection, "snapshots", snapshot, "rows")
