@@ -37,3 +37,15 @@ def test_saved_picks_pass_the_filter_that_chose_them(client, name, tmp_path):
             assert passing() == 12
     cli("jobs", "result", result.job, "--columns", "score,vector", "--out", out)
     assert passing() == 12
+
+
+def test_a_job_records_the_filter_of_its_given_rows(client, name, tmp_path):
+    (images := client.create_collection(name, 16)).insert(range(40), X)
+    points, page = medoid.Points(X), tmp_path / "page.html"
+    # The later ones are answered from the first.
+    for given in "id between 0 and 4", f"id in ({', '.join(map(str, range(-900, 5)))})":
+        result = cli_json("select", name, "-k", 3, "--given-where", given, "--report", page)
+        assert result["given_where"] == points.select(3, given_where=given).given_where == given
+        assert given in cli("jobs", "show", result["job"]).out and given in page.read_text()
+    assert images.select(3, given=range(5)).given_where is None
+    assert points.select(3, given=range(5), columns=["vector"]).given_where is None

@@ -114,7 +114,17 @@ def test_a_folder_of_lists_has_no_unread_or_stale_shard():
         ids()
 
 
-@pytest.mark.parametrize("path", ["a.parquet", "a.csv", "a.npy"])
+@pytest.mark.parametrize(
+    "path",
+    [
+        "a.parquet",
+        "a.csv",
+        "a.npy",
+        pytest.param(
+            "a.jsonl", marks=pytest.mark.xfail(strict=True, reason="a failed command leaves as much")
+        ),
+    ],
+)
 def test_a_match_that_finds_nothing_excludes_nothing(path):
     medoid.match(X, -X[:1], above=0.999).write(path)
     assert medoid.select(X, 3, exclude=path).ids == medoid.select(X, 3).ids

@@ -130,6 +130,7 @@ class JobInfo(msgspec.Struct, kw_only=True):
     options: dict[str, Any] | UnsetType = UNSET
     """Those of a job that gives verdicts, such as dedup's `threshold`."""
     reads: list[Cited] | UnsetType = UNSET
+    given_where: str | UnsetType = UNSET
     against_pieces: int | UnsetType = UNSET
     save_as: str | UnsetType = UNSET
     state: State
@@ -159,6 +160,8 @@ class Result(msgspec.Struct, kw_only=True):
     request: Request
     lists: dict[str, str] = {}
     """The size and digest of the request's lists of IDs, such as `given`."""
+    given_where: str | None = None
+    """The filter whose rows are among the `given` ones."""
     origins: dict[str, str] = {}
     """What the columns that its filters read were written as. That decides too, and no digest covers it."""
     seed: int

@@ -64,7 +64,7 @@ def _spelled(info: JobInfo) -> dict[str, Any]:
         fields = info.options | {name: fields[name] for name in ("seed", "where")}
     for role, reads in itertools.groupby(info.reads or (), lambda each: each.role):
         fields[role] = ",".join(f"{each.collection}@{each.snapshot}" for each in reads)
-    return fields | {"save_as": info.save_as or None}
+    return fields | {"given_where": info.given_where or None, "save_as": info.save_as or None}
 
 
 def _options(info: JobInfo) -> str:

@@ -67,6 +67,7 @@ from medoid.rows.attributes import attributes_of, decoded, merge_attributes
 from medoid.rows.batches import entries_from_arrays, from_arrays, from_table
 from medoid.rows.checks import check_rows
 from medoid.rows.describe import Description
+from medoid.rows.filters import all_of
 from medoid.rows.ids import are_padded, show_id
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import last_of_each_id
@@ -611,6 +612,7 @@ class Collection:
 def _take_annotating(options: dict[str, Any]) -> dict[str, Any]:
     """Those that are not used are left out, since release 0.4.0 does not know them."""
     taken = {name: options.pop(name, None) for name in ("with_", "given_where", "save_as")}
+    taken["given_where"] = all_of(plain(taken["given_where"]))
     if taken["save_as"] is not None:
         checked_name(taken["save_as"])
     return {name: value for name, value in taken.items() if value is not None}

@@ -15,7 +15,7 @@ from medoid.api.export import UNFINISHED, Contents, Count, listed, no_row_passes
 from medoid.api.locations import local_path
 from medoid.api.transfers import ExportRows, TransferInfo
 from medoid.client.collection import Collection
-from medoid.client.options import path_list
+from medoid.client.options import path_list, plain
 from medoid.errors import BadRequest, Cancelled
 from medoid.exporting.bucket import Bucket
 from medoid.exporting.destination import Destination
@@ -70,7 +70,7 @@ class ExportOptions(TypedDict, total=False):
 
 
 def export_request(folder: PathLike, options: Mapping[str, Any]) -> ExportRows:
-    given = {name.removesuffix("_"): value for name, value in options.items()}
+    given = {name.removesuffix("_"): plain(value) for name, value in options.items()}
     try:
         asked = msgspec.convert(given | {"folder": ""}, ExportRows, strict=True)
     except msgspec.ValidationError as error:

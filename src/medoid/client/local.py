@@ -24,6 +24,7 @@ from medoid.client.options import (
     Options,
     Paths,
     check_names,
+    file_options,
     is_table,
     open_files,
     plain,
@@ -50,7 +51,7 @@ from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes
 from medoid.rows.columns import listed
 from medoid.rows.digest import checksums, rows_digest, total
-from medoid.rows.filters import filter_mask
+from medoid.rows.filters import all_of, filter_mask
 from medoid.rows.origins import after_write, origins_in, unwritten
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange, check_partitions, default_partitions
 from medoid.rows.schema import ID, VECTOR, Schema, to_matrix
@@ -79,7 +80,7 @@ class Points:
         id_column: str | None = None,
         vector_column: str | None = None,
         partitions: int | None = None,
-        placement_key: int = DEFAULT_PLACEMENT_KEY,
+        placement_key: int | None = DEFAULT_PLACEMENT_KEY,
         threads: int | None = None,
     ) -> None:
         if isinstance(vectors, str | os.PathLike):
@@ -106,7 +107,7 @@ class Points:
         """The latest result, and all that its picks depend on."""
         schema = infer_schema(batch)
         self.partitions = check_partitions(
-            default_partitions(len(batch)) if partitions is None else partitions
+            default_partitions(len(batch)) if partitions is None else plain(partitions)
         )
         rows = with_attributes(check_rows(_in_chunks(batch), schema, self._map), schema)
         if not is_table(vectors):
@@ -114,7 +115,8 @@ class Points:
             for doubt in doubts(to_matrix(rows[VECTOR][:MAX_DIM]), len(rows) if is_bare else None):
                 _log.warning(doubt)
         self.schema: Schema = after_write(unwritten(schema), schema.attributes, origins_in(rows))
-        self._rows, self._offsets = arrange(rows, self.partitions, placement_key, self._map)
+        key = DEFAULT_PLACEMENT_KEY if placement_key is None else plain(placement_key)
+        self._rows, self._offsets = arrange(rows, self.partitions, key, self._map)
         if replaced := len(rows) - len(self):
             _log.warning(f"replaced {replaced:,} of {len(rows):,} rows, since a later row has the same ID")
 
@@ -130,7 +132,7 @@ class Points:
             partitions = source.placing.get("partitions")
         if partitions is None:
             partitions = default_partitions(expected or source.expected_rows)
-        key = options.get("placement_key", source.placing.get("placement_key", DEFAULT_PLACEMENT_KEY))
+        key = (source.placing | file_options(options)).get("placement_key")
         points = cls(rows, partitions=partitions, placement_key=key, threads=threads)
         points.name, points.skipped, points.id_column = "files", list(skipped), source.id_column
         points.files, points._file_options = source.files_read, options
@@ -240,6 +242,7 @@ class Points:
                 seconds=time.monotonic() - trace.began,
                 trace=trace.stages,
             )
+        table = reissued(table, given_where=all_of(plain(options.get("given_where"))))
         self._last = question, (result := Result.of_job(table))
         return result.announced()
 
@@ -250,7 +253,7 @@ class Points:
 
     def _job(self, kind: str, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
         request, several = split_options(options, self.schema, self.read_ids)
-        if (passing := options.get("given_where")) is not None:
+        if (passing := all_of(plain(options.get("given_where")))) is not None:
             given = self._rows[ID].filter(filter_mask(passing, self._rows, self.schema)).combine_chunks()
             id_filter.check_count(len(given), passing)
             several.setdefault("given", []).append(given)

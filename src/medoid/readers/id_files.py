@@ -224,7 +224,8 @@ def _from_file(
         refuse_cut_streams([reader], "save it again if it is whole")
         if NO_END in reader.notes:
             log.warning(f"{file.name}: {reader.notes[NO_END]}")
-        is_whole = not reader.is_text or is_result(reader.names)
+        is_filtered = reader.stamp and not reader.stamp.partitions  # a misspelt value passes no row
+        is_whole = not is_filtered and (not reader.is_text or is_result(reader.names))
         if reader.is_one_object and reader.names[1:] and file.suffix not in (".jsonl", ".ndjson"):
             raise BadRequest(f"it is one object, so its ID may be that of a list in {listed(reader.names)}")
         names = [name for name in reader.names if not is_frame_index(name)]

@@ -26,10 +26,11 @@ from medoid.readers.recipe import Batch, Recipe
 from medoid.readers.shard import Shard
 from medoid.rows.attributes import merge_attributes
 from medoid.rows.checks import BadRow
-from medoid.rows.columns import is_frame_index, listed
+from medoid.rows.columns import MATCHES, is_frame_index, listed
 from medoid.rows.origins import joined
-from medoid.rows.schema import IdType, Schema
+from medoid.rows.schema import AttributeType, IdType, Schema
 
+_OF_A_MATCH: dict[str, AttributeType] = {"nearest": "string", "similarity": "float64"}
 BATCH_BYTES = 1 << 24
 
 THREADS = 8
@@ -117,6 +118,8 @@ class Source:
         self._pool = pool
         self.options = options
         shards = [shard for shard in files if shard.rows or shard.vectors.stamp]
+        if is_no_match := not shards and into is not None and not into.dim:
+            shards = [shard for shard in files if set(shard.columns) >= MATCHES]
         if not shards:
             raise BadRequest(f"there are no rows in {listed([shard.name for shard in files], 3)}")
         if len(files) == 1 and shards[0].vectors.is_one_vector and not shards[0].vectors.is_text:
@@ -138,6 +141,9 @@ class Source:
         attributes = common_schema.common_attributes(
             shards, self._wanted(names), into.attributes if into else {}
         )
+        if is_no_match:  # a header has no types
+            known = _OF_A_MATCH | (into.attributes if into else {})
+            attributes = {name: known[name] for name in self._wanted(names) if name in known} | attributes
         self.ignored_columns = [name for name in names if name not in attributes]
         numbered = self.id_column is None and options.id_from_path is None
         self.notes = account.notes(

@@ -44,6 +44,7 @@ def render(
         groups=group_tables(result, group_column, image_column, text_column),
         longest_stage=max((stage.seconds for stage in result.trace), default=0) or 1,
         request=spelled(result.request)
+        | {"given_where": result.given_where}
         | {name: text.replace("sha256", "digest") for name, text in result.lists.items()},
         **figures,
     )

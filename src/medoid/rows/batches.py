@@ -130,7 +130,7 @@ def entries_from_arrays(ids: Any, attributes: Mapping[str, Any]) -> pa.Table:
 
 def _with_attributes(columns: dict[str, Any], attributes: Mapping[str, Any] | None) -> pa.Table:
     count, counted = (len(columns[VECTOR]), "vectors") if VECTOR in columns else (len(columns[ID]), "IDs")
-    for name, values in () if attributes is None else attributes.items():
+    for name, values in _by_name(attributes).items():
         if not isinstance(name, str) or name in columns:
             raise BadRequest(f"{name!r} cannot name an attribute")
         try:
@@ -145,6 +145,16 @@ def _with_attributes(columns: dict[str, Any], attributes: Mapping[str, Any] | No
             what = "IDs" if name == ID else f"values of {name!r}"
             raise BadRequest(f"there are {count:,} {counted} but {len(column):,} {what}")
     return pa.table(columns)
+
+
+def _by_name(attributes: Any) -> Mapping[str, Any]:
+    if attributes is None or hasattr(attributes, "items"):
+        return {} if attributes is None else attributes
+    try:
+        table = table_of(attributes)
+    except CONVERSION_ERRORS:
+        raise BadRequest("attributes must be a table, or a dict with a column for each name") from None
+    return dict(zip(table.column_names, table.columns, strict=True))
 
 
 def from_json_rows(rows: Sequence[Mapping[str, Any]], has_vectors: bool = True) -> pa.Table:

@@ -14,9 +14,10 @@ from medoid.rows.vector_shapes import is_spark_vector
 ID_NAMES = {"id", "ids", "_id", "uid", "uuid", "_curator_dedup_id", "filenames"}
 ID_WORD = re.compile(r"((?<![A-Za-z])(?i:id|key)|(?<=[a-z])(Id|ID|Key))[sS]?$")
 PICKS = {"id", "gain", "represents"}
+MATCHES = {"id", "nearest", "similarity"}
 _OWN_COLUMNS = (
     {"id", "representative", "similarity"},
-    {"id", "nearest", "similarity"},
+    MATCHES,
     PICKS,
 )
 MOST_NESTED = 64  # an object with more keys than this does not become attributes

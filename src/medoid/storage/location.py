@@ -56,7 +56,7 @@ class Location:
         return Location(self._store, self._path(folder), self._mark)
 
     def marked_by(self, name: str) -> "Location":
-        """The same, but out of reach whenever that file is not there. A share can go between any two calls."""
+        """The same, but out of reach whenever that file is not there. A share can go at any time."""
         return Location(self._store, self._prefix, self._path(name))
 
     async def _require_mark(self) -> None:

@@ -8,7 +8,7 @@ import pyarrow as pa
 from aiohttp import web
 
 from medoid.api.collections import Export
-from medoid.api.export import Contents, Selecting, listed
+from medoid.api.export import Contents, Selecting, listed, no_row_passes
 from medoid.coordinator.data.export import EVERYTHING, contents_of, export_memory, export_rows
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purge_watch import PurgeWatch
@@ -62,6 +62,8 @@ class DownloadRoutes:
     async def export_snapshot(self, call: Call) -> web.StreamResponse:
         """A snapshot's rows, or some of them, as a Parquet file. All of them import to the same digest."""
         async with self._exporting(call) as (contents, tables, check, _):
+            if (where := all_of(call.query.where)) and call.query.partition is None:
+                tables = _some_rows(tables, where)
             return await stream_parquet(call.request, tables, contents, check)
 
     @contextlib.asynccontextmanager
@@ -89,3 +91,13 @@ class DownloadRoutes:
         with DOWNLOADS.hold(call.caller.team, export_memory(located[wanted.start : wanted.stop])):
             tables = export_rows(data.context.peers, data.snapshots, snapshot, wanted, selection)
             yield contents_of(snapshot, selection), tables, watch.check, passed
+
+
+async def _some_rows(tables: AsyncIterator[pa.Table], where: str) -> AsyncIterator[pa.Table]:
+    """It gives no table before one has a row, so that the reply can still be a refusal."""
+    has_rows = False
+    async for table in tables:
+        if has_rows := has_rows or len(table) > 0:
+            yield table
+    if not has_rows:
+        raise no_row_passes(where)

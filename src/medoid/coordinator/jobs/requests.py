@@ -17,6 +17,7 @@ from medoid.jobs.request import Request
 
 REFUSED = Failure("the job was refused, and `medoid jobs show` tells why", BadRequest.status)
 """In the record, in place of a reason that may quote a row: no purge reaches etcd's log."""
+_GIVEN = f"{REQUEST}-given"
 _LONGEST_IN_RECORD = 768  # bytes of JSON
 _LONGEST_FIELD = 64
 _CACHED_BYTES = 32 << 20
@@ -35,6 +36,13 @@ def set_aside(request: Request) -> tuple[Request, bytes | None]:
     return replace(request, **outline), whole
 
 
+def set_given_aside(info: JobInfo, given_where: str) -> tuple[JobInfo, dict[str, bytes]]:
+    """With the filter of its given rows, and the file if that is long."""
+    if len(msgspec.json.encode(given_where)) <= _LONGEST_IN_RECORD // 2:
+        return replace(info, given_where=given_where), {}
+    return replace(info, given_where=_stand_in(given_where)), {job_blob(info, _GIVEN): given_where.encode()}
+
+
 def _stand_in(value: str | tuple) -> Any:
     """Of the same type, or the record could not be read. It is no filter and no column."""
     if isinstance(value, str):
@@ -51,12 +59,18 @@ class Requests:
     async def whole(self, record: JobRecord) -> Request:
         if not record.request_in_file:
             return record.info.request
-        name = job_blob(record.info, REQUEST)
+        return msgspec.json.decode(await self._read(job_blob(record.info, REQUEST)), type=Request)
 
+    async def given_where(self, info: JobInfo) -> str | msgspec.UnsetType:
+        if info.given_where and info.given_where.startswith("$("):
+            return (await self._read(job_blob(info, _GIVEN))).decode()
+        return info.given_where
+
+    async def _read(self, name: str) -> bytes:
         async def read() -> bytes:
             return bytes(await self._blobs.read(name))
 
-        return msgspec.json.decode(await self._cache.get(name, read), type=Request)
+        return await self._cache.get(name, read)
 
     async def reason(self, info: JobInfo) -> Failure | None:
         """Only for the reply to a GET, since other replies are recorded in etcd."""
@@ -72,5 +86,7 @@ class Requests:
             info.seconds = max(0, time.time() - info.submitted)
         with contextlib.suppress(Unavailable, NotFound, TimeoutError):
             async with asyncio.timeout(_SHOWN_WITHIN):
-                return replace(info, request=await self.whole(record))
+                return replace(
+                    info, request=await self.whole(record), given_where=await self.given_where(info)
+                )
         return info

@@ -208,6 +208,8 @@ class Run:
 
     async def _answer(self) -> pa.Table:
         table, info = await self._patiently(self._compute), self._record.info
+        given_where = await self._patiently(lambda: self._requests.given_where(info))
+        table = reissued(table, given_where=given_where or None)  # it may be an earlier job's
         if info.save_as:
             await self._patiently(lambda: self._save(table))
         return (

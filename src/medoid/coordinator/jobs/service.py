@@ -39,7 +39,7 @@ from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
 from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
-from medoid.coordinator.jobs.requests import Requests, set_aside
+from medoid.coordinator.jobs.requests import Requests, set_aside, set_given_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.jobs.saving import left_over
 from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, sent_source, take_against
@@ -342,6 +342,9 @@ class Jobs:
             **own_info,
         )
         files = {job_blob(info, name): encode_table(pa.table({ID: ids})) for name, (ids, _) in lists.items()}
+        if asked.given_where:
+            info, long_filter = set_given_aside(info, asked.given_where)
+            files |= long_filter
         if long_request:
             files[job_blob(info, REQUEST)] = long_request
         await self._data.quota.reserve(team, catalog=2 * RECORD_BYTES, jobs=sum(map(len, files.values())))

@@ -50,7 +50,7 @@ async def add_orphans(
                     columns.setdefault(stored.key, set()).add(source.column)
     async for blob in breathing(stock.blobs if columns else []):
         job, part = job_of_blob(blob.key) or "", blob.key.rpartition("/")[2]
-        if job not in columns or job in reach.gone or part == REQUEST:
+        if job not in columns or job in reach.gone or part.startswith(REQUEST):
             continue
         if (searched := f"{blob.record.name} {sorted(columns[job])}") in clean:
             continue
