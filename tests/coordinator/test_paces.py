@@ -91,3 +91,9 @@ def test_an_idle_holder_starts_a_task_that_was_sent_ahead_to_a_busy_one():
     (second,) = job.step(0.1)
     assert (second.task.index, second.node.name, second.spare) == (BOXES + 3, "n5", True)
     assert not job.step(0.1)
+
+
+def test_a_box_that_once_had_nothing_to_do_gets_tasks_like_a_fast_one():
+    attempts, _ = run(lambda box: 1, paces={"m3": 0.0})  # as a job's record has it, after rounding
+    assert counts(attempts["leaf"]).keys() == {"m3"}  # the last to start, as it has more than cores
+    assert len(attempts["score"]) == BOXES * CORES

@@ -148,9 +148,9 @@ def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_
         with mock.patch.object(foreground, "MEDOID", release.command):
             machines.start("coordinator", 0)
             site.restart(3)
-        refusal = f"format 6; this release reads up to {release.algorithm}"
-        # From 0.4.0 on, a coordinator reads no further once it finds no node of its own release.
-        site.problem("no node runs the algorithm" if release is not THIRD else refusal)
+        refusal = f"; this release reads up to {release.algorithm}"  # of the first later format that it meets
+        # Release 0.4.0 reads no further once it finds no node of its own.
+        site.problem("no node runs the algorithm" if release is FOURTH else refusal)
         old = Keepsakes(tmp_path, release, site.env).old
         for command in ("nodes", "drain", "m3"), ("select", "rows", "-k", 3, "--seed", 9):
             # A client of 0.4.0 or later first waits for a later coordinator.

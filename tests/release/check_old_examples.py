@@ -20,6 +20,7 @@ from tests.support.cluster import Cluster
 
 DOCS = LAST.source / "docs"
 ROWS = 120_000  # the README picks 50,000 of the half that is from the web
+_REPLACED = {"Restored": ["may_miss_purges"]}  # no page had it, and the changelog names its successor
 
 pytestmark = pytest.mark.usefixtures("old")
 
@@ -117,7 +118,13 @@ def test_curating_reports_exports_and_purges(run, tmp_path):
     job = json.loads(run("medoid select images@v1 -k 20 --columns url --out picks.parquet --json"))["job"]
     assert len(run(*indented_commands(DOCS / "curating.md")).split()) == 1000
     run("\n".join(indented_commands(DOCS / "report.md")).replace("JOB", job))
-    run("\n".join([*indented_commands(DOCS / "export.md"), "medoid snapshot create copy v1"]))
+    pd.DataFrame({"id": range(3000), "score": 1 + np.arange(3000) % 7}).to_parquet(
+        tmp_path / "scores.parquet"
+    )
+    assert len(set(run(*blocks(DOCS / "annotations.md", "sh")).split()[-200:])) == 200
+    exports = "\n".join(indented_commands(DOCS / "export.md")).replace("s3://bucket/", "bucket/")
+    run(f"{exports}\nmedoid snapshot create copy v1")
+    assert list(pd.read_parquet(tmp_path / "bucket/unique").columns) == ["id", "vector", "url"]
     (original,), (copy,) = (
         json.loads(run(f"medoid snapshot list {name} --json")) for name in ("images", "copy")
     )
@@ -179,7 +186,10 @@ def test_no_route_or_field_is_gone_and_no_request_needs_more(tmp_path, start_clu
     )
     for name, schema in then["components"]["schemas"].items():
         found = now["components"]["schemas"][name]
-        assert set(schema.get("properties", ())) <= set(found.get("properties", ())), name
+        assert set(schema.get("properties", ())) <= {
+            *found.get("properties", ()),
+            *_REPLACED.get(name, ()),
+        }, name
         if f'/{name}"' in bodies:
             assert set(found.get("required", ())) <= set(schema.get("required", ())), name
 

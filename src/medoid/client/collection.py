@@ -415,7 +415,7 @@ class Collection:
                 raise
         return self.begin_import(msgspec.structs.replace(begin, plan=None, seen=None), id_columns)
 
-    def delete_during(self, import_id: str, request_id: str, ids: list[int | str], patience: float) -> None:
+    def delete_during(self, import_id: str, ids: list[int | str], patience: float, request_id: str) -> None:
         """One delete, which is refused once that import has ended or another has taken its IDs."""
         message = Delete(ids, find_snapshots=False, during=import_id)
         query = {"request_id": request_id}

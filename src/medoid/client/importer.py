@@ -203,7 +203,7 @@ class Import:
                         outdated.search(table[ID])
             with self._unless_finished():
                 for name, ids in outdated.deletes(import_id, self._state.skipped):
-                    collection.delete_during(import_id, name, ids.to_pylist(), patience)
+                    collection.delete_during(import_id, ids.to_pylist(), patience, name)
         except (Error, KeyboardInterrupt) as error:
             self._failures.append(error)
 

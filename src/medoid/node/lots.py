@@ -10,6 +10,7 @@ from medoid.errors import Busy, Unavailable
 from medoid.net.peers import patiently
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
+from medoid.node.computing import compute
 from medoid.node.shelf import Shelf
 from medoid.protocol.fetching import cut, deadline, fetch_slices, lay_out
 from medoid.protocol.files import READ_LOT, BulkBatch, FileRef, Gather, Lot
@@ -46,7 +47,7 @@ async def pull_lot(shelf: Shelf, lot: Lot, span: Span, size: int, has_vectors: b
         if not lot.batches:
             raise
         log.info("%s are sealed without one of their relays: %s", span.named, error)
-        return await shelf.work(writes.label, await pull(shelf, lot.batches, span, size), has_vectors)
+        return await compute(writes.label, await pull(shelf, lot.batches, span, size), has_vectors)
     return [Ragged.unfolded(decode_table(each)) for each in cut(bulk, sizes)]
 
 

@@ -6,6 +6,7 @@ from functools import partial
 import pyarrow as pa
 
 from medoid.node.batches import write_batch
+from medoid.node.computing import compute
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Put, Spread, Taken
 from medoid.protocol.outputs import Slice, Slices
@@ -22,7 +23,7 @@ Outputs = Callable[[Slices], Awaitable[dict[Slice, pa.Table]]]
 async def store(shelf: Shelf, outputs: Outputs, order: Store, _: memoryview) -> Kept | None:
     if not (found := await outputs(order.output)):
         return None
-    file = await shelf.work(lambda: pack([encode_table(*found.values())]))
+    file = await compute(lambda: pack([encode_table(*found.values())]))
     holders = await shelf.spread(Spread(Put(order.name, file.digest, order.stamp), order.targets), file.data)
     return Kept(len(file.data), file.digest, tuple(holders))
 
@@ -31,5 +32,5 @@ async def save(shelf: Shelf, outputs: Outputs, asked: Save, _: memoryview) -> tu
     if not (found := await outputs(asked.output)):
         return False, None
     (rows,) = found.values()
-    made = await shelf.work(prepare, partial(check_rows, rows.rename_columns({"id": ID})), asked.order.shape)
+    made = await compute(prepare, partial(check_rows, rows.rename_columns({"id": ID})), asked.order.shape)
     return True, await write_batch(shelf, made, asked.order)

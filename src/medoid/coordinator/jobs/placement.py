@@ -20,6 +20,7 @@ _MANY_BOXES = 16  # from this many on, a stage can spare a few
 _LEAST_GAIN = 0.02  # seconds, for which a task leaves the node that has just read its partition
 _LEVELLED_FROM = 0.25  # seconds of each core
 _SET_ASIDE = 2  # boxes: one for a lone task, and one for its twin
+_LEAST_PACE = 0.25  # a box that seemed faster still had little to do, as under a filter
 
 
 class Fleet:
@@ -70,7 +71,7 @@ class Placement:
         paces: Mapping[str, float],
     ) -> None:
         """`paces` says how many times slower than usual some boxes have been in this job."""
-        self.paces = defaultdict(lambda: 1.0, paces)
+        self.paces = defaultdict(lambda: 1.0, {box: max(pace, _LEAST_PACE) for box, pace in paces.items()})
         self.is_levelled = False
         self._moved: dict[int, NodeInfo] = {}
         self._salt = salt
