@@ -119,6 +119,8 @@ class Execution:
         self._used: dict[str, NodeInfo] = {}
         self._crews_used: set[int] = set()
         self.keep_outputs = False
+        self.handed = 0
+        """How many outputs of the last stage have been taken."""
         self.waited: float | None = None
         """Seconds, if it was not admitted at once."""
         world = World(
@@ -180,6 +182,7 @@ class Execution:
                     if not await take(index, output):
                         raise Unavailable(f"the output of {stage} task {index} is lost again and again")
                 reports[index] = report
+                self.handed += 1
             except Unavailable:
                 failures[index] += 1
                 if failures[index] >= _MOST_HANDINGS:

@@ -131,7 +131,7 @@ class Run:
         return msgspec.structs.replace(
             self._record.info,
             seconds=max(0, time.time() - self._record.info.submitted),
-            step=sum(stage.done + 1 for stage in trace),
+            step=sum(stage.done + 1 for stage in trace) + (self._execution.handed if self._execution else 0),
             trace=trace,
             waiting_for=self._obstacle or self._waiting_for,
         )
