@@ -384,7 +384,7 @@ def test_a_backup_whose_partitions_share_files_is_mended_wave_by_wave(
         for _, _, step in work[:1]:
             await step()
 
-    monkeypatch.setattr("medoid.coordinator.steward.erasure.in_waves", one_item)
+    monkeypatch.setattr("medoid.coordinator.steward.rewriting.in_waves", one_item)
     steward.until()
     assert not crowd.left_of(purged)
     digest = crowd.points.snapshot().digest

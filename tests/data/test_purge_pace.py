@@ -1,20 +1,18 @@
-"""Purges that take longer than they should."""
+"""Purges keep their pace beside other purges, a changing steward and a backup's lost files."""
 
 import asyncio
-from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 
-from medoid.api.purges import PurgeInfo
 from medoid.catalog.holds import HOLDS
-from medoid.catalog.purges import Purge
-from medoid.catalog.tables import Stored
-from medoid.coordinator.steward.remnants import Remnants
-from medoid.coordinator.steward.survey import Holdings, Listing
+from medoid.catalog.mends import MENDS
+from medoid.errors import Unavailable
+from medoid.net.peers import Peers
 from medoid.protocol.files import ERASE
-from tests.support.backups import back_up
-from tests.support.purging import Crowd, file_under, stop_without
+from tests.data.helpers import coordinator, copies
+from tests.support.backups import BACKUPS, back_up
+from tests.support.purging import Crowd, collect_garbage, file_under, lose_everywhere, stop_without
 
 
 @pytest.fixture(scope="module")
@@ -22,38 +20,111 @@ def cluster(start_shared_cluster):
     return start_shared_cluster(nodes=3, coordinators=1)
 
 
-@pytest.mark.xfail(strict=True, reason="the files that a purge watches are known only to one steward")
-def test_a_new_steward_does_not_wait_for_garbage_that_came_after_the_purge():
-    survey, listing = SimpleNamespace(holdings={"node": Holdings()}), Listing(1, "catalog", set())
-    info = PurgeInfo(purge="p", collection="c", state="collecting")
-    stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)
-    for name in "catalog-blob-old", "catalog-blob-new":
-        survey.holdings["node"].names.add(name)
-        suspects, _ = Remnants(SimpleNamespace(etcd=None), survey)._suspects(stored, listing, set())
-    assert suspects == {"catalog-blob-old"}
+@pytest.fixture(autouse=True)
+def nothing_is_left(cluster, steward):
+    yield
+    cluster.up().transport().request("DELETE", BACKUPS)
+    steward.until()
 
 
-@pytest.mark.xfail(strict=True, reason="each purge rewrites the files by itself, so purges queue")
+def on_erasing(act):
+    """`act` is given the name of each file that a node is told to write again."""
+
+    async def call(peers, url, rpc, message, *others, send=Peers.call, **options):
+        if rpc is ERASE:
+            act(message.segment.name)
+        return await send(peers, url, rpc, message, *others, **options)
+
+    return patch.object(Peers, "call", call)
+
+
+def test_a_new_steward_does_not_wait_for_garbage_that_came_after_the_purge(cluster, steward):
+    crowd = Crowd(cluster)
+    state = crowd.purge(crowd.names[:1])
+    steward.until("collecting")
+
+    async def leave_garbage():
+        async with coordinator(cluster) as data:
+            await data.clock.refresh()
+            async with data.clock.stamp() as stamp:
+                await data.replicas.write("blob", b"never listed", stamp)
+
+    def take_a_turn():
+        collect_garbage(steward)
+        asyncio.run(leave_garbage())
+        steward.do("purge")
+        return state()["state"] == "done"
+
+    assert any(take_a_turn() for _ in range(12))
+    assert not crowd.left_of(crowd.names[:1])
+
+
 def test_purges_that_wait_together_share_their_rewrites(cluster, steward):
-    crowd = Crowd(cluster, partitions=1)
+    crowd, rewritten = Crowd(cluster, partitions=1), set()
     for name in crowd.names[:4]:
         crowd.purge([name])
-
-    async def rewrites():
-        async with steward.steward() as (data, acting):
-            with patch.object(data.context.peers, "call", wraps=data.context.peers.call) as call:
-                await acting._purge()
-            return {each.args[2].segment.name for each in call.call_args_list if each.args[1] is ERASE}
-
-    assert len(asyncio.run(rewrites())) <= 2
+    with on_erasing(rewritten.add):
+        steward.do("purge")
+    assert 1 <= len(rewritten) <= 2
 
 
-@pytest.mark.xfail(strict=True, reason="one hold that is out of reach makes all of them unreadable")
+def test_purges_that_share_a_rewrite_each_erase_only_what_came_before_them(cluster, steward, tmp_path):
+    crowd, old, new = Crowd(cluster), tmp_path / "old.json", tmp_path / "new.json"
+    returns, twice, returns_in_vain, last = crowd.names[:4]
+    back_up(cluster, old)
+    first = crowd.purge([returns, twice, returns_in_vain])
+    crowd.write([returns, returns_in_vain])
+    back_up(cluster, new)
+    second = crowd.purge([twice, returns_in_vain, last])
+    crowd.points.snapshot("after")
+    steward.until()
+    stay = {returns, *crowd.names[4:]}
+    assert (first()["matched"], second()["matched"], crowd.ids("after")) == (3, 3, stay)
+    assert not crowd.left_of(crowd.names[1:4])
+    for file, ids in (new, stay), (old, stay - {returns}):
+        crowd.restore(file)
+        assert (crowd.ids(), crowd.points.snapshot().rows) == (ids, len(ids))
+        cluster.client().export(crowd.name, tmp_path / file.stem)  # which checks the digest
+
+
+def test_a_file_that_cannot_be_rewritten_holds_up_only_its_own_purge(cluster, steward):
+    crowd = Crowd(cluster, partitions=1)
+    crowd.write([f"filler-{number}" for number in range(40_000)])  # too many for a seal to fold
+    crowd.points.snapshot()
+    stuck = {path.stem for path in copies(cluster)}
+    crowd.write(["later"])
+    states = crowd.purge(["filler-0"]), crowd.purge(["later"])
+
+    def refuse(name):
+        if name in stuck:
+            raise Unavailable("it cannot be written")
+
+    with on_erasing(refuse):
+        steward.do(*["purge"] * 4)
+    assert [state()["state"] for state in states] == ["erasing", "collecting"]
+
+
+@pytest.mark.parametrize("lost", [HOLDS, MENDS])
+def test_a_backups_lost_list_comes_back_from_the_recovery_location(cluster, steward, tmp_path, lost):
+    crowd = Crowd(cluster)
+    back_up(cluster, file := tmp_path / "backup.json")
+    crowd.purge(crowd.names[:1])
+    steward.until()
+    name = file_under(cluster, lost)
+    stop_without(cluster, lambda path: path.stem == name)
+    cluster.up()
+    crowd.purge(crowd.names[1:2])
+    steward.until()
+    assert not crowd.left_of(crowd.names[:2])
+    crowd.restore(file)
+    assert crowd.ids() == set(crowd.names[2:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one lost hold makes all of them unreadable")
 def test_a_purge_erases_the_rest_beside_a_backup_whose_list_is_lost(cluster, steward, tmp_path):
     crowd = Crowd(cluster)
     back_up(cluster, tmp_path / "backup.json")
-    hold = file_under(cluster, HOLDS)
-    bring_back = stop_without(cluster, lambda path: path.stem == hold)
+    bring_back = lose_everywhere(cluster, file_under(cluster, HOLDS))
     cluster.up()
     state = crowd.purge(crowd.names[:1])
     steward.do("purge", "purge", "purge")

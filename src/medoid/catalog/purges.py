@@ -37,6 +37,17 @@ class Scope(msgspec.Struct, frozen=True):
     """If `live`, those that it spares. Else the only ones that it reaches."""
 
 
+class Watched(msgspec.Struct, frozen=True):
+    """The replaced files that a purge waits for, so that a new steward does not take later ones for them."""
+
+    basis: str
+    """A digest of its `at` and of the cluster's disks. If that has changed, this says nothing."""
+    files: bytes
+    """A short digest of each one's name."""
+    away: list[str]
+    """The nodes that may have others."""
+
+
 class Purge(msgspec.Struct, frozen=True, kw_only=True):
     info: PurgeInfo
     uid: str
@@ -65,6 +76,7 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     scope: Scope | None = None
     successor: str = ""
     """In a purge of dropped collections alone, the uid of the present one of that name, which it spares."""
+    watched: Watched | None = None
 
     @property
     def key(self) -> str:

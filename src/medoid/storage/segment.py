@@ -33,6 +33,7 @@ KEYS = [ID, HASH, EPOCH, ORIGIN, DELETED, CHECKSUM]
 WIDTH = "$width"
 """About the bytes that the version takes, for quotas. It follows the keys, since release 0.4.0."""
 ALL_KEYS = [*KEYS, WIDTH]
+_THROUGH = "$through"
 KEYS_SECTION = 0
 _KEY_BYTES = 32  # of all keys but the ID, with the width
 _PLACE_BYTES = 4  # for a cell of a sparse column, which any may become
@@ -216,7 +217,8 @@ def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table, through: float = n
     versions = join(found)
     versions = versions.filter(pc.is_in(versions[ID], wanted[ID].combine_chunks()))
     order, followed = group_by_id(versions)
-    live = (~versions[DELETED].to_numpy() & (versions[EPOCH].to_numpy() <= through))[order]
+    are_counted = versions[EPOCH].to_numpy() <= _throughs(versions, wanted, through)
+    live = (~versions[DELETED].to_numpy() & are_counted)[order]
     change = live.astype(np.int64) - np.roll(live & followed, 1)
     epochs, which = np.unique(versions[EPOCH].to_numpy()[order], return_inverse=True)
     return dict(zip(epochs.tolist(), np.bincount(which, change).astype(np.int64).tolist(), strict=True))
@@ -260,10 +262,27 @@ def made_from(keys: Sequence[pa.Table], span: Span, prefix: str, names: Sequence
     return [name for name, there in zip(names, is_there, strict=True) if there or (len(found) and not name)]
 
 
+def join_purges(purges: Sequence[tuple[pa.Table, int]]) -> pa.Table:
+    """Their sorted (HASH, ID) as one, in which each ID has the latest epoch through which any erases it."""
+    tables = (ids.append_column(_THROUGH, pa.array(np.full(len(ids), through))) for ids, through in purges)
+    found = pa.concat_tables(tables).group_by([ID, HASH], use_threads=False).aggregate([(_THROUGH, "max")])
+    found = found.rename_columns({f"{_THROUGH}_max": _THROUGH})
+    return found.sort_by([(HASH, "ascending"), (ID, "ascending")]).combine_chunks()
+
+
+def _throughs(versions: pa.Table, wanted: pa.Table, through: float) -> np.ndarray | float:
+    """For each version of a wanted ID. After `join_purges` each has its own, in place of `through`."""
+    if _THROUGH not in wanted.column_names:
+        return through
+    places = pc.index_in(versions[ID], wanted[ID].combine_chunks())
+    return wanted[_THROUGH].take(places).fill_null(0).to_numpy()
+
+
 def to_purge(versions: pa.Table, wanted: pa.Table, through: int) -> np.ndarray:
     """What a purge erases: the wanted IDs' versions up to the epoch `through`, and the next's tombstones."""
     hidden_since = versions[EPOCH].to_numpy().astype(np.int64) - versions[DELETED].to_numpy()
-    return (hidden_since <= through) & pc.is_in(versions[ID], wanted[ID].combine_chunks()).to_numpy()
+    are_wanted = pc.is_in(versions[ID], wanted[ID].combine_chunks()).to_numpy()
+    return are_wanted & (hidden_since <= _throughs(versions, wanted, through))
 
 
 def live_purged(segments: Sequence[pa.Table], wanted: pa.Table, through: int, span: Span) -> Tally:

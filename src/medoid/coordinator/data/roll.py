@@ -146,6 +146,18 @@ class Rolls:
                     f"it is revoked, but a restore would bring it back until that is recorded: {error}"
                 ) from None
 
+    async def bring_back(self, blob: Stored[File]) -> bool:
+        """Write a hold or a mend to the nodes again, from its copy. False if the location has none."""
+        location, name, content = await self.location(), blob.record.name, None
+        with contextlib.suppress(Damaged):
+            content = await read_checked(location, f"{COPIES}/{name}") if location else None
+        if content is None:
+            return False
+        async with self._clock.stamp() as stamp:
+            file = await self._replicas.write(name.split("-")[1], content, stamp)
+            when = [BLOBS.unchanged(blob), floor_allows(stamp)]
+            return (await self._etcd.txn(when, [BLOBS.put(blob.key, file)])).succeeded
+
     async def _publish(self, purge: str) -> None:
         location = await self.location()
         while not await (self._to_location(location, purge) if location else self._to_nodes()):

@@ -24,9 +24,7 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.data.lineage import Aim, Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list, ids_for
-from medoid.coordinator.data.whereabouts import whereabouts
-from medoid.coordinator.steward.held import Held
-from medoid.coordinator.steward.reach import layout_in
+from medoid.coordinator.steward.reach import Kept
 from medoid.errors import Error, Unavailable
 from medoid.rows.schema import ARROW_TYPES, ID
 from medoid.storage.preparing import IdsToDelete
@@ -56,11 +54,12 @@ class _Part(NamedTuple):
 
 
 class Entries:
-    def __init__(self, data: Data, wanted: pa.Table, holds: list[Held]) -> None:
+    def __init__(self, data: Data, wanted: pa.Table, kept: Kept) -> None:
         self._data = data
         self._etcd = data.context.etcd
         self._wanted = wanted
-        self._holds = holds
+        self._kept = kept
+        self._holds = kept.holds
 
     async def told(self, purge: Purge) -> PurgeInfo:
         """For a dry run: with the annotations that would lose entries, and those that cannot be searched."""
@@ -160,11 +159,10 @@ class Entries:
             head = await data.sealer.seal(annotation.stored.record)
             layouts.append((await data.layouts.load(annotation.uid, head.record), [_LIVE]))
         if own := [each for each in self._holds if each.uid == annotation.uid]:
-            places = await whereabouts(data.context)
             by_name = {name: held for held in own for name in held.files if "-layout-" in name}
             for name, held in by_name.items():
                 holders = [each.backup for each in own if name in each.files]
-                layouts.append((await layout_in(data, held, name, places), holders))
+                layouts.append((await self._kept.layout(held, name), holders))
         return layouts
 
     async def _follow(self, stored: Stored[Purge], annotation: _Annotation, found: _Part) -> Stored[Purge]:

@@ -19,15 +19,17 @@ from medoid.errors import Unavailable
 
 class HoldOutOfReach(Unavailable):
     backup = ""
+    blob: Stored[File]
+    """Its hold, or one of its mends."""
 
 
 @contextlib.contextmanager
-def _naming(backup: str) -> Iterator[None]:
+def _naming(backup: str, blob: Stored[File]) -> Iterator[None]:
     try:
         yield
     except Unavailable as cause:
         error = HoldOutOfReach(f"the list of the files of backup {backup} cannot be read: {cause}")
-        error.backup = backup
+        error.backup, error.blob = backup, blob
         raise error from cause
 
 
@@ -72,14 +74,14 @@ class HeldFiles:
         holds, mends, held, released, unneeded = {}, {}, [], set(unheld), set(self._segments)
         for stored in await BLOBS.scan(self._etcd, HOLDS):
             file, backup = stored.record, stored.key.removeprefix(HOLDS)
-            with _naming(backup):
+            with _naming(backup, stored):
                 hold = self._holds.get(file.name) or decode_hold(await self._replicas.read(file))
             holds[file.name] = hold
             for uid, files in hold.files.items():
                 mend, since = Mend(backup=backup, uid=uid), min(stored.created, begun_at(backup))
                 if blob := blobs.pop(mend_name(backup, uid), None):
                     name = blob.record.name
-                    with _naming(backup):
+                    with _naming(backup, blob):
                         mend = self._mends.get(name) or await read_mend(self._replicas, blob.record)
                     mends[name] = mend
                 released.discard(key := f"{backup}/{uid}")

@@ -5,8 +5,9 @@ import itertools
 import logging
 import math
 import time
-from collections import Counter
-from collections.abc import Mapping
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
@@ -14,6 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from medoid.api.collections import MAX_DELETE
 from medoid.api.operations import some_of
 from medoid.api.purges import PurgeInfo
 from medoid.catalog.backups import RESTORE
@@ -30,10 +32,12 @@ from medoid.coordinator.steward.entries import Entries
 from medoid.coordinator.steward.erasure import Erasure
 from medoid.coordinator.steward.held import Held, HeldFiles, HoldOutOfReach
 from medoid.coordinator.steward.orphans import add_orphans
-from medoid.coordinator.steward.reach import Look, Reach, strangers, uncleared
+from medoid.coordinator.steward.reach import Kept, Look, Reach, strangers, uncleared
 from medoid.coordinator.steward.remnants import Remnants
+from medoid.coordinator.steward.rewriting import Rewriting
 from medoid.coordinator.steward.stock import Stocktaker
 from medoid.coordinator.steward.survey import Survey
+from medoid.coordinator.steward.throttle import Step
 from medoid.coordinator.steward.unchecked_lists import UncheckedLists
 from medoid.errors import Error, NotFound, Unavailable
 from medoid.rows.ipc import decode_table
@@ -43,7 +47,33 @@ log = logging.getLogger(__name__)
 
 _CACHED_BYTES = 256 << 20
 _PARTS_A_ROUND = 8
+_MOST_TOGETHER = 50  # purges whose records change in one transaction
 _CHECK_EVERY = 20.0  # seconds, for what a late write has left in the recovery location
+
+
+@dataclass
+class _Batch:
+    """Purges of one collection that take a step together."""
+
+    purges: list[Stored[Purge]] = field(default_factory=list)
+    kept: Kept | None = None
+    """All must see the same backups, or one would get a file that lacks rows which nobody has counted."""
+    prepared: list[Erasure] = field(default_factory=list)
+
+
+def _in_batches(purges: Iterable[Stored[Purge]]) -> Iterator[_Batch]:
+    by_uid = defaultdict[str, list[Stored[Purge]]](list)
+    for each in purges:
+        by_uid[each.record.uid].append(each)
+    for its in by_uid.values():
+        batch = _Batch()
+        for each in its:
+            ids = sum(one.record.info.ids for one in (*batch.purges, each))
+            if batch.purges and (len(batch.purges) == _MOST_TOGETHER or ids > MAX_DELETE):
+                yield batch
+                batch = _Batch()
+            batch.purges.append(each)
+        yield batch
 
 
 class Purger:
@@ -64,14 +94,18 @@ class Purger:
         self._turns, self._had_turn = itertools.count(), dict[str, int]()
         self._ids: Cache[pa.Table] = Cache(_CACHED_BYTES, lambda ids: ids.nbytes)
         self._clean: dict[str, set[str]] = {}
+        self._failed: set[str] = set()
+        """Purges whose last rewriting failed. Each takes the next alone, so that none waits for another."""
         self._checked = -math.inf
 
     async def run(self) -> bool:
         """True if some purge has work that need not wait."""
         purges, busy = sorted(await PURGES.scan(self._etcd), key=lambda stored: stored.created), False
         self._clean = {stored.key: self._clean.get(stored.key, set()) for stored in purges}
+        self._failed &= self._clean.keys()
         if purges or time.monotonic() - self._checked > _CHECK_EVERY:
             await self._data.rolls.publish()  # so a restore knows of every purge that has erased anything
+            await self._bring_back_holds()
             self._checked = time.monotonic()
         else:
             await self._data.rolls.publish_changes()
@@ -86,26 +120,72 @@ class Purger:
         # A restore searches for such entries anew, with the list of the purge that was asked for.
         needed = {each.record.part_of for each in purges if each.record.scope and not each.record.ids_file}
 
-        async def step(stored: Stored[Purge]) -> None:
-            nonlocal busy
+        async def step(stored: Stored[Purge], batch: _Batch) -> bool:
             purge, self._had_turn[stored.key] = stored.record, next(self._turns)
-            try:
-                if purge.info.state == "erasing":
-                    busy |= await self._erase(await self._bounded(stored))
-                    return
-                stored = replace(stored, record=replace(purge, erased=purge.erased or stored.revision))
-                holds = await self._held.read()
-                if not purge.ids_file and uncleared(stored.record, holds) and await self._erase(stored):
-                    busy = True  # a backup that was being made meanwhile, or was out of reach
-                elif listing:
-                    await self._remnants.step(stored, listing, holds, others, purge.key in needed)
-            except Error as error:
-                log.warning("a purge of %s must wait: %s", purge.info.collection, error)
+            if purge.info.state == "erasing":
+                return await self._erase(await self._bounded(stored), batch)
+            stored = replace(stored, record=replace(purge, erased=purge.erased or stored.revision))
+            holds = (await self._kept(batch)).holds
+            if not purge.ids_file and uncleared(stored.record, holds):
+                return await self._erase(stored, batch)  # a backup was being made, or was out of reach
+            return await watch(stored, holds)
 
+        async def watch(stored: Stored[Purge], holds: list[Held]) -> bool:
+            if listing:
+                await self._remnants.step(stored, listing, holds, others, stored.key in needed)
+            return False
+
+        async def rewrite(erasures: list[Erasure], batch: _Batch) -> bool:
+            before, rewriting = [each.stored for each in erasures], Rewriting(self._data, erasures)
+            self._failed.update(keys := {each.key for each in before})
+            has_worked = await rewriting.run()
+            if not rewriting.has_failed:
+                self._failed -= keys
+            for stored in (each for each in before if each.record.info.state != "erasing" and not has_worked):
+                await watch(stored, (await self._kept(batch)).holds)
+            return has_worked
+
+        async def attempt(batch: _Batch, work: Callable[[_Batch], Awaitable[bool]]) -> None:
+            nonlocal busy
+            try:
+                busy |= await work(batch)
+            except Error as error:
+                log.warning("a purge of %s must wait: %s", batch.purges[0].record.info.collection, error)
+
+        def steps(batch: _Batch) -> Iterator[Step]:
+            yield from (partial(attempt, batch, partial(step, stored)) for stored in batch.purges)
+            for erasures in self._sharing(batch.prepared, can_share):  # once those steps have been taken
+                yield partial(attempt, batch, partial(rewrite, erasures))
+
+        can_share = await upgrade.is_finished(self._data.context)  # 0.5.0's nodes erase up to just one epoch
         # A dropped namesake keeps its rows until the purge that was asked for has counted them.
         ready = [each for each in purges if (each.record.part_of, each.record.uid) not in uncounted]
-        await each_by_itself(partial(step, stored) for stored in self._in_turn(ready))
+        await each_by_itself(each for batch in _in_batches(self._in_turn(ready)) for each in steps(batch))
         return busy
+
+    def _sharing(self, erasures: list[Erasure], can_share: bool) -> list[list[Erasure]]:
+        alike = defaultdict[str, list[Erasure]](list)
+        for each in erasures:
+            key = each.stored.key
+            alike[each.kind if can_share and key not in self._failed else key].append(each)
+        return list(alike.values())
+
+    async def _kept(self, batch: _Batch) -> Kept:
+        batch.kept = batch.kept or Kept(self._data, await self._held.read())
+        return batch.kept
+
+    async def _bring_back_holds(self) -> None:
+        """While one is out of reach, no file is deleted."""
+        tried = set[str]()
+        with contextlib.suppress(Unavailable):
+            while True:
+                try:
+                    await self._held.read()
+                    return
+                except HoldOutOfReach as error:
+                    if error.blob.key in tried or not await self._data.rolls.bring_back(error.blob):
+                        return
+                    tried.add(error.blob.key)
 
     def _in_turn(self, purges: list[Stored[Purge]]) -> list[Stored[Purge]]:
         """All that were asked for. Of those that they started, a few for each collection, in rotation."""
@@ -124,26 +204,26 @@ class Purger:
             await self._data.sealer.seal(collection)
         purge, wanted = await new_purge(collection, "", ids, EVERY_EPOCH)
         await self._data.import_order.check_purge(collection, wanted)
-        (purge, _), holds = await self._data.purges.widened(purge), await self._held.read()
-        reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, holds)
+        (purge, _), kept = await self._data.purges.widened(purge), await self._kept(_Batch())
+        reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, kept)
         if reach.obstacle:
             raise reach.obstacle
-        await self._count_formers(reach, purge, wanted, holds)
+        await self._count_formers(reach, purge, wanted, kept)
         await add_orphans(reach, self._data, await self._stocktaker.take(), purge, wanted[ID], set())
         live = {stored.record.uid for stored in await COLLECTIONS.scan(self._etcd)}
-        reach.unsearched += strangers(purge, math.inf, holds, live).difference(reach.unsearched)
-        return reach.told(replace(await Entries(self._data, wanted, holds).told(purge), state="dry-run"))
+        reach.unsearched += strangers(purge, math.inf, kept.holds, live).difference(reach.unsearched)
+        return reach.told(replace(await Entries(self._data, wanted, kept).told(purge), state="dry-run"))
 
-    async def _count_formers(self, reach: Reach, purge: Purge, wanted: pa.Table, holds: list[Held]) -> None:
+    async def _count_formers(self, reach: Reach, purge: Purge, wanted: pa.Table, kept: Kept) -> None:
         """Add what the backups have of earlier collections of its name."""
         formers = {
             each.uid: identity
-            for each in holds
+            for each in kept.holds
             if each.uid in purge.formers and (identity := each.label.collections.get(each.uid))
         }
         for former, ids in await former_purges(purge, wanted, formers):
             look = Look(self._data, replace(former, through=EVERY_EPOCH), ids, set())
-            its = await look.take(self._stocktaker, holds)
+            its = await look.take(self._stocktaker, kept)
             found = ids[ID].filter(its.matched).cast(wanted[ID].type).combine_chunks()
             reach.matched |= pc.is_in(wanted[ID], found).to_numpy()
             reach.formers_in |= {each.held.backup for each in its.backups if not each.is_clear}
@@ -197,11 +277,11 @@ class Purger:
         """Annotations and outlived results are searched for the IDs themselves, so they need not wait."""
         wanted, clean = await self._wanted(stored), self._clean[stored.key]
         with contextlib.suppress(HoldOutOfReach):
-            holds = await self._held.read()
-            stored = await self._check_lists(stored, reach, holds)
-            stored, _ = await Entries(self._data, wanted, holds).step(stored, so_far=clean)
+            kept = await self._kept(_Batch())
+            stored = await self._check_lists(stored, reach, kept)
+            stored, _ = await Entries(self._data, wanted, kept).step(stored, so_far=clean)
             await self._add_orphans(stored, reach)
-        await Erasure(self._data, stored, reach).step()
+        await Erasure(self._data, stored, wanted, reach).prepare()
 
     async def _add_orphans(self, stored: Stored[Purge], reach: Reach) -> None:
         if not (stored.record.erased or stored.record.part_of):
@@ -210,7 +290,7 @@ class Purger:
                 reach, self._data, stock, stored.record, ids, self._clean[stored.key], stored.created
             )
 
-    async def _check_lists(self, stored: Stored[Purge], reach: Reach, holds: list[Held]) -> Stored[Purge]:
+    async def _check_lists(self, stored: Stored[Purge], reach: Reach, kept: Kept) -> Stored[Purge]:
         if not stored.record.info.unmatched_lists:
             return stored
 
@@ -218,7 +298,7 @@ class Purger:
             some, its = (await self._wanted(stored)).take(places), Reach(reach.matched[places])
             await add_orphans(its, self._data, await self._stocktaker.take(), stored.record, some[ID], set())
             return bool(
-                its.results or (await Entries(self._data, some, holds).told(stored.record)).annotations
+                its.results or (await Entries(self._data, some, kept).told(stored.record)).annotations
             )
 
         lists = UncheckedLists(self._data, stored, await self._listed(stored))
@@ -235,26 +315,29 @@ class Purger:
 
         return await self._ids.get(stored.key, read)
 
-    async def _erase(self, stored: Stored[Purge]) -> bool:
+    async def _erase(self, stored: Stored[Purge], batch: _Batch) -> bool:
+        """All but the rewriting of files, which is left to the batch."""
         purge, wanted = stored.record, await self._wanted(stored)
         try:
-            holds = await self._held.read()
+            kept = await self._kept(batch)
         except HoldOutOfReach as error:
             known = await COLLECTIONS.get(self._etcd, purge.info.collection)
             if known and known.record.uid == purge.uid and purge.is_uncounted:
                 await self._retire_in_reach(stored.key, known.record, error)
             raise
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
-        reach = await look.take(self._stocktaker, holds)
+        reach = await look.take(self._stocktaker, kept)
         if reach.obstacle:
             await self._erase_in_reach(stored, reach)
-            return False
+            raise reach.obstacle
         if purge.is_uncounted:
-            await self._count_formers(reach, purge, wanted, holds)
-        stored = await self._check_lists(stored, reach, holds)
+            await self._count_formers(reach, purge, wanted, kept)
+        stored = await self._check_lists(stored, reach, kept)
         if not (purge.erased or reach.snapshots):
-            stored, reach.in_annotations = await Entries(self._data, wanted, holds).step(stored)
+            stored, reach.in_annotations = await Entries(self._data, wanted, kept).step(stored)
         # Last, since an annotation may be dropped while its entries wait for their turn.
         if purge.is_uncounted or not reach.in_catalog:
             await self._add_orphans(stored, reach)
-        return await Erasure(self._data, stored, reach).step() or stored.record != purge
+        await (erasure := Erasure(self._data, stored, wanted, reach)).prepare()
+        batch.prepared.append(erasure)
+        return stored.record != purge

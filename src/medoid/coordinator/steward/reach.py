@@ -95,6 +95,11 @@ class Reach:
             self.unsearched_jobs.add(job)
 
     @property
+    def files(self) -> set[str]:
+        """The segments that must be written again."""
+        return set(self.segments.files).union(*(each.segments.files for each in self.backups))
+
+    @property
     def clear_backups(self) -> list[str]:
         """Those of which every part that was searched lacks the rows."""
         others = {each.held.backup for each in self.backups if not each.is_clear}.union(self.unsearched)
@@ -168,6 +173,26 @@ def strangers(purge: Purge, asked_at: float, holds: list[Held], live: Container[
     return {each.backup for each in others if is_earlier(each) and is_former(each)}
 
 
+class Kept:
+    """The kept backups at one moment. Looks that share this read each of their layouts once."""
+
+    def __init__(self, data: Data, holds: list[Held]) -> None:
+        self.holds = holds
+        self._data = data
+        self._places: Whereabouts | None = None
+        self._layouts: dict[tuple[str, frozenset[str]], Layout] = {}
+
+    async def places(self) -> Whereabouts:
+        if self._places is None:
+            self._places = await whereabouts(self._data.context)
+        return self._places
+
+    async def layout(self, held: Held, name: str) -> Layout:
+        if (key := (name, held.files)) not in self._layouts:
+            self._layouts[key] = await layout_in(self._data, held, name, await self.places())
+        return self._layouts[key]
+
+
 class Look:
     """One look at what a purge reaches. `clean` has files that are known to lack the rows, and gains more."""
 
@@ -183,7 +208,7 @@ class Look:
         self._staying: dict[str, str] = {}
         """The digest of each snapshot that stays."""
 
-    async def take(self, stocktaker: Stocktaker, holds: list[Held]) -> Reach:
+    async def take(self, stocktaker: Stocktaker, kept: Kept) -> Reach:
         """Call it once the delete is sealed: a snapshot that is made later holds none of the rows."""
         purge, reach, data = self._purge, self._reach, self._data
         known = await COLLECTIONS.get(data.context.etcd, purge.info.collection)
@@ -196,12 +221,12 @@ class Look:
             except Unavailable as error:
                 return await self.take_in_reach(stocktaker, layout, error)
         await self._in_stock(await stocktaker.take(), reach.segments.changes())
-        reach.unsearched = [each.backup for each in holds if each.uid == UNKNOWN]
-        if own := uncleared(purge, holds):
-            places = await whereabouts(data.context)
+        reach.unsearched = [each.backup for each in kept.holds if each.uid == UNKNOWN]
+        if own := uncleared(purge, kept.holds):
+            places = await kept.places()
             for each in own:
                 try:
-                    reach.backups.append(await self._in_backup(each, places))
+                    reach.backups.append(await self._in_backup(each, kept, places))
                 except (Error, ValueError, pa.ArrowException) as error:  # its only copy may be another file
                     log.warning("backup %s cannot be searched for a purge: %s", each.backup, error)
                     reach.unsearched.append(each.backup)
@@ -301,7 +326,7 @@ class Look:
         else:
             self._reach.lists.append((blob, rest))
 
-    async def _in_backup(self, held: Held, places: Whereabouts) -> InBackup:
+    async def _in_backup(self, held: Held, kept: Kept, places: Whereabouts) -> InBackup:
         """A hold has only names, so the digests of its layout and blobs are those of most of their copies."""
         context, layout, found = self._data.context, "", Findings()
         blobs: dict[str, pa.Buffer | None] = {}
@@ -310,7 +335,7 @@ class Look:
         names = sorted(held.files.difference(self._clean, since.results))
         is_own = held.uid == self._purge.uid
         for layout in (name for name in names if is_own and "-layout-" in name):
-            found = await self._search(await layout_in(self._data, held, layout, places), since.through)
+            found = await self._search(await kept.layout(held, layout), since.through)
         # No snapshot of a dropped collection is left to ask, but none had rows that the segments lack.
         retires = bool(found.files) or not (self._purge.part_of and is_own)
         for name in (name for name in names if "-blob-" in name):

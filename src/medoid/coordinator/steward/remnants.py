@@ -10,17 +10,20 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
+from xxhash import xxh32_digest
 
 from medoid.api.purges import LOST_CATALOG, MOST_NAMED
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.file_kinds import may_hold_rows
 from medoid.catalog.holds import UNKNOWN
+from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import (
     ERASED_BY,
     FINISHED_PURGES,
     PURGES,
     Purge,
+    Watched,
     ids_name,
     mark_of,
     marked,
@@ -36,6 +39,9 @@ from medoid.coordinator.steward.reach import strangers, uncleared
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
+
+_MOST_NOTED, _MOST_AWAY = 2_000, 200  # in a purge's record
+_DIGEST_BYTES = 4
 
 
 @dataclass
@@ -57,6 +63,8 @@ class Remnants:
         self._etcd = context.etcd
         self._survey = survey
         self._watches: dict[str, _Watch] = {}
+        self._disks: tuple[object, str] = None, ""
+        """The last survey's nodes, and their digest."""
 
     async def step(
         self,
@@ -107,7 +115,7 @@ class Remnants:
             waits_for_collections=sorted(unread)[:MOST_NAMED],
             waits_for_nodes=sorted(away)[:MOST_NAMED],
         )
-        await self._record(stored, replace(purge, info=info), when, ops)
+        await self._record(stored, replace(purge, info=info, watched=self._watched(stored, away)), when, ops)
         if not ids:  # nothing reads it, so it needs no grace
             await asyncio.gather(*(self._remove(node, ids_file) for node in self._survey.holdings))
 
@@ -115,6 +123,21 @@ class Remnants:
         """Release 0.5.0 would not see one that spares any collection."""
         aim = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created)
         return name_mark(aim.name, aim.owner, aim.spared if await upgrade.is_finished(self._context) else ())
+
+    def _basis(self, purge: Purge) -> str:
+        if self._disks[0] is not (nodes := self._survey.nodes):
+            self._disks = nodes, digest_of(sorted((name, node.disk) for name, node in nodes.items()))
+        return digest_of(purge.at, self._disks[1])
+
+    def _watched(self, stored: Stored[Purge], away: list[str]) -> Watched | None:
+        """It names more files than are left, rather than be written again as each goes."""
+        watch, noted, basis = self._watches[stored.key], stored.record.watched, self._basis(stored.record)
+        if noted and (noted.basis, noted.away) == (basis, sorted(away)):
+            return noted
+        names = set[str]().union(*watch.suspects.values())
+        if len(names) > _MOST_NOTED or len(away) > _MOST_AWAY:
+            return noted
+        return Watched(basis, b"".join(sorted(map(_digest, names))), sorted(away))
 
     def _suspects(
         self, stored: Stored[Purge], listing: Listing, innocent: set[str]
@@ -125,7 +148,11 @@ class Remnants:
             watch = self._watches[stored.key] = _Watch(stored.record.at)
         writers = listing.catalog, *listing.abandoned  # the catalog that stood in during a restore is one
         ours = tuple(f"{writer}-" for writer in writers)
-        suspects, away = set(), []
+        suspects, away, noted = set(), [], stored.record.watched
+        if noted and noted.basis != self._basis(stored.record):
+            noted = None
+        packed = noted.files if noted else b""
+        digests = {packed[at : at + _DIGEST_BYTES] for at in range(0, len(packed), _DIGEST_BYTES)}
         for node, held in self._survey.holdings.items():
             if held.answers:
                 late = self._late.get(node, ())
@@ -135,6 +162,7 @@ class Remnants:
                         name
                         for name in there
                         if name.startswith(ours)
+                        and (not noted or node in noted.away or _digest(name) in digests)
                         and may_hold_rows(name)
                         and not is_anothers_segment(name, stored.record.uid)
                     }
@@ -164,10 +192,14 @@ class Remnants:
             ops = [
                 *ops,
                 PURGES.delete(key),
-                FINISHED_PURGES.put(key, replace(purge, cleared=[]), lease["ID"]),
+                FINISHED_PURGES.put(key, replace(purge, cleared=[], watched=None), lease["ID"]),
             ]
             del self._watches[key]
         elif purge != stored.record:
             ops = [*ops, PURGES.put(key, purge)]
         if ops:
             await self._etcd.txn([PURGES.unchanged(stored), *when], ops)
+
+
+def _digest(name: str) -> bytes:
+    return xxh32_digest(name.encode())
