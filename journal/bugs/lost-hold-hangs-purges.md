@@ -10,4 +10,9 @@
 
 **Test.** tests/data/test_duties.py.
 
-**Still open.** No file is rewritten or deleted until the hold is back or released, and the command waits where it should exit 3. The design: read the hold from the recovery location, and failing that treat it as an unsearched backup that keeps every file with an earlier stamp. tests/data/test_purge_pace.py shows it.
+**The second fix.** A purge beside a backup needs a recovery location, and that has a copy of every hold and mend. The steward now writes one that is out of reach to the nodes again, from that copy.
+It also looks with no purge, since no file is deleted meanwhile. tests/data/test_purge_pace.py shows it.
+
+**Still open.** If the location has lost its copy too, no file is rewritten or deleted until the hold is back or released, and the command waits where it should exit 3.
+Treating it as an unsearched backup is not enough: annotations are searched only while a purge is `erasing`, so entries that only that backup has would stay if the hold came back later.
+The purge would have to note such backups, and search their annotations alone afterwards. A test in the same file is expected to fail.

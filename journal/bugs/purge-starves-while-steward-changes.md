@@ -14,4 +14,10 @@
 
 **Cost.** One more key, of at most about 220 KB, is written at most every 2 s. A change of steward in a file's first 10 s still begins its grace again, but no later one does.
 
-**Still open.** The files that a purge watches are also in memory. A new steward suspects all the present garbage that could hold the rows. So with constant new garbage and constant changes, the rows leave the disks but the purge is not reported as done. The design: nodes report their copies' stamps, and only a file with a stamp up to the purge's `at` is a suspect. tests/data/test_purge_pace.py shows it.
+**The second half.** The files that a purge watches were also in memory, and a new steward suspected all the present garbage. With constant new garbage and constant changes,
+the rows left the disks but the purge was never reported as done. Its record now has a short digest of each file that it waits for, and the nodes that were away. A new steward suspects only those files,
+and everything on those nodes. The note says nothing once the purge has replaced another file, or the cluster's disks have changed. tests/data/test_purge_pace.py shows it.
+
+**An option that lost.** Nodes could report their copies' stamps. But repair gives a later stamp to a copy of a file that a backup keeps, so that copy would be missed.
+
+**Its cost.** Up to 11 KB in a purge's record. Nothing is noted while over 2,000 files are left, or over 200 nodes are away.

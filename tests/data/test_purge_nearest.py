@@ -41,6 +41,22 @@ def test_a_purge_reaches_answers_that_were_imported_or_matched_against_an_export
     assert not people.left_of(before[:1])
 
 
+def test_an_answer_in_csv_is_linked_to_what_gave_all_its_rows(cluster, steward, tmp_path):
+    client, vectors = cluster.client(), np.eye(6, dtype=np.float32)
+    (train := client.create_collection("train", 6)).insert(range(6), vectors)
+    for name, count in ("test", 4), ("hard", 2), ("all", 6):
+        client.create_collection(name, 6).insert(range(10, 10 + count), vectors[:count])
+        train.match(name, above=0.5).write(tmp_path / f"{name}.csv")
+    (tmp_path / "part.csv").write_text("id,nearest\n0,10\n5,15\n")
+    for name in (names := ("test", "hard", "all", "part")):
+        client.import_files(f"of-{name}", tmp_path / f"{name}.csv", annotates="train")
+    for name, one in ("test", 13), ("hard", 11), ("all", 10):
+        begin_purge(client.collection(name), [one])
+    steward.until()
+    left = [sorted(nearest_in(cluster, f"of-{name}")) for name in names]
+    assert left == [[10, 11, 12], [10], [11, 12, 13, 14, 15], [15]]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that such a column holds IDs")
 def test_a_purge_finds_its_ids_in_any_column_of_an_annotation(cluster, steward):
     crowd = Crowd(cluster)

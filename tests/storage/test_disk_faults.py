@@ -77,6 +77,25 @@ def test_a_delete_that_is_refused_is_reported(disk):
     assert disk.stuck() == ["b"]
 
 
+@pytest.mark.parametrize("left_by", ["write", "draft", "crash"])
+def test_an_unfinished_file_is_reported_until_it_can_be_deleted(disk, tmp_path, left_by):
+    folder = tmp_path / "node/files"
+    with failing(Path, "unlink", errno.EIO):
+        disk.write("sound", 1, FILE.data)
+        if left_by == "write":
+            with failing(os, "fsync", errno.EIO), pytest.raises(Unavailable):
+                disk.write("c", 1, FILE.data)
+        elif left_by == "draft":
+            with disk.draft() as draft:
+                draft.append(FILE.data)
+        else:
+            (folder / "0a.tmp").write_bytes(FILE.data)
+            disk = Disk(folder)
+        (left,) = folder.glob("*.tmp")
+        assert disk.stuck() == [left.name]
+    assert (disk.stuck(), left.exists()) == ([], False)
+
+
 @pytest.mark.parametrize("replaced", [False, True])
 def test_nothing_is_written_where_its_folder_was(disk, tmp_path, replaced):
     (tmp_path / "node").rename(tmp_path / "moved")

@@ -1,6 +1,8 @@
 """Whose IDs a column `nearest` holds. Unless the cluster is told, that collection's purges miss them."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import islice
 
 import msgspec
 import pyarrow as pa
@@ -17,6 +19,8 @@ from medoid.readers.formats import format_of
 from medoid.readers.source import Source
 from medoid.rows.annotating import NEAREST
 from medoid.rows.schema import ID
+
+_COMPARED = 100_000  # rows of the files, and of each answer
 
 
 def exported_from(source: Source) -> dict[str, str]:
@@ -40,7 +44,9 @@ def links_of(transport: Transport, source: Source, parent: str) -> set[Link]:
         ]
     except msgspec.DecodeError as error:
         raise BadRequest(f"a file's record of its job is damaged: {error}") from None
-    return {link for figures in noted or _agreeing(transport, source, parent) for link in _links(figures)}
+    if not noted:
+        return set(_agreeing(transport, source, parent))
+    return {link for figures in noted for link in _links(figures)}
 
 
 def _links(figures: Verdicts) -> Iterator[Link]:
@@ -49,26 +55,40 @@ def _links(figures: Verdicts) -> Iterator[Link]:
         yield Link(to=figures.exported_from, uid=figures.exported_uid)
 
 
-def _agreeing(transport: Transport, source: Source, parent: str) -> list[Verdicts]:
-    """The latest match whose first rows have the same nearest ones as the files' first."""
+def _agreeing(transport: Transport, source: Source, parent: str) -> frozenset[Link]:
+    """What the matches ran against that gave all of the files' rows, if only one thing fits."""
     batches = (rows for index in range(len(source.files)) for rows, _ in source.batches(index))
-    own = _pairs((rows for rows in batches if NEAREST in rows.column_names), ID)
+    own = dict(_pairs((rows for rows in batches if NEAREST in rows.column_names), ID))
+    given, exact = defaultdict[frozenset[Link], set[str]](set), set[frozenset[Link]]()
     for info in transport.call("GET", "/v1/jobs", list[JobInfo], query={"limit": 1_000}):
         if (info.kind, info.collection, info.state) == ("match", parent, "done"):
             try:
                 answer = Job(transport, info).wait()
-                its = _pairs(answer.tables(), "id")
+                its = _if_agreeing(_pairs(answer.tables(), "id"), own)
             except NotFound:
                 continue
-            if (both := own.keys() & its.keys()) and all(own[one] == its[one] for one in both):
-                return [answer]
-    return []
+            if (both := its.intersection(own)) and (links := frozenset(_links(answer))):
+                given[links].update(own if len(its) == _COMPARED else both)  # the others may come later
+                exact.update([links] * (its == own.keys()))
+    fitting = exact or {links for links, rows in given.items() if len(rows) == len(own)}
+    return fitting.pop() if len(fitting) == 1 else frozenset()
 
 
-def _pairs(tables: Iterable[pa.Table], ids: str) -> dict[str, str]:
-    for table in filter(len, tables):
-        return dict(zip(*(table[name].cast(pa.string()).to_pylist() for name in (ids, NEAREST)), strict=True))
-    return {}
+def _pairs(tables: Iterable[pa.Table], ids: str) -> Iterator[tuple[str, str]]:
+    columns = (
+        (table[name][:_COMPARED].cast(pa.string()).to_pylist() for name in (ids, NEAREST)) for table in tables
+    )
+    return islice((pair for each in columns for pair in zip(*each, strict=True)), _COMPARED)
+
+
+def _if_agreeing(pairs: Iterable[tuple[str, str]], own: dict[str, str]) -> set[str]:
+    """Their IDs, or none if any has another nearest one."""
+    ids = set()
+    for one, nearest in pairs:
+        if own.get(one, nearest) != nearest:
+            return set()
+        ids.add(one)
+    return ids
 
 
 def _metadata(source: Source) -> Iterator[dict[bytes, bytes]]:

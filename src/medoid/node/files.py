@@ -58,6 +58,7 @@ class Files:
         self._next_rescan = 0.0
         # A survey that queued behind seals and merges would take a busy node for a dead one.
         self._lookers = ThreadPoolExecutor(_REMEMBERED, "inventory")
+        self._deleter = ThreadPoolExecutor(1, "delete")  # or reads that hang would hold up every purge
         self._inventories: dict[str, frozenset[str]] = {}
 
     def add_routes(self, app: web.Application) -> None:
@@ -178,7 +179,9 @@ class Files:
         return await self._shelf.work(self._disk.identify, name)
 
     async def _remove(self, remove: calls.Remove, _: memoryview) -> None:
-        await self._shelf.work(self._disk.delete, remove.names, remove.stamped_before)
+        await asyncio.get_running_loop().run_in_executor(
+            self._deleter, self._disk.delete, remove.names, remove.stamped_before
+        )
 
     async def inventory(self, since: str, _: object = None) -> Inventory:
         before = self._inventories.pop(since, None)

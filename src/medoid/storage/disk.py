@@ -52,11 +52,12 @@ class Disk:
         self._copies: dict[str, _Copy] = {}
         self._refused: int | None = None
         """The size of the largest write that has failed, and still would."""
+        self._discarded: set[Path] = set()
+        """Unfinished files that could not be deleted. They may hold rows."""
         _make_folder(folder)
         self._home = os.fstat(os.open(folder.parent, os.O_RDONLY))  # left open, so its number stays its own
         for leftover in folder.glob("*" + UNFINISHED):
-            with contextlib.suppress(OSError):
-                leftover.unlink()
+            self._discard(leftover)
         self.rescan()
 
     def is_in_place(self) -> bool:
@@ -81,11 +82,27 @@ class Disk:
         return [name for name, copy in self._copies.copy().items() if copy.damaged]
 
     def stuck(self) -> list[str]:
-        """The copies that could not be deleted."""
-        return [name for name, copy in self._copies.copy().items() if copy.stuck]
+        """The copies and unfinished files that could not be deleted. It tries the second again."""
+        for path in self._discarded.copy():
+            self._discard(path)
+        copies = [name for name, copy in self._copies.copy().items() if copy.stuck]
+        return copies + [path.name for path in self._discarded.copy()]
+
+    def _discard(self, path: Path) -> None:
+        try:
+            path.lstat()  # a read-only disk refuses to delete even what is not there
+            path.unlink()
+        except (FileNotFoundError, NotADirectoryError):
+            pass
+        except OSError:
+            self._discarded.add(path)
+            return
+        self._discarded.discard(path)
 
     def is_full(self) -> bool:
         """Whether writes fail or only the reserve is left."""
+        if self._discarded and self._refused is not None:  # each probe would leave one more
+            return True
         # Nobody sends files to a full node, so it must find out for itself.
         if (size := self._refused) is not None and shutil.disk_usage(self._folder).free >= size:
             with contextlib.suppress(OSError), self._unfinished() as (_, file):
@@ -117,7 +134,7 @@ class Disk:
         """For a file of that size, if it is known."""
         with self._writing(size):
             self._check_room(size, use_reserve)
-            return Draft(self._folder, self._writing)
+            return Draft(self._folder, self._writing, self._discard)
 
     def adopt(self, name: str, stamp: int, draft: Draft) -> None:
         """As `write`."""
@@ -180,8 +197,7 @@ class Disk:
             with path.open("xb") as file:
                 yield path, file
         finally:
-            with contextlib.suppress(OSError):
-                path.unlink()
+            self._discard(path)
 
     def keep(self, name: str, stamp: int, digest: str) -> bool:
         """If a sound copy is here, make it as safe from deletes as one written at `stamp`."""

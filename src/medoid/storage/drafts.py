@@ -34,12 +34,17 @@ class Draft:
     It stays open while anything refers to it, since a thread may outlive the call that started it.
     """
 
-    def __init__(self, folder: Path, writing: Callable[[int], contextlib.AbstractContextManager]) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        writing: Callable[[int], contextlib.AbstractContextManager],
+        discard: Callable[[Path], None],
+    ) -> None:
         """`writing(size)` surrounds each write."""
         self.path = folder / (secrets.token_hex(8) + UNFINISHED)
         self.descriptor = os.open(self.path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666)
         weakref.finalize(self, os.close, self.descriptor)
-        self._delete = weakref.finalize(self, _unlink, self.path)
+        self._delete = weakref.finalize(self, discard, self.path)
         self._writing = writing
         self._size = 0
         self._written = xxh3_64()
@@ -93,8 +98,3 @@ class Draft:
             found.update(block)
         if found.digest() != self._written.digest():
             raise Damaged("a new file has changed since it was written")
-
-
-def _unlink(path: Path) -> None:
-    with contextlib.suppress(OSError):
-        path.unlink()

@@ -92,14 +92,22 @@ async def read_named(
 
 async def identify(context: Context, name: str, holders: Sequence[str]) -> File:
     """The file as most of its holders have it: one of them may hold another sound file under this name."""
-    said = {}
+    said = Counter[tuple[int, str]]()
 
     async def ask(node: str) -> None:
         with contextlib.suppress(Error, KeyError):
-            said[node] = await context.peers.call(context.members.nodes[node].url, IDENTIFY, name)
+            said.update([await context.peers.call(context.members.nodes[node].url, IDENTIFY, name)])
 
-    await asyncio.gather(*map(ask, holders))
-    votes = Counter(said.values()).most_common(2)
+    asking = [asyncio.create_task(ask(node)) for node in holders]
+    try:
+        for answer in asyncio.as_completed(asking):
+            await answer
+            if 2 * max(said.values(), default=0) > len(holders):  # so a disk that hangs is not waited for
+                break
+    finally:
+        for task in asking:
+            task.cancel()
+    votes = said.most_common(2)
     if not votes or (votes[1:] and votes[0][1] == votes[1][1]):
         raise Unavailable(f"file {name} has no copy within reach, or its copies differ")
     return File(name, *votes[0][0], tuple(holders))

@@ -39,6 +39,7 @@ from medoid.coordinator.steward.reach import strangers, uncleared
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Error
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
+from medoid.storage.drafts import UNFINISHED
 
 _MOST_NOTED, _MOST_AWAY = 2_000, 200  # in a purge's record
 _DIGEST_BYTES = 4
@@ -156,7 +157,7 @@ class Remnants:
         for node, held in self._survey.holdings.items():
             if held.answers:
                 late = self._late.get(node, ())
-                there, stuck = held.names.union(held.damaged, late), {*held.stuck, *late}
+                there, stuck = held.names.union(held.damaged, held.stuck, late), {*held.stuck, *late}
                 if node not in watch.suspects:
                     watch.suspects[node] = {
                         name
@@ -166,6 +167,7 @@ class Remnants:
                         and may_hold_rows(name)
                         and not is_anothers_segment(name, stored.record.uid)
                     }
+                watch.suspects[node].update(name for name in held.stuck if name.endswith(UNFINISHED))
                 left = ((watch.suspects[node] | watch.lasting) & there) - innocent
                 watch.suspects[node] = {
                     name for name in left if not listing.is_anothers(name, stored.record.uid)
