@@ -18,6 +18,9 @@
 the rows left the disks but the purge was never reported as done. Its record now has a short digest of each file that it waits for, and the nodes that were away. A new steward suspects only those files,
 and everything on those nodes. The note says nothing once the purge has replaced another file, or the cluster's disks have changed. tests/data/test_purge_pace.py shows it.
 
+**A first attempt was wrong.** It kept the note when a lost catalog was abandoned, so the purge was done before that one's files had gone. A test in tests/data/test_purge_lost_files.py caught it.
+A steward's memory had always had the same fault, which that test missed because each of its steps is a new steward's. Both now start again when a catalog is abandoned.
+
 **An option that lost.** Nodes could report their copies' stamps. But repair gives a later stamp to a copy of a file that a backup keeps, so that copy would be missed.
 
 **Its cost.** Up to 11 KB in a purge's record. Nothing is noted while over 2,000 files are left, or over 200 nodes are away.

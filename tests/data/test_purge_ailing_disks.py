@@ -40,11 +40,21 @@ async def test_a_node_deletes_while_its_reads_hang(tmp_path):
     assert not files.shelf.disk.sizes()
 
 
-def test_a_purge_waits_for_a_node_until_it_has_deleted_an_unfinished_file():
-    held, listing = Holdings(stuck=["0a.tmp"]), Listing(1, "catalog", set())
+def watching(held):
+    """What one steward's purge waits for on that node, given the abandoned catalogs."""
     remnants = Remnants(SimpleNamespace(etcd=None), SimpleNamespace(holdings={"node": held}))
     info = PurgeInfo(purge="p", collection="c", state="collecting")
     stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)
-    assert remnants._suspects(stored, listing, set()) == (set(), ["node"])
+    return lambda *abandoned: remnants._suspects(stored, Listing(1, "catalog", set(abandoned)), set())
+
+
+def test_a_purge_waits_for_a_node_until_it_has_deleted_an_unfinished_file():
+    left = watching(held := Holdings(stuck=["0a.tmp"]))
+    assert left() == (set(), ["node"])
     held.stuck = []
-    assert remnants._suspects(stored, listing, set()) == (set(), [])
+    assert left() == (set(), [])
+
+
+def test_a_purge_waits_for_the_files_of_a_catalog_that_is_abandoned_meanwhile():
+    left = watching(Holdings(names={"lost-batch-1"}))
+    assert (left(), left("lost")) == ((set(), []), ({"lost-batch-1"}, []))

@@ -485,7 +485,7 @@ def test_a_backup_that_cannot_be_searched_is_waited_for_and_not_given_up(cluster
 
 async def test_a_purge_also_waits_for_a_copy_that_repair_made_for_a_backup_meanwhile():
     file = "catalog-blob-1"
-    survey = SimpleNamespace(holdings={"old": Holdings(names={file}), "new": Holdings()})
+    survey = SimpleNamespace(holdings={"old": Holdings(names={file}), "new": Holdings()}, nodes={})
     remnants = Remnants(SimpleNamespace(etcd=None), survey)
     remnants._record = AsyncMock()
     info = PurgeInfo(purge="p", collection="c", state="collecting")

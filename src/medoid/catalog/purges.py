@@ -41,7 +41,7 @@ class Watched(msgspec.Struct, frozen=True):
     """The replaced files that a purge waits for, so that a new steward does not take later ones for them."""
 
     basis: str
-    """A digest of its `at` and of the cluster's disks. If that has changed, this says nothing."""
+    """A digest of its `at`, the abandoned catalogs and the disks. If that has changed, this says nothing."""
     files: bytes
     """A short digest of each one's name."""
     away: list[str]

@@ -50,6 +50,8 @@ class _Watch:
     """What one steward knows of one purge, since it last replaced a file."""
 
     at: int
+    abandoned: set[str]
+    """The catalogs whose files were looked for too."""
     suspects: dict[str, set[str]] = field(default_factory=dict)
     """For each node that has answered, the unlisted files that it had then, and that may hold the rows."""
     lasting: set[str] = field(default_factory=set)
@@ -125,14 +127,15 @@ class Remnants:
         aim = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created)
         return name_mark(aim.name, aim.owner, aim.spared if await upgrade.is_finished(self._context) else ())
 
-    def _basis(self, purge: Purge) -> str:
+    def _basis(self, watch: _Watch) -> str:
         if self._disks[0] is not (nodes := self._survey.nodes):
             self._disks = nodes, digest_of(sorted((name, node.disk) for name, node in nodes.items()))
-        return digest_of(purge.at, self._disks[1])
+        return digest_of(watch.at, sorted(watch.abandoned), self._disks[1])
 
     def _watched(self, stored: Stored[Purge], away: list[str]) -> Watched | None:
         """It names more files than are left, rather than be written again as each goes."""
-        watch, noted, basis = self._watches[stored.key], stored.record.watched, self._basis(stored.record)
+        watch, noted = self._watches[stored.key], stored.record.watched
+        basis = self._basis(watch)
         if noted and (noted.basis, noted.away) == (basis, sorted(away)):
             return noted
         names = set[str]().union(*watch.suspects.values())
@@ -145,12 +148,12 @@ class Remnants:
     ) -> tuple[set[str], list[str]]:
         """Those of the nodes that answer, and the nodes that may have some which they cannot delete now."""
         watch = self._watches.get(stored.key)
-        if watch is None or watch.at != stored.record.at:
-            watch = self._watches[stored.key] = _Watch(stored.record.at)
+        if watch is None or (watch.at, watch.abandoned) != (stored.record.at, listing.abandoned):
+            watch = self._watches[stored.key] = _Watch(stored.record.at, listing.abandoned)
         writers = listing.catalog, *listing.abandoned  # the catalog that stood in during a restore is one
         ours = tuple(f"{writer}-" for writer in writers)
         suspects, away, noted = set(), [], stored.record.watched
-        if noted and noted.basis != self._basis(stored.record):
+        if noted and noted.basis != self._basis(watch):
             noted = None
         packed = noted.files if noted else b""
         digests = {packed[at : at + _DIGEST_BYTES] for at in range(0, len(packed), _DIGEST_BYTES)}
