@@ -27,7 +27,15 @@ Nobody keeps the IDs of an import's parts, so a write gets 412 if the collection
 | Having the client withdraw what it gave up | The next write may come from another process |
 
 **Cost.** While several clients write to a collection, a commit takes two transactions, and one call to each other coordinator that has written. A coordinator keeps 32 MB of hashes, and up to 64 MB more if each write has one ID.
-Writes that overlap in part are sent up to three times. A coordinator that is paused holds the others' writes up until it is given up, for about 2 s. None of this was timed on a quiet machine.
+Writes that overlap in part are sent up to three times. A coordinator that is paused holds the others' writes up until it is given up.
+These are the inserts acknowledged in 12 s, with the longest wait. Each is one run with three coordinators, on three cores of an overloaded box, so only the large differences mean much.
+
+| Writers | Before | After |
+|---|---|---|
+| 32, of one new ID each | 1,509 (0.7 s) | 1,098 (0.8 s) |
+| 6, of 40,000 new IDs each | 198 (0.6 s) | 126 (1.0 s) |
+| 32, which all share one of their two IDs | 857 (1.1 s) | 91 (9.0 s) |
+| 16, while a coordinator is paused | 1,544 (1.8 s) | 563 (4.3 s) |
 
 **What it does not do.** Every write that was committed before the late copy was checked is safe. One that commits in the moment between that check and the copy's own commit is not, unless it has the very same IDs.
 Coordinators of 0.5.0 neither leave nor check these records, and a node of 0.5.0 does not report the IDs of a large write.

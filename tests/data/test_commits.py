@@ -162,6 +162,21 @@ async def test_the_repeat_of_a_cut_change_gets_its_answer_after_it_was_undone(
     assert new not in [each.name for each in client.collections()]
 
 
+@pytest.mark.parametrize("change, undoing", [("", "/revoke"), ("/revoke", "")])
+async def test_the_repeat_of_a_cut_change_of_a_location_gets_its_answer(
+    cluster, cut_and_repeat, tmp_path, change, undoing
+):
+    def send(path):
+        assert answered(cluster, "POST", "locations" + path, asked).status == 200
+
+    asked = {"team": secrets.token_hex(4), "urls": [tmp_path.as_uri()]}
+    if change:
+        send("")
+    status, text = await cut_and_repeat("POST", "/v1/locations" + change, asked, lambda: send(undoing))
+    assert (status, asked["team"] in text) == (200, True)
+    assert (asked["team"] in answered(cluster, "GET", "locations").data.decode()) == bool(change)
+
+
 @pytest.mark.parametrize("path", ["jobs", "tokens"])
 async def test_the_header_alone_names_a_job_or_a_token(cluster, points, cut_and_repeat, path):
     if path == "jobs":

@@ -10,7 +10,7 @@ from medoid.api import transfers as api
 from medoid.api.collections import NAME_PATTERN, ImportsSeen
 from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
 from medoid.catalog.data import DROPPED
-from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, Transfer
+from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, TRANSFERS, Transfer
 from medoid.coordinator.data.claims import claimed_names
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import owned
@@ -53,7 +53,7 @@ class TransferRoutes:
     async def allow_locations(self, call: Call) -> list[LocationInfo]:
         """Let the nodes read, or also write, under these URLs for a team."""
         call.means(f"{REVOCATIONS.prefix}{call.body.team}/")
-        return await self._locations.allow(call.body, self._data.rolls)
+        return await self._locations.allow(call.body, self._data.rolls, call.concluding)
 
     async def list_locations(self, call: Call) -> list[LocationInfo]:
         """List the team's locations, or for an admin every team's."""
@@ -63,7 +63,7 @@ class TransferRoutes:
     async def revoke_locations(self, call: Call) -> list[LocationInfo]:
         """Take locations from a team. Its transfers that need them fail."""
         call.means(f"{LOCATIONS.prefix}{call.body.team}/")
-        return await self._locations.revoke(call.body, self._data.rolls)
+        return await self._locations.revoke(call.body, self._data.rolls, call.concluding)
 
     async def import_files(self, call: Call) -> api.TransferInfo:
         """Have the nodes import files from the team's locations. The reply comes at once."""
@@ -78,6 +78,7 @@ class TransferRoutes:
             uid = None
             call.means(f"{DROPPED.prefix}{name}/")
         request = ImportRequest(call.body, uid, call.caller.role == "admin", token=call.caller.digest)
+        call.concludes_on(TRANSFERS, _name(call), partial(_told, call))
         return await self._transfers.submit_import(_name(call), call.caller.team, name, request)
 
     async def export_rows(self, call: Call) -> api.TransferInfo:
@@ -85,6 +86,7 @@ class TransferRoutes:
         (asked := call.body).check()
         refuse_unwritable(asked.folder)
         take = partial(chosen, self._data, call, asked.snapshot, asked, asked.partial)
+        call.concludes_on(TRANSFERS, _name(call), partial(_told, call))
         return await self._transfers.submit_export(
             _name(call), call.caller.team, asked.folder, take, call.caller.digest
         )
