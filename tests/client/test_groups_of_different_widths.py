@@ -199,6 +199,12 @@ def test_thousands_of_narrow_groups_get_their_numbers_from_a_few_rows_each():
     assert min(numbers.values()) > 100 * result.request.gamma
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/auto-stops-at-2048-groups.md")
+def test_so_does_one_with_three_rows():
+    vectors, group, _ = groups_of([1, 1, 0.01], [500, 500, 3])
+    assert points_of(group, vectors).select(6, balance="g", **RBF).request.group_parameters
+
+
 def test_groups_that_the_jobs_number_suits_get_none_of_their_own():
     vectors, group, _ = groups_of([1, 1, 1, 1, 0.05], [500, 500, 500, 500, 300])
     result = points_of(group, vectors).select(100, stratify="g", **RBF)

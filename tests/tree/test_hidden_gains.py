@@ -18,7 +18,7 @@ from medoid.jobs import by_group, sweep
 from medoid.jobs.select import common
 from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Coverage
-from medoid.tree import costs
+from medoid.tree import costs, flat, target
 from medoid.tree.tuning import TUNING as TREE
 from tests.support.shapes import normal, plant_stars, stars_among_served_rows
 from tests.support.snapshot import job_of
@@ -159,6 +159,30 @@ def test_a_group_is_not_refused_for_size_once_its_leaves_have_run(monkeypatch):
     with pytest.raises(medoid.TooLarge, match="150,000 candidates"):
         points.select(20, balance="one", merge_capacity=5000, objective="coverage", threshold=0.99)
     leaves.assert_called_once()  # the trial
+
+
+@pytest.mark.parametrize(
+    "options", [{"avoid": "id < 5", "avoid_threshold": 0.9}, {"given": [0], "where": "id != 7"}], ids=str
+)
+def test_a_trial_changes_nothing_for_a_group_that_passes(monkeypatch, options):
+    points = medoid.Points(normal(0, 6000, 8), attributes={"one": 1}, partitions=4, threads=2)
+    usual = points.select(20, balance="one", merge_capacity=500, **options)
+    monkeypatch.setattr(by_group.census, "can_take_all", lambda job, rows: False)
+    tried = points.select(20, balance="one", merge_capacity=500, **options)
+    assert "trial" in [stage.name for stage in tried.trace]
+    assert (tried.ids, tried.rounds) == (usual.ids, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/refused-after-the-leaves.md")
+def test_a_target_is_not_refused_for_size_once_its_leaves_have_run():
+    points = medoid.Points(normal(0, 6000, 32), partitions=4, threads=2)
+    with (
+        mock.patch.object(flat.Flat, "shared", return_value=100),
+        mock.patch.object(target, "leaf_picks", wraps=target.leaf_picks) as leaves,
+        pytest.raises(medoid.TooLarge),
+    ):
+        points.select(5, candidates="id >= 150", merge_capacity=100, objective="coverage", threshold=0.99)
+    assert leaves.call_count <= 1
 
 
 def test_a_small_k_finds_the_same_content_from_several_sources():

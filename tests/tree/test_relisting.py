@@ -117,6 +117,15 @@ def test_the_one_row_that_gains_enough_is_found(options):
     assert rows.select(100, min_gain=np.sort(sums)[-2:].mean(), **options).ids == [sums.argmax()]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/min-gain-list-short-of-greedy.md")
+def test_so_it_is_in_a_job_that_cannot_compare_all_pairs(monkeypatch):
+    monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 300)
+    monkeypatch.setattr(relisting, "_EXACT_WORK", 0)
+    least = float(np.sort((VECTORS @ VECTORS.T).clip(0).sum(axis=1))[-2:].mean())
+    with tuned(TUNING, rows=(300, 300), judge_rows=300):
+        assert len(points().select(2, min_gain=least, merge_capacity=1500).ids) == 1
+
+
 def test_a_row_to_avoid_does_not_complete_a_list(monkeypatch):
     monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 2000)
     monkeypatch.setattr(avoid, "_SECONDS", 0)
