@@ -1,10 +1,13 @@
-"""Seeded sequences of ordinary operations, after which every way to import must have left the same rows."""
+"""Seeded sequences of ordinary operations, after which every way to import or export must have left the same rows."""
 
 import itertools
 import os
 import random
+import shutil
+from unittest import mock
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 import medoid
@@ -115,3 +118,93 @@ def test_a_resumed_import_gives_what_an_unbroken_one_does(client, name, shared, 
         assert column(collection) == changed
         if later:
             collection.insert(later, np.ones((4, 8), "f4"), v=[due[one] for one in later])
+
+
+@pytest.mark.parametrize(("seed", "packing"), list(enumerate([None, None, "zip", "tar", "gztar"])))
+def test_other_writes_stand_until_their_file_changes(client, name, shared, seed, packing):
+    """Files are added, changed, removed and put back in any earlier version."""
+    rng, folder = random.Random(seed), shared / "in"
+    collection = client.create_collection(name, 8)
+    there, imported, due = {}, {}, {}
+
+    def save(file, version):
+        path, there[file] = folder / f"{file}.parquet", version
+        write_points(path, range(9 * file, 9 * file + 9), seed=9 * file + version, v=[version] * 9)
+        os.utime(path, (0, 10**9 + version * (not packing)))  # an archive may have made-up times
+
+    save(0, 1)
+    for _ in range(5):
+        for file in rng.sample(range(4), 2):
+            if file in there and len(there) > 1 and rng.random() < 0.4:
+                (folder / f"{file}.parquet").unlink()
+                del there[file]
+            else:
+                save(file, rng.choice([1, 2]))
+        path, read_by = folder, rng.choice(READERS)
+        if packing:
+            archive = shutil.make_archive(shared / "all", packing, folder)
+            path, read_by = f"{packing[-3:]}://**/*.parquet::{archive}", "client"
+        changed = {file: version for file, version in there.items() if imported.get(file) != version}
+        imported |= changed
+        due |= {9 * file + row: version for file, version in changed.items() for row in range(9)}
+        done = client.import_files(name, path, skip_known=True, read_by=read_by)
+        assert (column(collection), done.known_files) == (due, len(there) - len(changed))
+        replaced, deleted = rng.sample(sorted(due), 2)
+        collection.insert([replaced], np.ones((1, 8), "f4"), v=[-1])
+        collection.delete([deleted])
+        due[replaced] = -1
+        del due[deleted]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_stopped_imports_end_as_unbroken_ones_in_whatever_order_they_are_resumed(client, name, shared, seed):
+    rng, due, send = random.Random(seed), {}, medoid.Collection.send_rows
+    collection = client.create_collection(name, 8)
+
+    def only_one_file(collection, rows, query, patience):
+        if rows["$id"][0].as_py() // 10 == lucky:
+            send(collection, rows, query, patience)
+
+    for turn in range(3):
+        for file in range(3):
+            ids = rng.sample(range(10 * file, 10 * file + 10), 6)
+            write_points(shared / f"{turn}/{file}.parquet", ids, seed=3 * turn + file, v=[turn] * 6)
+            due |= dict.fromkeys(ids, turn)
+        lucky = rng.randrange(3)
+        with left_unfinished(), mock.patch.object(medoid.Collection, "send_rows", only_one_file):
+            client.import_files(name, shared / str(turn), read_by="client")
+    settled = sorted(one for one, turn in column(collection).items() if due[one] == turn)
+    collection.delete(gone := rng.sample(settled, 3))
+    for turn in rng.sample(range(3), 3):
+        client.import_files(name, shared / str(turn), read_by=rng.choice(READERS))
+    assert not collection.imports()
+    assert column(collection) == {one: turn for one, turn in due.items() if one not in gone}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_resumed_export_gives_what_an_unbroken_one_does(client, name, shared, seed):
+    rng, collection = random.Random(seed), client.create_collection(name, 8, partitions=7)
+
+    def write(value):
+        collection.insert(rng.sample(range(90), 40), np.full((40, 8), value, "f4"), v=[value] * 40)
+        collection.delete(rng.sample(range(90), 9))
+
+    def stop(state):
+        if state.rows >= enough:
+            raise KeyboardInterrupt
+
+    def files(folder, write_by):
+        client.export(name, folder, write_by=write_by, **options)
+        return {path.name: pq.read_table(path).to_pylist() for path in folder.iterdir()}
+
+    for day in range(1, 4):
+        write(day)
+        options, enough = rng.choice([{}, {"where": f"v >= {day}"}, {"columns": "v"}]), rng.randrange(1, 30)
+        with pytest.raises(KeyboardInterrupt):
+            client.export(name, shared / f"a{day}", write_by="client", progress=stop, **options)
+        if rng.random() < 0.4:
+            write(day + 10)
+        resumed, unbroken = map(files, (shared / f"a{day}", shared / f"b{day}"), rng.sample(READERS, 2))
+        assert resumed == unbroken
+        rows = {one: v for one, v in column(collection).items() if "where" not in options or v >= day}
+        assert {row["id"]: row["v"] for file in resumed.values() for row in file} == rows
