@@ -1,4 +1,4 @@
-"""Seeded sequences of ordinary operations, after which every way to import or export must have left the same rows."""
+"""Seeded sequences of ordinary operations. Every way to import or export must leave the same rows."""
 
 import itertools
 import os
