@@ -1,9 +1,11 @@
 """A copy of a write that its sender has given up never lands on top of a later write to any of its IDs."""
 
+import contextlib
 import json
 import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pyarrow as pa
@@ -11,9 +13,12 @@ import pyarrow.parquet as pq
 import pytest
 
 from medoid.api import headers
+from medoid.api.collections import Write
 from medoid.api.jobs import ARROW
-from medoid.errors import Unavailable
+from medoid.errors import Stale, Unavailable
 from medoid.rows.ipc import encode_table
+from medoid.storage.preparing import IdsToDelete
+from tests.data.helpers import coordinator
 from tests.support.bare_http import answered
 
 
@@ -159,3 +164,24 @@ def test_many_clients_may_write_ids_that_overlap_in_part(cluster, points):
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(write, range(8)))
     assert versions(cluster, points) == {2: 0, 3: 0} | dict.fromkeys([1, *range(10, 18)], 9)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a prompt third copy is trusted to have a sender"
+)
+async def test_a_third_copy_that_is_given_up_at_once_spares_the_next_write(cluster, points):
+    async with coordinator(cluster) as data:
+        stored, write = (
+            await data.collections.get(points.name),
+            Write(request_id="same", ticket=await data.clock.now()),
+        )
+        data.clock.refresh = AsyncMock()  # so that no time passes, however slow the box
+
+        async def send(ids, write, seen):
+            with contextlib.suppress(Stale):
+                return await data.intake.write(stored, write, IdsToDelete(pa.array(ids)), 0, "", seen=seen)
+
+        for _ in range(3):
+            seen = data.context.etcd.revision
+            await send([1], Write(), seen)
+            assert await send([1, 2], write, seen) is None
