@@ -39,7 +39,7 @@ def test_on_many_machines_a_purge_is_known_with_the_rolls_holders_away(cluster, 
     lose_catalog_without(cluster, *roll.record.holders)
     said = refusal(cluster, file)
     assert "that have been purged since" in said and "a purge cannot be ruled out" in said
-    cluster.run("catalog", "restore", file, "--skip-lost")
+    cluster.run("catalog", "restore", file, "--skip-lost", "--stopped")
     assert cluster.client().collections() == []
 
 
@@ -71,6 +71,6 @@ def test_a_restore_onto_machines_that_the_lost_catalog_never_knew_is_readable(st
         shutil.copytree(*(cluster.data_dir(f"node-{each}") / "files" for each in (number, number + 3)))
     lose_catalog_without(cluster, "node-0", "node-1", "node-2")
     assert "the lost catalog could acknowledge writes" in refusal(cluster, file)
-    restore(cluster, crowd, file, "--skip-lost")
+    restore(cluster, crowd, file, "--skip-lost", "--stopped")
     steward.do("mend", "mend")
     assert crowd.ids() == set(crowd.names)
