@@ -149,8 +149,9 @@ def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_
             machines.start("coordinator", 0)
             site.restart(3)
         refusal = f"; this release reads up to {release.algorithm}"  # of the first later format that it meets
-        # Release 0.4.0 reads no further once it finds no node of its own.
-        site.problem("no node runs the algorithm" if release is FOURTH else refusal)
+        # Only 0.3.0 names the format in its status. The later two stop at an earlier sign.
+        signs = {FOURTH: "no node runs the algorithm", LAST: "the catalog does not answer"}
+        site.problem(signs.get(release, refusal))
         old = Keepsakes(tmp_path, release, site.env).old
         for command in ("nodes", "drain", "m3"), ("select", "rows", "-k", 3, "--seed", 9):
             # A client of 0.4.0 or later first waits for a later coordinator.

@@ -126,7 +126,8 @@ def test_curating_reports_exports_and_purges(run, tmp_path):
     run(f"{exports}\nmedoid snapshot create copy v1")
     assert list(pd.read_parquet(tmp_path / "bucket/unique").columns) == ["id", "vector", "url"]
     (original,), (copy,) = (
-        json.loads(run(f"medoid snapshot list {name} --json")) for name in ("images", "copy")
+        [each for each in json.loads(run(f"medoid snapshot list {name} --json")) if each["name"] == "v1"]
+        for name in ("images", "copy")
     )
     assert original["digest"] == copy["digest"]
     run(*blocks(DOCS / "purge.md", "sh"))
