@@ -122,7 +122,7 @@ class Sftp(LocalFileSystem):
     cachable = False
     ftp = SimpleNamespace(rename=lambda old, new: os.link(old, new) or os.unlink(old))
 
-    def __init__(self, username, password, **_):
+    def __init__(self, username, password, host, path, protocol):
         assert (username, password) == ("a b", "p@ss")
         super().__init__()
 

@@ -241,10 +241,9 @@ class _Remote(_Store):
             kind = get_filesystem_class(self._url.partition("://")[0])
             options = kind._get_kwargs_from_urls(self._url)
             options |= {name: unquote(options[name]) for name in ("username", "password") if name in options}
-            filesystem, root = (
-                kind(**options, use_listings_cache=False),
-                unquote(kind._strip_protocol(self._url)),
-            )
+            if not self._url.startswith(_SFTP):  # which has no such cache, and refuses the option
+                options["use_listings_cache"] = False
+            filesystem, root = kind(**options), unquote(kind._strip_protocol(self._url))
         else:
             filesystem, root = url_to_fs(self._url, use_listings_cache=False)
         return filesystem, posixpath.join(root, name).rstrip("/")
