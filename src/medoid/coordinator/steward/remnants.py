@@ -15,6 +15,7 @@ from xxhash import xxh32_digest
 from medoid.api.purges import LOST_CATALOG, MOST_NAMED
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.file_kinds import may_hold_rows
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import digest_of
@@ -118,9 +119,19 @@ class Remnants:
             waits_for_collections=sorted(unread)[:MOST_NAMED],
             waits_for_nodes=sorted(away)[:MOST_NAMED],
         )
+        if info.state == "done" and await self._may_be_undone(stored):
+            silent = sorted(name for name, held in self._survey.holdings.items() if not held.answers)
+            info = replace(
+                info, state="waiting" if silent else "collecting", waits_for_nodes=silent[:MOST_NAMED]
+            )
         await self._record(stored, replace(purge, info=info, watched=self._watched(stored, away)), when, ops)
         if not ids:  # nothing reads it, so it needs no grace
             await asyncio.gather(*(self._remove(node, ids_file) for node in self._survey.holdings))
+
+    async def _may_be_undone(self, stored: Stored[Purge]) -> bool:
+        """By a fallback, which also has the fingerprints of its IDs."""
+        fallback = await FALLBACKS.get(self._etcd, stored.record.uid + "/")
+        return fallback is not None and stored.key in fallback.record.purges
 
     async def _name_mark(self, stored: Stored[Purge]) -> str:
         """Release 0.5.0 would not see one that spares any collection."""

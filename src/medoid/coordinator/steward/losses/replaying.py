@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from medoid.catalog.data import Batch, Head
 from medoid.catalog.fallbacks import STEPS, Base, Write, epoch_of
 from medoid.catalog.layout import Layout, Pruned, Segment, Tablet, decode_layout
-from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.epochs import Epochs
 from medoid.coordinator.data.plane import Data
@@ -61,8 +60,7 @@ class Replay:
     ) -> "Replay | None":
         """From the latest base that is in reach. Of a lost layout, `found` is what the disks gave."""
         uid, fallback, everything = missing.collection.uid, missing.fallback, [(0, math.inf)]
-        purges = {each.key for each in await PURGES.scan(data.context.etcd, uid + "/")}
-        if fallback is None or not purges.issuperset(fallback.purges):
+        if fallback is None:
             return None
         if harmed := missing.layout:
             gaps = {at: own for at, t in enumerate(harmed.tablets) if (own := _gaps(t, missing.segments))}
