@@ -8,8 +8,9 @@ from collections.abc import Container, Sequence
 from itertools import chain
 
 from medoid.catalog.clock import Clock
-from medoid.catalog.losses import CONTENTS, PRINTS_KIND
+from medoid.catalog.losses import ACCEPTED, CONTENTS, PRINTS_KIND
 from medoid.catalog.rolls import PUBLISHED, is_roll
+from medoid.catalog.segment_names import is_anothers_segment, is_segment
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.generations import names_lost
 from medoid.coordinator.steward.fallbacks import Kept
@@ -36,6 +37,7 @@ class Garbage:
         self._held = held
         self._survey = survey
         self._graces = Graces(context.etcd, clock)
+        self._with_fallbacks: set[str] = set()
 
     def forget(self) -> None:
         """Go by the catalog's note next time, since a file may be listed while nobody looks."""
@@ -70,9 +72,12 @@ class Garbage:
                 for name in stray
                 if name.startswith((ours, *abandoned)) and not listing.may_have_missed(name)
             }
+        mended = await self._mended_since(listing, kept)
         over = await self._graces.over(chain.from_iterable(unlisted.values()), now, wait)
         async for node, its in breathing(unlisted.items(), lambda each: len(each[1])):
             names = {name for key, name in its.items() if key in over}
+            for uid in mended:
+                names = {name for name in names if not is_segment(name) or is_anothers_segment(name, uid)}
             for each in kept if names else ():
                 names -= each.among(names, survey.nodes[node].machine) - listed
             if names and survey.holdings[node].answers and node not in spared_nodes:
@@ -91,6 +96,14 @@ class Garbage:
                 )
             )
         await self._graces.note(listing.floor, spared)
+
+    async def _mended_since(self, listing: Listing, kept: Sequence[Kept]) -> set[str]:
+        """The collections that may list old segments again, after a loss. The floor does not stop that."""
+        before, self._with_fallbacks = self._with_fallbacks, {each.uid for each in kept}
+        accepted = (
+            each for each in await ACCEPTED.scan(self._context.etcd) if each.revision > listing.revision
+        )
+        return (before - self._with_fallbacks).union(each.key.rstrip("/") for each in accepted)
 
     async def _held_files(self) -> set[str] | None:
         """None while the recovery location lacks a mend, as a restore would then need what that replaced."""
