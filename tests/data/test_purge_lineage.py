@@ -118,6 +118,32 @@ def test_a_result_that_outlived_its_rows_loses_the_groups_that_only_its_paramete
     assert not cluster.client().job(job.id).wait().request.group_parameters
 
 
+_KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no purge edits a kept job's request")
+_LOGGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the submission's reply is recorded")
+
+
+@pytest.mark.parametrize(
+    "is_kept, disks",
+    [
+        (False, NODES),
+        pytest.param(True, NODES, marks=_KEPT),
+        pytest.param(False, "data/etcd-*/", marks=_LOGGED),
+    ],
+)
+def test_a_request_loses_the_names_of_its_groups(cluster, steward, is_kept, disks):
+    crowd = Crowd(cluster, partitions=1)
+    crowd.points.insert(["jane"], [[1] * 16], person=[name := f"Jane of {crowd.name}"])
+    options = {"objective": "rbf", "gamma": 0.1, "group_parameters": [(name, 2.0)], "exclude": ["jane"]}
+    (job := crowd.points.submit(2, stratify="person", **options)).wait()
+    assert name in repr(cluster.client().job(job.id).poll())
+    if is_kept:
+        job.keep()
+    crowd.purge(["jane"])
+    steward.until()
+    assert name not in repr(cluster.client().jobs())
+    assert not holders(cluster, [name.encode()], disks)
+
+
 @pytest.mark.parametrize("source", ["rows", "entries"])
 def test_a_download_is_cut_off_by_its_owners_purge_after_a_drop(cluster, steward, source):
     crowd = Crowd(cluster)

@@ -238,6 +238,8 @@ def erased(job: JobRecord, failure: Failure = ERASED) -> JobRecord:
     """The record of a job that has lost its result, by default to a purge."""
     seconds = max(0, time.time() - job.info.submitted)  # so that its reason stays for a while
     info = msgspec.structs.replace(job.info, state="refused", failure=failure, kept=False, seconds=seconds)
+    if info.request.group_parameters:  # release 0.5.0 kept the groups' names in the record
+        info.request = msgspec.structs.replace(info.request, group_parameters=msgspec.UNSET)
     return msgspec.structs.replace(job, info=info, request_in_file=False)
 
 

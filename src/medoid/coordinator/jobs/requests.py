@@ -25,14 +25,16 @@ _SHOWN_WITHIN = 1.0  # seconds; a job's state must be known even while its files
 
 
 def set_aside(request: Request) -> tuple[Request, bytes | None]:
-    """What goes into the record, and the file if one is needed."""
-    if len(whole := msgspec.json.encode(request)) <= _LONGEST_IN_RECORD:
+    """What goes into the record, and the file if one is needed. A group's name is a row's value."""
+    if len(whole := msgspec.json.encode(request)) <= _LONGEST_IN_RECORD and not request.group_parameters:
         return request, None
     outline = {
         name: _stand_in(value)
         for name, value in msgspec.structs.asdict(request).items()
         if isinstance(value, str | tuple) and len(msgspec.json.encode(value)) > _LONGEST_FIELD
     }
+    if request.group_parameters:
+        outline["group_parameters"] = _stand_in(request.group_parameters)
     return replace(request, **outline), whole
 
 
