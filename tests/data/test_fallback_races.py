@@ -40,10 +40,7 @@ def test_what_is_saved_in_the_middle_of_the_stewards_round_is_not_collected(star
     check(points)
 
 
-_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the purge's end releases it")
-
-
-@pytest.mark.parametrize("is_cut_short", [False, pytest.param(True, marks=_OPEN)])
+@pytest.mark.parametrize("is_cut_short", [False, True])
 def test_no_end_of_a_purge_releases_a_fallback_that_is_needed(start_cluster, tmp_path, is_cut_short):
     cluster, steward = stepped(start_cluster, 3)
     points = Tracked(cluster)

@@ -95,7 +95,6 @@ class FallbackKeeper:
             uid
             for uid, stored in known.items()
             if fewest.get(uid) == COPIES
-            or not purges.keys() >= set(stored.record.purges)
             or (uid not in listing.heads and stored.revision <= listing.revision)  # release 0.5.0 dropped it
         }
         # Where repair cannot end a fallback, it must not keep a disk full or a purge open for ever.
