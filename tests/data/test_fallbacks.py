@@ -13,7 +13,7 @@ from medoid.coordinator.steward.survey import Survey
 from medoid.errors import Conflict
 from tests.data.helpers import Tracked, copies
 from tests.data.test_keeping_copies import let_pass, stepped
-from tests.support.losses import accept, check, forget, has_bytes, scan, start_purge, waiting
+from tests.support.losses import accept, check, forget, has_bytes, layout_file, scan, start_purge, waiting
 
 
 def lose_disks(cluster, nodes=("node-0", "node-1")):
@@ -60,6 +60,21 @@ def test_what_was_merged_sealed_or_split_during_an_outage_is_made_again(start_cl
         points.check()
     steward.run_until(lambda: on_disk(cluster, "node") == listed(*everything), within=240)
     assert not scan(merged, FALLBACKS) and not scan(merged, STEPS)
+
+
+def test_a_layout_that_repair_wrote_during_an_outage_is_made_again(start_cluster):
+    cluster, steward = stepped(start_cluster, 4)
+    points = Tracked(cluster, partitions=8)
+    points.insert(range(2000))
+    points.snapshot("v1")
+    points.delete(range(100))
+    points.snapshot("v2")
+    steward.run_until(cluster.is_healthy, within=240)
+    cluster.kill("node-2", "node-3")
+    steward.run_until(lambda: set(layout_file(points).holders) == {"node-0", "node-1"}, within=240)
+    lose_disks(cluster)
+    steward.run_until(cluster.is_healthy, within=240)
+    points.check()
 
 
 def test_only_the_writes_of_the_outage_are_given_up_and_nothing_outdated_returns(start_cluster):

@@ -1,12 +1,14 @@
 """Losing a tracked collection's files, and checking what is left."""
 
 import asyncio
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.catalog.data import BATCHES, BLOBS, HEADS
+from medoid.catalog.losses import SPARES, spare_name
 from medoid.rows.placement import hash_ids, partition_of
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.cluster import eventually
@@ -53,10 +55,17 @@ def lose(tracked, *files):
     eventually(lambda: unreachable() >= before + len(names))
 
 
-def lose_layout(tracked, *others):
-    """No coordinator has it in memory any more."""
-    file = layout_file(tracked)
+def lose_layout(tracked, *others, keep_spare=False):
+    """No coordinator has it in memory any more. Without a spare it is as release 0.5.0 leaves it."""
+
+    async def drop_spare():
+        async with tracked.cluster.etcd() as store:
+            await store.txn((), [SPARES.delete(uid + "/"), BLOBS.delete(spare_name(uid))])
+
+    file, uid = layout_file(tracked), tracked.info["uid"]
     tracked.cluster.kill("coordinator", "node")
+    if not keep_spare:
+        asyncio.run(drop_spare())
     for path in copies(tracked.cluster):
         if path.name.partition(".")[0] in {each.name for each in (file, *others)}:
             path.unlink()
@@ -64,7 +73,7 @@ def lose_layout(tracked, *others):
 
 
 def forget_fingerprints(tracked):
-    """Write the layout again as release 0.5.0 does, which knows only the tail's."""
+    """Write the layout again as release 0.5.0 does, which knows only the tail's and keeps no spare."""
 
     def bare(head, layout):
         tablets = (
@@ -77,7 +86,8 @@ def forget_fingerprints(tracked):
         async with coordinator(tracked.cluster) as data, lease_held(data), data.clock.stamp() as stamp:
             assert await data.layouts.update((await data.collections.get(tracked.name)).record, bare, stamp)
 
-    asyncio.run(write())
+    with mock.patch("medoid.coordinator.data.layouts.is_known_finished", return_value=False):
+        asyncio.run(write())
 
 
 def accept(tracked):

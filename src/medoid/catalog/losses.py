@@ -1,12 +1,15 @@
 """The records of losses: what stops a collection from sealing, and what has been given up."""
 
-from typing import ClassVar
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import ClassVar, NamedTuple
 
 import msgspec
 
 from medoid.api.losses import AcceptedLoss
 from medoid.catalog.data import File
-from medoid.catalog.tables import InBackup, Table
+from medoid.catalog.tables import InBackup, Stored, Table
+from medoid.rows.placement import Span
 
 PRINTS_KIND = "prints"
 BEFORE_A_LOSS = "before a loss"
@@ -50,7 +53,59 @@ class RowsGone(msgspec.Struct, frozen=True):
     least_format: ClassVar[int] = 5
 
 
+class Spare(msgspec.Struct, frozen=True):
+    """A collection's layout once more."""
+
+    digest: str
+    """Of the layout's file."""
+    packed: bytes = b""
+    """Its content, by zlib. A large one is in the blob `spare_name` instead."""
+
+
+SPARES = Table("spare-layouts/", Spare, InBackup.REBUILT, by_uid=True)  # uid/
 CONTENTS = Table("batch-contents/", Contents, InBackup.DROPPED, by_uid=True)  # as its batch
 BLOCKED = Table("blocked/", Blocked, InBackup.REBUILT, by_uid=True)  # uid/
 ACCEPTED = Table("accepted-losses/", Accepted, InBackup.SAVED, by_uid=True)  # uid/
 ROWS_GONE = Table("rows-gone/", RowsGone, InBackup.DROPPED, by_uid=True)  # uid/
+
+SPARE_FILES, LISTS = "spare-layouts/", "outdated/"  # among the blobs
+
+
+def spare_name(uid: str) -> str:
+    return SPARE_FILES + uid
+
+
+class ListName(NamedTuple):
+    """Of the fingerprints, from `low` and below `high`, of the rows that a segment's file has outdated."""
+
+    uid: str
+    file: str
+    low: int
+    high: int
+    stamp: int
+
+
+def lists_under(*uid_and_file: str) -> str:
+    return LISTS + "/".join(uid_and_file) + "/"
+
+
+def list_name(uid: str, file: str, span: Span, stamp: int) -> str:
+    return lists_under(uid, file) + "/".join(map(str, (*span.tops, stamp)))
+
+
+def parse_list_name(key: str) -> ListName:
+    uid, file, *numbers = key.removeprefix(LISTS).split("/")
+    return ListName(uid, file, *map(int, numbers))
+
+
+class ListsByFile:
+    def __init__(self, blobs: Iterable[Stored[File]]) -> None:
+        self._lists = defaultdict[str, list[tuple[ListName, File]]](list)
+        for blob in blobs:
+            name = parse_list_name(blob.key)
+            self._lists[name.file].append((name, blob.record))
+
+    def covering(self, segment: str, span: Span) -> list[File]:
+        """A tablet's list also serves the parts that it is cut into."""
+        low, high = span.tops
+        return [file for name, file in self._lists.get(segment, ()) if name.low <= low and high <= name.high]

@@ -9,7 +9,7 @@ from medoid.net.wire import WithBulk
 from medoid.node.reading import from_keys
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Piece
-from medoid.protocol.recounts import EXTENTS, LIVE_IDS, RECOUNT, Extent, LiveIds, Recount, Totals
+from medoid.protocol.recounts import EXTENTS, LIVE_IDS, OUTDATED, RECOUNT, Extent, LiveIds, Recount, Totals
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import partition_of
 from medoid.rows.schema import HASH
@@ -23,6 +23,7 @@ class Recounts:
     def add_routes(self, app: web.Application) -> None:
         serve(app, RECOUNT, self._recount)
         serve(app, LIVE_IDS, self._live_ids)
+        serve(app, OUTDATED, self._outdated)
         serve(app, EXTENTS, self._extents)
 
     async def _recount(self, asked: Recount, _: memoryview) -> list[Totals]:
@@ -38,6 +39,9 @@ class Recounts:
             return encode_table(found)
 
         return WithBulk(None, [await from_keys(self._shelf, asked.piece, ids)])
+
+    async def _outdated(self, piece: Piece, _: memoryview) -> WithBulk[None]:
+        return WithBulk(None, [await from_keys(self._shelf, piece, recounting.outdated_by_last)])
 
     async def _extents(self, piece: Piece, _: memoryview) -> dict[int, Extent]:
         def extent(keys: pa.Table) -> Extent:

@@ -43,3 +43,5 @@ RECOUNT = Rpc("recount", Recount, list[Totals])
 LIVE_IDS = Rpc("live-ids", LiveIds, type(None))
 EXTENTS = Rpc("extents", Piece, dict[int, Extent])
 """Of one segment, in each partition that it has versions of."""
+OUTDATED = Rpc("outdated", Piece, type(None))
+"""The reply's bulk has the fingerprints of the rows that the last segment has replaced or deleted."""

@@ -61,3 +61,12 @@ def live_ids(versions: pa.Table, before: int, prints: bytes | None, since: int =
     if prints is not None:
         wanted &= np.isin(_tops(versions[HASH].to_numpy()), np.frombuffer(prints, _FINGERPRINT))
     return versions.select([ID, HASH]).take(order[~followed & wanted[order]])
+
+
+def outdated_by_last(keys: Sequence[pa.Table]) -> bytes:
+    """The fingerprints of the last segment's IDs of which an earlier segment has a version."""
+    *older, own = (each[HASH].to_numpy() for each in keys)
+    is_older = np.zeros(len(own), bool)
+    for hashes in filter(len, older):  # each is sorted
+        is_older |= hashes.take(hashes.searchsorted(own), mode="clip") == own
+    return np.unique(_tops(own[is_older])).tobytes()

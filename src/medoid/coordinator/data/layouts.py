@@ -1,6 +1,7 @@
 """Reading a collection's layout, and replacing it by compare-and-swap."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Sequence
 
@@ -10,13 +11,17 @@ from medoid.catalog import records
 from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import FLOOR, floor_allows
 from medoid.catalog.data import BLOBS, HEADS, Batch, Collection, File, Head
-from medoid.catalog.etcd import Etcd, Op
+from medoid.catalog.etcd import Op
 from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.layout import Layout, Manifest, decode_layout, empty_layout, encode_layout, manifest_name
 from medoid.catalog.tables import Stored
+from medoid.coordinator.context import Context
 from medoid.coordinator.data.fallbacks import Fallbacks
+from medoid.coordinator.data.outdated_lists import OutdatedLists
 from medoid.coordinator.data.replicas import Replicas
-from medoid.errors import NotFound
+from medoid.coordinator.data.spare_layouts import staged_spare
+from medoid.coordinator.upgrade import is_known_finished
+from medoid.errors import NotFound, Unavailable
 from medoid.net.loops import SingleFlight, all_of
 
 log = logging.getLogger(__name__)
@@ -26,10 +31,12 @@ _ATTEMPTS = 8
 
 
 class Layouts:
-    def __init__(self, store: Etcd, replicas: Replicas) -> None:
-        self._etcd = store
+    def __init__(self, context: Context, replicas: Replicas) -> None:
+        self._context = context
+        self._etcd = context.etcd
+        self.lists = OutdatedLists(context, replicas)
         self._replicas = replicas
-        self._fallbacks = Fallbacks(store, replicas)
+        self._fallbacks = Fallbacks(context.etcd, replicas)
         self._latest: dict[str, tuple[str, Layout]] = {}
         self._loading: SingleFlight[Layout] = SingleFlight()
 
@@ -72,6 +79,8 @@ class Layouts:
         )
         head = msgspec.structs.replace(head, layout=file, range_checksums=layout.range_checksums())
         ops = [HEADS.put(uid, head)]
+        if is_known_finished(self._context):  # a purge by release 0.5.0 would leave the spare as it is
+            ops += await staged_spare(self._replicas, uid, file, contents["layout"], stamp)
         return file, ops + [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
 
     async def update(
@@ -89,6 +98,8 @@ class Layouts:
             if (changed := change(old.record, before)) is None:
                 return False
             head, layout = changed
+            if is_known_finished(self._context):
+                await self.lists.add(uid, layout, stamp, before)
             file, ops = await self.staged(uid, old.record, head, layout, stamp)
             added = [file, *_added(before, layout)]
             when, noting = await self._fallbacks.noting(fallback, old, head, added, batches)
@@ -100,6 +111,8 @@ class Layouts:
             now = None if outcome.succeeded else HEADS.one(outcome.reads[0])
             if outcome.succeeded or (now and now.record.layout == file):
                 self._latest[uid] = file.name, layout
+                with contextlib.suppress(Unavailable):  # then the steward does it
+                    await self.lists.drop(uid, before, layout)
                 return True
             if now and now.revision == old.revision and FALLBACKS.one(outcome.reads[2]) == fallback:
                 floor = FLOOR.decode(outcome.reads[1][0]).record

@@ -33,7 +33,7 @@ class Data:
         self.usage = Usage(context)
         self.replicas = replicas = Replicas(context, clock)
         backlog = Backlog(context.etcd)
-        self.layouts = Layouts(context.etcd, replicas)
+        self.layouts = Layouts(context, replicas)
         self.sealer = Sealer(context, clock, backlog, replicas, self.layouts)
         self.collections = Collections(context.etcd, clock, quota)
         self.intake = Intake(context, clock, replicas, backlog, self.collections, quota)

@@ -13,7 +13,7 @@ from medoid.net.peers import Peers
 from medoid.net.wire import M, R, Rpc
 from medoid.protocol.fetching import ask_holders
 from medoid.protocol.files import COUNT, Count, Piece
-from medoid.protocol.recounts import LIVE_IDS, RECOUNT, LiveIds, Recount, Totals
+from medoid.protocol.recounts import LIVE_IDS, OUTDATED, RECOUNT, LiveIds, Recount, Totals
 from medoid.rows.digest import Tally
 from medoid.rows.ipc import decode_table
 
@@ -56,6 +56,11 @@ class Recounter:
         return decode_table(
             (await self._ask(piece, LIVE_IDS, LiveIds(piece, before, fingerprints, since)))[1]
         )
+
+    async def outdated(self, tablet: Tablet) -> memoryview:
+        """The fingerprints of the rows that its last segment has replaced or deleted."""
+        await self._replicas.know(each.file for each in tablet.segments)
+        return (await self._ask(piece := self._piece(tablet), OUTDATED, piece))[1]
 
     async def _ask(self, piece: Piece, rpc: Rpc[M, R], message: M) -> tuple[R, memoryview]:
         async with self._turns:

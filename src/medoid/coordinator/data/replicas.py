@@ -120,11 +120,12 @@ class Replicas(Chooser):
     async def _copy_to(self, order: Copy, target: Target) -> None:
         await self._peers.call(target.url, COPY, order, (), 2 * deadline(order.file.size))
 
-    async def write(self, kind: str, data: Bytes, stamp: int) -> File:
-        """Plain bytes as a file."""
+    async def write(self, kind: str, data: Bytes, stamp: int, apart_from: Sequence[str] = ()) -> File:
+        """Plain bytes as a file. The machines of the nodes `apart_from` are its last choice."""
         file = pack([data]) if len(data) <= _PACKED_INLINE else await asyncio.to_thread(pack, [data])
         await self._await_triples()
-        targets = self.targets()
+        last = self.domains.machines(apart_from)
+        targets = sorted(self.targets(), key=lambda each: (not self._works(each), each.machine in last))
         return await self._write(Put(self._clock.new_name(kind), file.digest, stamp), file.data, targets)
 
     async def read(self, file: File) -> memoryview:

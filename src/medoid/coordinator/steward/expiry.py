@@ -10,6 +10,7 @@ from medoid.catalog.clock import TIME, Clock
 from medoid.catalog.data import BLOBS, DROPPED, LAST_JOBS, PINS, SNAPSHOTS, Dropped
 from medoid.catalog.jobs import OUTLINES, erasing, job_of_blob
 from medoid.catalog.layout import FRAMES, frame_name
+from medoid.catalog.losses import LISTS, SPARE_FILES
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.stock import Stock
@@ -45,6 +46,7 @@ class Expiry:
             self._jobs,
             self._snapshots,
             self._blobs_of_epochs,
+            self._blobs_of_layouts,
             self._blobs_of_jobs,
             self._frames,
             self._dropped,
@@ -94,6 +96,11 @@ class Expiry:
                 _, uid, epoch, _ = blob.key.split("/", 3)
                 if uid not in heads or (int(epoch) < heads[uid].epoch and (uid, int(epoch)) not in named):
                     yield BLOBS.delete(blob.key)
+
+    async def _blobs_of_layouts(self, stock: Stock) -> AsyncIterator[etcd.Op]:
+        async for blob in breathing(stock.blobs):
+            if blob.key.startswith((LISTS, SPARE_FILES)) and blob.key.split("/")[1] not in stock.heads:
+                yield etcd.only_if([BLOBS.unchanged(blob)], [BLOBS.delete(blob.key)])
 
     async def _blobs_of_jobs(self, stock: Stock) -> AsyncIterator[etcd.Op]:
         jobs, now = {job.key async for job in breathing(stock.jobs)}, time.monotonic()

@@ -27,6 +27,7 @@ from medoid.coordinator.steward.health import check_health, publish_blob_count, 
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.losses.accepting import Acceptor
+from medoid.coordinator.steward.losses.precautions import Precautions
 from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.migration import migrate
 from medoid.coordinator.steward.missed_purges import MissedPurges
@@ -54,6 +55,7 @@ _DUTY_NAMES = {
     "_purge": "purging",
     "_forget_dropped": "forgetting dropped collections",
     "_migrate": "migrating",
+    "_take_precautions": "keeping spare layouts and lists of outdated rows",
 }
 
 
@@ -81,6 +83,7 @@ class Steward:
         survey = Survey(context, clock, layouts, blobs, held=None)
         self.purger = Purger(data, survey, held, self._stocktaker, self._repair.copying.late)
         self._losses = LossWatch(data, self._survey)
+        self._precautions = Precautions(data)
         self._health_losses = LossWatch(data, self._health_survey)
         self.acceptor = Acceptor(data, Survey(context, clock, layouts, blobs, held=None))
         self._reporter = Reporter(context.etcd)
@@ -103,6 +106,7 @@ class Steward:
             (0.2, self._purge),
             (60, self._forget_dropped),
             (5, self._migrate),
+            (2, self._take_precautions),
         ]
 
     async def health(self) -> Health:
@@ -245,6 +249,12 @@ class Steward:
         start = time.monotonic()
         if await self._is_on_duty():
             await migrate(self._data)
+            await asyncio.sleep(_rest_since(start, 0))
+
+    async def _take_precautions(self) -> None:
+        start = time.monotonic()
+        if await self._is_on_duty():
+            await self._precautions.tend()
             await asyncio.sleep(_rest_since(start, 0))
 
     async def _purge(self) -> None:

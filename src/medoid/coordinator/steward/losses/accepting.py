@@ -6,6 +6,7 @@ request that is cut short, sent twice or late finds only what is left to do.
 
 import asyncio
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -43,6 +44,7 @@ from medoid.catalog.turns import Turns
 from medoid.coordinator.data.fallbacks import fingerprints_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.steward.losses.finding import Missing
+from medoid.coordinator.steward.losses.precautions import Remains
 from medoid.coordinator.steward.losses.relisting import relist
 from medoid.coordinator.steward.losses.replaying import Replay
 from medoid.coordinator.steward.losses.segments import Salvage
@@ -113,12 +115,15 @@ class Acceptor:
             for each in own:
                 await self._watch.remake(each)
             return await steps.finish()
-        if missing.lacks_layout:
+        remains = Remains(self._data, self._survey, listing, partial(_refuse_if_any, collection.name))
+        if missing.lacks_layout and (spare := await remains.layout(missing.head)):
+            await steps.spare_layout(missing.head, spare)
+        elif missing.lacks_layout:
             await steps.layout(missing, self._survey, listing, keep_outdated)
         elif missing.segments and (replay := await Replay.find(self._data, self._survey, missing)):
             await steps.fall_back(missing, replay, keep_outdated)
         elif missing.segments:
-            await steps.segments(missing)
+            await steps.segments(missing, remains)
         else:
             for blob in missing.purge_lists:
                 await steps.purge_list(blob)
@@ -183,6 +188,11 @@ class _Steps:
             return replace(self._known.record.last, earlier=True)
         return (await self._write(replace(self._known.record, finished=True), [], [])).last
 
+    async def spare_layout(self, head: Stored[Head], spare: Layout) -> None:
+        """The next round sees to any of its segments that are lost too."""
+        async with self._data.clock.stamp() as stamp:
+            await self._publish(head, head.record, spare, lambda _: True, stamp, files=1)
+
     async def layout(self, missing: Missing, survey: Survey, listing: Listing, keep_outdated: bool) -> None:
         data, collection, old = self._data, self._collection, missing.head
         found = await relist(data, survey, listing, collection, old.record)
@@ -223,12 +233,12 @@ class _Steps:
                 old, head, layout, whole.__contains__, stamp, undone=replay.may_revive, **went
             )
 
-    async def segments(self, missing: Missing) -> None:
+    async def segments(self, missing: Missing, remains: Remains) -> None:
         data, collection, surveyed = self._data, self._collection, missing.layout
         assert surveyed
         async with data.clock.stamp() as stamp:
             salvage = Salvage(data, collection, missing.head.record, stamp)
-            left = await salvage.without(surveyed, missing.segments)
+            left = await salvage.without(surveyed, missing.segments, remains)
             went = {"files": len(missing.segments), "partitions": left.partitions, "doubtful": left.doubtful}
             # Repair is busy after a loss, and changes the layout faster than a large one is counted again.
             for _ in range(_ROUNDS):

@@ -13,6 +13,7 @@ from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter, tally_at
+from medoid.coordinator.steward.losses.precautions import Remains
 from medoid.coordinator.steward.losses.relisting import Relisted
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import lay_out
@@ -71,7 +72,7 @@ class Salvage:
         self._turns = asyncio.Semaphore(_DROPPED_AT_ONCE)
         self._tombstone_bytes = 0
 
-    async def without(self, layout: Layout, lost: set[str]) -> Remainder:
+    async def without(self, layout: Layout, lost: set[str], remains: Remains) -> Remainder:
         """Each lost segment gives its place and its epoch to tombstones for the rows that it had outdated.
 
         So earlier snapshots keep those rows, later writes still win, and a purge that would have reached the
@@ -89,8 +90,11 @@ class Salvage:
             for each in old[at].segments:
                 if each.file.name not in lost:
                     tablet = replace(tablet, segments=(*tablet.segments, each))
-                elif each.file.name not in harmless and each.outdated != b"":
-                    tablet = await self._deleting(tablet, each.first_epoch, each.outdated)
+                elif each.file.name not in harmless and tablet.segments:
+                    if (prints := each.outdated) is None:
+                        prints = await remains.outdated(each.file.name, tablet.span)
+                    if prints != b"":
+                        tablet = await self._deleting(tablet, each.first_epoch, prints)
             return at, tablet
 
         rest = await self.next_epoch(layout, dict(await all_of(map(mend, harmed))))
