@@ -86,4 +86,5 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [shelved-work.md](shelved-work.md) | speed work that is kept as a patch, with an entry for each part |
 | [a-shorter-manual.md](a-shorter-manual.md), [readers-size.md](readers-size.md) | a rewritten manual; what the readers' lines pay for |
 
+[tests-that-were-loosened.md](tests-that-were-loosened.md) reviews earlier changes to tests, and [leads-at-0.5.0.md](leads-at-0.5.0.md) says what became of the suspicions about that release.
 [leads-after-0.5.0.md](leads-after-0.5.0.md) lists the suspicions that nobody has followed up.

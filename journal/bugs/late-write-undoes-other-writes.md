@@ -39,3 +39,10 @@ These are the inserts acknowledged in 12 s, with the longest wait. Each is one r
 
 **What it does not do.** Every write that was committed before the late copy was checked is safe. One that commits in the moment between that check and the copy's own commit is not, unless it has the very same IDs.
 Coordinators of 0.5.0 neither leave nor check these records, and a node of 0.5.0 does not report the IDs of a large write.
+
+On an idle box of 32 cores, `python -m bench.inserts --callers 32,400 --rows 20 --seconds 6` showed no cost beyond its noise, for writers with IDs of their own. These are inserts a second in three alternating runs, before and after this fix and those that landed with it.
+
+| Callers | Before | After |
+|---|---|---|
+| 32 | 332, 383, 291 | 331, 448, 466 |
+| 400 | 602, 705, 934 | 498, 987, 926 |

@@ -148,3 +148,11 @@ def test_a_quoted_line_that_looks_like_a_row_is_text(plain):
     lines = [f'{one},"Sofa\n1,200 USD"' if one == IDS[3] else f"{one},{plain}" for one in IDS]
     text("a.csv", ["id,caption", *lines])
     assert ids("a.csv") == IDS
+
+
+def test_texts_that_would_be_read_back_as_numbers_are_not_saved_as_lines():
+    result = medoid.select(X, 3, ids=[f"{number:.18e}" for number in range(12)])
+    with pytest.raises(BadRequest, match="use another format"):
+        result.write("a.txt")
+    result.write("a.parquet")
+    assert ids("a.parquet", "string") == result.ids

@@ -18,6 +18,7 @@ from medoid.api.results import json_lines, to_json
 from medoid.errors import BadRequest
 from medoid.exporting.stores import draft_name, is_remote, plain_errors, store_at, store_errors, upload
 from medoid.readers import listing
+from medoid.readers.cells import saved_floats
 from medoid.readers.datacomp import to_subset
 from medoid.readers.files import File, shown
 from medoid.readers.id_files import refuse_other_text
@@ -182,7 +183,8 @@ def _jsonl(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
 def _txt(file: BinaryIO, tables: Iterator[pa.Table]) -> None:
     for table in tables:
         ids = table["id"].cast(pa.large_string())
-        if len(broken := ids.filter(pc.match_substring_regex(ids, "[\r\n]|^\ufeff"))):
+        broken = ids.filter(pc.match_substring_regex(ids, "[\r\n]|^\ufeff"))
+        if len(broken := broken if saved_floats(ids) is None else ids):  # such lines are read as numbers
             raise BadRequest(
                 f"the ID {broken[0].as_py()!r} cannot be a line of a .txt file; use another format"
             )
