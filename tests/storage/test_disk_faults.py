@@ -57,16 +57,35 @@ def test_one_unreadable_inode_hides_no_other(disk, tmp_path):
     assert (sorted(again.sizes()), again.damaged()) == (["a", "b"], ["c"])
 
 
-def test_a_disk_is_full_until_the_write_that_failed_would_fit(disk):
-    large = memoryview(bytes(4 << 20))
-    usage = shutil.disk_usage("/")._replace(total=20 << 20, free=3 << 20)
-    with mock.patch.object(shutil, "disk_usage", return_value=usage):
-        with failing(os, "fsync", errno.ENOSPC), pytest.raises(Unavailable):
-            disk.write("large", 1, large)
-        disk.write("small", 1, FILE.data)
-        assert disk.is_full()
-    with mock.patch.object(shutil, "disk_usage", return_value=usage._replace(free=5 << 20)):
+def with_free(size):
+    """The reserve is 1 MiB."""
+    usage = shutil.disk_usage("/")._replace(total=20 << 20, free=size)
+    return mock.patch.object(shutil, "disk_usage", return_value=usage)
+
+
+def test_a_file_that_cannot_fit_is_not_begun(disk):
+    with with_free(3 << 20):
+        with pytest.raises(Unavailable, match="is full"):
+            disk.write("large", 1, memoryview(bytes(4 << 20)))
+        with pytest.raises(Unavailable, match="is full"):
+            disk.draft(4 << 20)
+        assert (disk.is_full(), disk.space()[1]) == (False, 2 << 20)
+
+
+def test_a_draft_that_outgrew_the_disk_does_not_leave_it_full(disk):
+    with with_free(3 << 20):
+        with disk.draft() as draft, failing(os, "pwrite", errno.ENOSPC), pytest.raises(Unavailable):
+            draft.append(bytes(4 << 20))
         assert not disk.is_full()
+
+
+def test_deletes_may_have_half_of_the_reserve(disk):
+    with with_free(600 << 10):
+        with pytest.raises(Unavailable, match="is full"):
+            disk.write("c-batch-rows", 1, FILE.data, use_reserve=False)
+        disk.write("c-batch-deletes", 1, FILE.data, use_reserve=False, only_deletes=True)
+    with with_free(512 << 10), pytest.raises(Unavailable, match="is full"):
+        disk.write("c-batch-more", 1, FILE.data, use_reserve=False, only_deletes=True)
 
 
 def test_a_delete_that_is_refused_is_reported(disk):

@@ -103,6 +103,11 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
             prunes = not start and epoch >= imports_end
             merged = segment.merge_and_prune(run, sorted(snapshots)) if prunes else segment.merge(run)
             segments[start : start + length] = [stored(merged, epoch > upgraded)] if merged else []
+        elif segments and epoch > upgraded:
+            at, unfinished = length % len(segments), [1, 2, 3] * (epoch < imports_end)
+            left = segment.thinned(segments[at], keys(segments[at + 1 :]), sorted(snapshots), unfinished)
+            segments[at : at + 1] = [stored(left)] if left else []
+            assert not left or not segment.hidden_shares(keys(segments), sorted(snapshots))[at]
 
         changes = segment.lifetimes(keys(segments), last_writes(keys_of(range(5))))
         for at, rows in (snapshots | {epoch: model}).items():

@@ -20,6 +20,7 @@ from medoid.net.peers import Peers
 from medoid.net.server import serve
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
+from medoid.node.computing import compute
 from medoid.node.config import NodeConfig
 from medoid.node.lots import Lots
 from medoid.node.recounts import Recounts
@@ -84,6 +85,7 @@ class Files:
         serve(app, calls.COMPACT, segments.compact)
         serve(app, calls.SEAL_SPAN, segments.seal)
         serve(app, calls.COMPACT_SPAN, segments.compact)
+        serve(app, calls.THIN, segments.thin)
         serve(app, calls.ROWS, self._shares.rows)
         serve(app, calls.COUNT, self._shares.count)
         Recounts(self._shelf).add_routes(app)
@@ -130,7 +132,7 @@ class Files:
 
     async def _take_in(self, order: calls.TakeIn, body: memoryview) -> calls.Taken | None:
         rows = ArrowRows(body, order.id_column, order.vector_column)
-        prepared, file = await self._shelf.work(prepare, rows, order.shape)
+        prepared, file = await compute(prepare, rows, order.shape)
         if file is None or len(file.data) > order.most:
             return None
         put = calls.Put(order.name, file.digest, order.stamp, use_reserve=False)
@@ -172,7 +174,7 @@ class Files:
             async with self._shelf.downloaded(file) as draft:
                 return await self._shelf.put(put, draft)
         async with self._board.room(2 * file.size):
-            packed = await self._shelf.work(repack, await fetch(self._shelf.peers, file), file.digest)
+            packed = await compute(repack, await fetch(self._shelf.peers, file), file.digest)
             await self._shelf.put(put, packed.data)
 
     async def _identify(self, name: str, _: memoryview) -> tuple[int, str]:
@@ -201,7 +203,9 @@ class Files:
                 damaged=self._disk.damaged(),
                 stuck=self._disk.stuck(),
                 full=full,
-                space=calls.Space(*self._disk.space(), self._spilled(), self._disk.owed()),
+                space=calls.Space(
+                    *self._disk.space(), self._spilled(), self._disk.owed(), self._disk.reserve()
+                ),
                 latest_stamp=self._disk.latest_stamp() if before is None else 0,
             )
 

@@ -1,4 +1,4 @@
-"""The node's answers from segments' keys, after a loss or for a split."""
+"""The node's answers from segments' keys, after a loss or for upkeep."""
 
 import numpy as np
 import pyarrow as pa
@@ -9,7 +9,17 @@ from medoid.net.wire import WithBulk
 from medoid.node.reading import from_keys
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Piece
-from medoid.protocol.recounts import EXTENTS, LIVE_IDS, OUTDATED, RECOUNT, Extent, LiveIds, Recount, Totals
+from medoid.protocol.recounts import (
+    EXTENTS,
+    HIDDEN,
+    LIVE_IDS,
+    OUTDATED,
+    RECOUNT,
+    Extent,
+    LiveIds,
+    Recount,
+    Totals,
+)
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import partition_of
 from medoid.rows.schema import HASH
@@ -22,6 +32,7 @@ class Recounts:
 
     def add_routes(self, app: web.Application) -> None:
         serve(app, RECOUNT, self._recount)
+        serve(app, HIDDEN, self._hidden)
         serve(app, LIVE_IDS, self._live_ids)
         serve(app, OUTDATED, self._outdated)
         serve(app, EXTENTS, self._extents)
@@ -32,6 +43,11 @@ class Recounts:
             return [Totals(*recounting.totals(own, asked.epochs)) for own in parts]
 
         return await from_keys(self._shelf, asked.piece, count)
+
+    async def _hidden(self, asked: Recount, _: memoryview) -> list[float]:
+        return await from_keys(
+            self._shelf, asked.piece, lambda keys: segment.hidden_shares(keys, asked.epochs)
+        )
 
     async def _live_ids(self, asked: LiveIds, _: memoryview) -> WithBulk[None]:
         def ids(keys: list[pa.Table]) -> pa.Buffer:

@@ -13,6 +13,7 @@ from medoid.net.peers import patiently
 from medoid.net.server import HELD_WHOLE
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
+from medoid.node.computing import compute
 from medoid.node.reading import Reading, from_keys
 from medoid.node.rewriting import Make, Rewrite, Rewriting, in_pieces, yielding_to_jobs
 from medoid.node.sealing import Sealing
@@ -29,6 +30,7 @@ from medoid.protocol.files import (
     Put,
     Seal,
     Spread,
+    Thin,
     Trace,
     Traces,
 )
@@ -83,6 +85,20 @@ class Segments:
             merge = partial(segment.merge_and_prune, epochs=order.epochs, imports=order.imports)
         return await self._rewrite(order, order.segments, order.span, merge, order.size)
 
+    async def thin(self, order: Thin, _: memoryview) -> Built:
+        own, keys = Rewriting(self._shelf, order.segments, segment.merge), Reading(self._shelf, ())
+
+        def thinned(versions: Ragged, piece: Piece) -> Ragged:
+            hashes = np.unique(versions.full[HASH].to_numpy())
+            later = [each.keys_with(hashes) for each in keys.segments(piece)]
+            return segment.thinned(versions, later, order.epochs or (), order.imports)
+
+        async def make(span: Span) -> Ragged | None:
+            versions, piece = await own.versions(span), Piece(tuple(order.later), span)
+            return versions and await keys.run([piece], partial(thinned, versions, piece))
+
+        return await self._make(order, await own.narrowed(order.span), make, order.size)
+
     async def _rewrite(
         self, order: Compact | Erase, files: list[FileRef], span: Span, rewrite: Rewrite, size: int = 0
     ) -> Built:
@@ -98,7 +114,7 @@ class Segments:
         quick = isinstance(order, Seal)
         if can_hold(self._board, size):
             async with self._board.room(_COPIES_IN_MEMORY * size + more_memory, quick):
-                return await self._write(order, *await self._shelf.work(_pack, await make(span)))
+                return await self._write(order, *await compute(_pack, await make(span)))
         piece = max(self._board.most_for_files() // _PIECES_IN_MEMORY, _LEAST_PIECE)
         pace = yielding_to_jobs(self._board) if isinstance(order, Compact) else None
         async with (
@@ -153,6 +169,13 @@ class Segments:
                 versions, segment.to_purge(versions.full, decode_table(bulk), order.through)
             )
 
+        def least_left(keys: list[pa.Table]) -> int:
+            purged = keys[0].filter(segment.to_purge(keys[0], decode_table(bulk), order.through))
+            return order.segment.size - 2 * int(purged[segment.WIDTH].to_numpy().sum())  # widths are rough
+
+        if not can_hold(self._board, order.segment.size):  # its two drafts must not fill the disk in vain
+            least = await self._from_versions([order.segment], decode_table(bulk), least_left)
+            await self._shelf.work(self._shelf.disk.check_room, 2 * least)
         return await self._rewrite(order, [order.segment], Span(), without)
 
     async def _from_versions(

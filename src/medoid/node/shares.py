@@ -7,6 +7,7 @@ from functools import partial
 import pyarrow as pa
 
 from medoid.net.wire import WithBulk
+from medoid.node.computing import compute
 from medoid.node.reading import from_keys, reading
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Count, Rows
@@ -20,7 +21,7 @@ class Shares:
 
     async def rows(self, wanted: Rows, _: memoryview) -> WithBulk[None]:
         async with self._mapped(wanted) as rows:
-            return WithBulk(None, [await self._shelf.work(encode_table, rows)])
+            return WithBulk(None, [await compute(encode_table, rows)])
 
     async def count(self, order: Count, _: memoryview) -> list[int]:
         count = partial(segment.count_live, epoch=order.epoch, span=order.piece.span)

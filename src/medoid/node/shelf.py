@@ -52,12 +52,12 @@ class Shelf:
                 self.disk.adopt(put.name, put.stamp, data)
             else:
                 Container.over(data, put.digest).verify()
-                self.disk.write(put.name, put.stamp, data, put.use_reserve)
+                self.disk.write(put.name, put.stamp, data, put.use_reserve, put.only_deletes)
 
         await self._write(write)
 
     async def receive(self, put: Put, arriving: Arriving) -> None:
-        with await self._write(self.disk.draft, arriving.size, put.use_reserve) as draft:
+        with await self._write(self.disk.draft, arriving.size, put.use_reserve, put.only_deletes) as draft:
             async for data in arriving.slices(deadline(_PART)):  # no purge sees a draft
                 await self._write(draft.append, data)
             await self.put(put, draft)

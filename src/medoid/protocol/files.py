@@ -88,6 +88,8 @@ class Put(msgspec.Struct, frozen=True):
     digest: str
     stamp: int
     use_reserve: bool = True
+    only_deletes: bool = False
+    """Such a batch may have half of the reserve, or a full disk could never be freed."""
 
 
 class Spread(msgspec.Struct, frozen=True):
@@ -174,6 +176,8 @@ class Space(msgspec.Struct, frozen=True):
     """The bytes of this node's outputs of tasks, which make way for files."""
     owed: int = 0
     """What is used of the reserve."""
+    reserve: int = 1 << 30
+    """Release 0.5.0 does not say."""
 
 
 class Inventory(msgspec.Struct, frozen=True, kw_only=True):
@@ -274,6 +278,13 @@ class Compact(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     stamp: int
     targets: list[Target]
+
+
+class Thin(Compact, frozen=True, kw_only=True):
+    """Write one segment again, without the rows that nobody can see at the `epochs` or afterwards."""
+
+    later: list[FileRef]
+    """The tablet's segments after it. Only their keys are read."""
 
 
 class MadeFrom(msgspec.Struct, frozen=True):
@@ -377,5 +388,6 @@ COMPACT = Rpc("compact", Compact, Built)
 # The same, in a collection that has been split. A node that would ignore `span` does not know these names.
 SEAL_SPAN = Rpc("seal-span", Seal, Built)
 COMPACT_SPAN = Rpc("compact-span", Compact, Built)
+THIN = Rpc("thin", Thin, Built)
 ROWS = Rpc("rows", Rows, type(None))
 COUNT = Rpc("count", Count, list[int])

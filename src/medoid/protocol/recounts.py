@@ -1,4 +1,4 @@
-"""The questions that a node answers from segments' keys, after a loss or for a split."""
+"""The questions that a node answers from segments' keys, after a loss or for upkeep."""
 
 import msgspec
 
@@ -40,6 +40,8 @@ class Extent(msgspec.Struct, frozen=True):
 
 RECOUNT = Rpc("recount", Recount, list[Totals])
 """For each partition of the span."""
+HIDDEN = Rpc("hidden", Recount, list[float])
+"""For each segment, the share of its bytes in the span that nobody can see at the epochs or afterwards."""
 LIVE_IDS = Rpc("live-ids", LiveIds, type(None))
 EXTENTS = Rpc("extents", Piece, dict[int, Extent])
 """Of one segment, in each partition that it has versions of."""

@@ -51,7 +51,7 @@ class Disk:
         self._lock = threading.Lock()  # keeps the folder and `_copies` in step
         self._copies: dict[str, _Copy] = {}
         self._refused: int | None = None
-        """The size of the largest write that has failed, and still would."""
+        """The size of the largest write that has failed since a probe last passed."""
         self._discarded: set[Path] = set()
         """Unfinished files that could not be deleted. They may hold rows."""
         _make_folder(folder)
@@ -104,7 +104,7 @@ class Disk:
         if self._discarded and self._refused is not None:  # each probe would leave one more
             return True
         # Nobody sends files to a full node, so it must find out for itself.
-        if (size := self._refused) is not None and shutil.disk_usage(self._folder).free >= size:
+        if (size := self._refused) is not None and self._spare() >= 0:
             with contextlib.suppress(OSError), self._unfinished() as (_, file):
                 file.truncate(size)  # meets a limit on the size of files, and takes no room
                 file.write(bytes(_PROBE_SIZE))
@@ -121,19 +121,24 @@ class Disk:
         """The bytes that are used of the reserve."""
         return max(0, -self._spare())
 
-    def write(self, name: str, stamp: int, data: memoryview, use_reserve: bool = True) -> None:
+    def reserve(self) -> int:
+        return _reserve_of(shutil.disk_usage(self._folder).total)
+
+    def write(
+        self, name: str, stamp: int, data: memoryview, use_reserve: bool = True, only_deletes: bool = False
+    ) -> None:
         """Return once the copy is durable. The reserve is kept for the writes that free space later."""
         with self._writing(len(data)):
-            self._check_room(len(data), use_reserve)
+            self.check_room(len(data), use_reserve, only_deletes)
             with self._unfinished() as (unfinished, file):
                 file.write(data)
                 file.flush()
                 self._store(name, stamp, unfinished, file.fileno())
 
-    def draft(self, size: int = 0, use_reserve: bool = True) -> Draft:
+    def draft(self, size: int = 0, use_reserve: bool = True, only_deletes: bool = False) -> Draft:
         """For a file of that size, if it is known."""
         with self._writing(size):
-            self._check_room(size, use_reserve)
+            self.check_room(size, use_reserve, only_deletes)
             return Draft(self._folder, self._writing, self._discard)
 
     def adopt(self, name: str, stamp: int, draft: Draft) -> None:
@@ -146,16 +151,18 @@ class Disk:
                     raise
                 raise Unavailable("the write was given up") from None
 
-    def _check_room(self, size: int, use_reserve: bool) -> None:
+    def check_room(self, size: int, use_reserve: bool = True, only_deletes: bool = False) -> None:
+        """A file that cannot fit is not begun, since it would take the room of others meanwhile."""
         self._check_folder()
-        if not use_reserve and not self._takes_batch(size):
+        free = shutil.disk_usage(self._folder).free
+        if size > free or not (use_reserve or self._takes_batch(size, free, only_deletes)):
             raise Unavailable(DISK_FULL)
 
-    def _takes_batch(self, size: int) -> bool:
+    def _takes_batch(self, size: int, free: int, only_deletes: bool) -> bool:
         """Only if every batch here could still be sealed, one at a time."""
-        if self._spare() < size:
+        if free - self.reserve() // (2 if only_deletes else 1) < size:
             return False
-        sealable = (shutil.disk_usage(self._folder).free - size) // _TO_SEAL
+        sealable = (free - size) // _TO_SEAL
         if sealable >= max(size, _MOST_RESERVED):
             return True
         return sealable >= max([size, *(own for name, own in self.sizes().items() if "-batch-" in name)])
@@ -366,7 +373,11 @@ def _watched(name: str, copy: _Copy | None, digest: str | None) -> Iterator[None
 def spare_room(folder: Path) -> int:
     """The free bytes of its disk, less the reserve."""
     usage = shutil.disk_usage(folder)
-    return usage.free - min(usage.total // 20, _MOST_RESERVED)
+    return usage.free - _reserve_of(usage.total)
+
+
+def _reserve_of(total: int) -> int:
+    return min(total // 20, _MOST_RESERVED)
 
 
 def is_for_room(error: Exception) -> bool:

@@ -163,13 +163,46 @@ def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int], imports: 
     joined = ragged.join(segments)
     versions = joined.full
     order, followed = group_by_id(versions)
-    first_seen = np.searchsorted(epochs, versions[EPOCH].to_numpy()[order])
-    seen = ~followed | (first_seen != np.roll(first_seen, -1))
+    seen = _seen(versions, order, followed, epochs)
     owner = (np.cumsum(~followed) - ~followed)[seen]
     everything, order = order, order[seen]
     deleted = versions[DELETED].to_numpy()[order]
     hides_a_row = np.append(False, (owner[1:] == owner[:-1]) & ~deleted[:-1])[: len(order)]
-    kept = order[~deleted | hides_a_row]
+    return _with_ranks(joined, order[~deleted | hides_a_row], everything, imports)
+
+
+def thinned(
+    versions: Ragged, later: Sequence[pa.Table], epochs: Sequence[int], imports: Sequence[int] = ()
+) -> Ragged:
+    """Any one segment, pruned by the keys of the `later` ones. Tombstones may hide older rows, and stay."""
+    hidden = _hidden([versions.full.select(KEYS), *(each.select(KEYS) for each in later)], epochs)[0]
+    return _with_ranks(versions, np.flatnonzero(~hidden), np.arange(len(versions)), imports)
+
+
+def hidden_shares(keys: Sequence[pa.Table], epochs: Sequence[int]) -> list[float]:
+    """About the share of each segment's bytes that `thinned` drops."""
+    return [
+        float(np.average(hidden, weights=own[WIDTH].to_numpy())) if len(own) else 1.0
+        for own, hidden in zip(keys, _hidden(keys, epochs), strict=True)
+    ]
+
+
+def _hidden(keys: Sequence[pa.Table], epochs: Sequence[int]) -> list[np.ndarray]:
+    """For each segment, which of its versions are rows that nobody can see."""
+    order, followed = group_by_id(versions := join(keys))
+    hidden = ~versions[DELETED].to_numpy()
+    hidden[order[_seen(versions, order, followed, epochs)]] = False
+    return np.split(hidden, np.cumsum([len(own) for own in keys])[:-1])
+
+
+def _seen(versions: pa.Table, order: np.ndarray, followed: np.ndarray, epochs: Sequence[int]) -> np.ndarray:
+    first_seen = np.searchsorted(epochs, versions[EPOCH].to_numpy()[order])
+    return ~followed | (first_seen != np.roll(first_seen, -1))
+
+
+def _with_ranks(joined: Ragged, kept: np.ndarray, everything: np.ndarray, imports: Sequence[int]) -> Ragged:
+    """The `kept` versions, and the tombstones that others leave, in the order of `everything`."""
+    versions = joined.full
     ranks = np.isin(import_in(origins := versions[ORIGIN].to_numpy()), imports)
     if imports:
         ranks |= origins >= origin_of(min(imports), 0, is_of_files=True)

@@ -11,13 +11,15 @@ from medoid.catalog.data import File
 from medoid.catalog.layout import Tablet
 from medoid.catalog.segment_names import segment_kind
 from medoid.coordinator.data.replicas import Replicas
+from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes, Rpc
 from medoid.protocol.fetching import deadline, patience
-from medoid.protocol.files import Built, Compact, Erase, Seal, Target
+from medoid.protocol.files import Built, Compact, Erase, Seal, Target, Thin
+from medoid.storage.disk import is_for_room
 
-M = TypeVar("M", Seal, Compact, Erase)
+M = TypeVar("M", Seal, Compact, Thin, Erase)
 
 _AT_ONCE_A_NODE = 4
 _AT_ONCE = 1024
@@ -60,7 +62,13 @@ class Builds:
         async def attempt(builder: Target, targets: list[Target]) -> tuple[File, Built]:
             name = self._clock.new_name(self._kind)
             timeout = self._slack * deadline(size)
-            built = await self._peers.call(builder.url, rpc, message := order(name, targets), bulk, timeout)
+            message = order(name, targets)
+            try:
+                built = await self._peers.call(builder.url, rpc, message, bulk, timeout)
+            except Unavailable as error:
+                if is_for_room(error):  # or retries would fill the one disk that has some
+                    self._replicas.remove_soon({target.name: [name] for target in targets})
+                raise
             file = File(name, built.size, built.digest, built.holders)
             return await self._replicas.completed(file, message.stamp, targets), built
 

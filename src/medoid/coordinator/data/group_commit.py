@@ -102,7 +102,7 @@ class GroupCommit:
         prepared, packed = prepare(IdsToDelete(rows[ID]) if deletes else lambda _: rows, shape)
         assert packed
         async with self._clock.stamp() as stamp:
-            file = await self._replicas.write_batch(uid, packed, stamp)
+            file = await self._replicas.write_batch(uid, packed, stamp, deletes)
             common = floor_allows(stamp), COLLECTIONS.unchanged(stored), BLOCKED.absent(uid + "/")
             outcome, obstacles = await self._overtaking.commit(
                 uid,

@@ -237,7 +237,9 @@ class Intake:
                     prepared, packed = await _prepare_here(check, shape, max(size, unfolded // _MOST_GROWTH))
                     added = _sealed_size(prepared, len(packed.data) if packed else 0)
                     once = await self._admit(collection, write, once, added)
-                    file = packed and await self._replicas.write_batch(uid, packed, stamp)
+                    file = packed and await self._replicas.write_batch(
+                        uid, packed, stamp, only_deletes=not added
+                    )
                 receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=name)
                 while True:
                     await self._admit_attributes(stored.record, prepared)

@@ -13,7 +13,7 @@ from medoid.net.peers import Peers
 from medoid.net.wire import M, R, Rpc
 from medoid.protocol.fetching import ask_holders
 from medoid.protocol.files import COUNT, Count, Piece
-from medoid.protocol.recounts import LIVE_IDS, OUTDATED, RECOUNT, LiveIds, Recount, Totals
+from medoid.protocol.recounts import HIDDEN, LIVE_IDS, OUTDATED, RECOUNT, LiveIds, Recount, Totals
 from medoid.rows.digest import Tally
 from medoid.rows.ipc import decode_table
 
@@ -47,6 +47,9 @@ class Recounter:
         if not tablet.segments:
             return (0,) * tablet.span.width
         return tuple((await self._ask(piece := self._piece(tablet), COUNT, Count(piece, epoch)))[0])
+
+    async def hidden(self, tablet: Tablet, epochs: list[int]) -> list[float]:
+        return (await self._ask(piece := self._piece(tablet), HIDDEN, Recount(piece, epochs)))[0]
 
     async def live_ids(
         self, tablet: Tablet, before: int, fingerprints: bytes | None = None, since: int = 0

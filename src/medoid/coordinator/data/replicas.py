@@ -1,8 +1,9 @@
 """Writing and reading replicated files from a coordinator."""
 
 import asyncio
+import contextlib
 import random
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -13,11 +14,25 @@ from medoid.catalog.data import File
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.targets import Chooser
 from medoid.coordinator.safety import Domains
-from medoid.errors import Unavailable
+from medoid.errors import Error, Unavailable
 from medoid.net.hedging import Hedges
 from medoid.protocol.copies import COPIES, copies_of, send_copy
 from medoid.protocol.fetching import deadline, fetch, patience
-from medoid.protocol.files import COPY, SPREAD, TAKE_IN, Copy, FileRef, Put, Spread, TakeIn, Taken, Target
+from medoid.protocol.files import (
+    ANY_STAMP,
+    COPY,
+    REMOVE,
+    SPREAD,
+    TAKE_IN,
+    Copy,
+    FileRef,
+    Put,
+    Remove,
+    Spread,
+    TakeIn,
+    Taken,
+    Target,
+)
 from medoid.storage.container import Bytes, Packed, pack
 from medoid.storage.preparing import ArrowRows, Shape
 
@@ -35,6 +50,7 @@ class Replicas(Chooser):
         super().__init__(context)
         self._clock = clock
         self._relays = Hedges(4)
+        self._removals: set[asyncio.Task[None]] = set()
 
     @property
     def domains(self) -> Domains:
@@ -51,8 +67,9 @@ class Replicas(Chooser):
         if any(name not in self._members.nodes for file in files for name in file.holders):
             await self._members.refresh()
 
-    async def write_batch(self, uid: str, file: Packed, stamp: int) -> File:
-        put = Put(self._clock.new_name("batch"), file.digest, stamp, use_reserve=False)
+    async def write_batch(self, uid: str, file: Packed, stamp: int, only_deletes: bool = False) -> File:
+        name = self._clock.new_name("batch")
+        put = Put(name, file.digest, stamp, use_reserve=False, only_deletes=only_deletes)
         return await self._write(put, file.data, await self._intake(uid, len(file.data)))
 
     async def hand_over(self, uid: str, rows: ArrowRows, shape: Shape, stamp: int) -> Taken | None:
@@ -119,6 +136,18 @@ class Replicas(Chooser):
 
     async def _copy_to(self, order: Copy, target: Target) -> None:
         await self._peers.call(target.url, COPY, order, (), 2 * deadline(order.file.size))
+
+    def remove_soon(self, by_node: Mapping[str, list[str]]) -> None:
+        """Give back the room of files that nothing can need any more, without the usual grace."""
+
+        async def remove(url: str, names: list[str]) -> None:
+            with contextlib.suppress(Error):  # garbage collection finds what is left
+                await self._peers.call(url, REMOVE, Remove(names, ANY_STAMP))
+
+        for holder, names in by_node.items():
+            if node := self._members.nodes.get(holder):
+                self._removals.add(task := asyncio.create_task(remove(node.url, names)))
+                task.add_done_callback(self._removals.discard)
 
     async def write(self, kind: str, data: Bytes, stamp: int, apart_from: Sequence[str] = ()) -> File:
         """Plain bytes as a file. The machines of the nodes `apart_from` are its last choice."""

@@ -27,7 +27,6 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.errors import Error, Unavailable
 from medoid.protocol.copies import COPIES
-from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
 from medoid.storage.disk import is_for_room
 
 log = logging.getLogger(__name__)
@@ -51,12 +50,12 @@ class Sealer:
         self._clock = clock
         self._backlog = backlog
         self._layouts = layouts
+        self._replicas = replicas
         self._epochs = Epochs(context, clock, replicas, layouts)
         self._steps: dict[str, asyncio.Task[None]] = {}
         self._resting: dict[str, float] = {}
         self._room: dict[str, tuple[float, float]] = {}
         """For a collection whose seal has found no room, the bytes of its epochs, and until when."""
-        self._removals: set[asyncio.Task[None]] = set()
 
     async def seal(self, collection: Collection) -> Stored[Head]:
         """A head that holds every write acknowledged before this call."""
@@ -222,11 +221,4 @@ class Sealer:
         for batch in sealed:
             for holder in batch.record.file.holders:
                 by_node[holder].append(batch.record.file.name)
-        for holder, names in by_node.items():
-            self._removals.add(task := asyncio.create_task(self._remove(holder, names)))
-            task.add_done_callback(self._removals.discard)
-
-    async def _remove(self, holder: str, names: list[str]) -> None:
-        if node := self._context.members.nodes.get(holder):
-            with contextlib.suppress(Error):  # garbage collection finds what is left
-                await self._context.peers.call(node.url, REMOVE, Remove(names, ANY_STAMP))
+        self._replicas.remove_soon(by_node)

@@ -62,6 +62,21 @@ def to_merge(tablet: Tablet, epochs: Sequence[int], quiet: bool, importing: bool
     return range(start, stop) if stop - start >= (_TIER_IN_IMPORT if importing else _TIER) else range(0)
 
 
+def newest_within(tablet: Tablet, run: range, most: float) -> range:
+    """A tier of at most so many bytes, in place of a `run` that is too large."""
+    segments = tablet.segments
+    for stop in range(run.stop, run.start, -1):
+        start, total = stop, 0
+        while start > run.start and not segments[start - 1].shared:
+            size = segments[start - 1].own_size
+            if total + size > most or (size > 2 * total if total else size <= _LARGE):
+                break
+            start, total = start - 1, total + size
+        if stop - start >= _TIER:
+            return range(start, stop)
+    return range(0)
+
+
 def can_wait(tablet: Tablet, run: range) -> bool:
     """Whether the merge is a large one that frees little, of segments that are quick enough to read."""
     size = sum(tablet.segments[at].own_size for at in run)

@@ -5,7 +5,7 @@ import math
 import time
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import cache, partial
 from typing import NamedTuple
 
@@ -22,16 +22,18 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.snapshots import Snapshots
 from medoid.coordinator.data.tablets import in_groups, joined, with_large_ones_cut
-from medoid.coordinator.data.tiers import can_wait, dead_before, to_merge
+from medoid.coordinator.data.tiers import can_wait, dead_before, frees_little, newest_within, to_merge
 from medoid.coordinator.members import Members
 from medoid.coordinator.steward.disk_room import DiskRoom
 from medoid.coordinator.steward.survey import Survey
+from medoid.coordinator.steward.thinning import Step, Thinning
 from medoid.coordinator.steward.throttle import in_waves
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Error
 from medoid.net.loops import breathing
 from medoid.protocol.files import COMPACT_SPAN, Compact, Target
 from medoid.rows.placement import Span
+from medoid.storage.disk import is_for_room
 from medoid.storage.part_origins import import_in
 from medoid.storage.recounting import united
 
@@ -40,7 +42,7 @@ log = logging.getLogger(__name__)
 _QUIET_AFTER = 15.0  # seconds without a seal
 _STOPPED_AFTER = 20.0  # seconds without a part, after which an unfinished import no longer holds merges back
 RATE = 40e6  # bytes a second, on each box
-_REST_AFTER_FAILURE = 30.0
+_REST_AFTER_FAILURE, _CRAMPED_FOR = 30.0, 60.0
 # A large merge slows every job down, since a job waits for its slowest box. So one that only tidies waits for
 # so many seconds without a job or an import, but for no longer than this.
 _LULL, _LONGEST_WAIT = 120.0, 3600.0
@@ -76,6 +78,9 @@ class Compaction:
         self._failures: dict[str, int] = {}
         self._epoch_since: dict[tuple[str, int], float] = {}
         self._resting: dict[tuple[str, Span], float] = {}
+        self._cramped: dict[tuple[str, Span], float] = {}
+        """Until when a tablet gets only smaller steps, since its pruning has found no room."""
+        self._thinnings: dict[str, Thinning] = {}
         self._rewritten: list[tuple[float, str, int]] = []
         """When, in which collection, and how many bytes."""
         self._unsurveyed: list[tuple[float, File]] = []
@@ -96,6 +101,8 @@ class Compaction:
         epochs = ((uid, head.epoch) for uid, head in heads.items())
         self._epoch_since = {epoch: self._epoch_since.get(epoch, now) for epoch in epochs}
         self._resting = {key: until for key, until in self._resting.items() if until > now}
+        self._cramped = {key: until for key, until in self._cramped.items() if until > now}
+        self._thinnings = {uid: its for uid, its in self._thinnings.items() if uid in heads}
         self._rewritten = [each for each in self._rewritten if each[0] > now - _GARBAGE_SECONDS]
         self._unsurveyed = [each for each in self._unsurveyed if each[0] >= self._survey.asked_at]
         imports = await self._look_at_writes(now)
@@ -176,6 +183,19 @@ class Compaction:
         builds = Builds(self._context.peers, self._clock, self._replicas, uid, failures)
         merged: list[Merged] = []
 
+        def rest(tablet: Tablet, error: Error) -> None:
+            log.warning("%s: %s", collection.name, error)
+            self._resting[uid, tablet.span] = time.monotonic() + _REST_AFTER_FAILURE
+            self._failures[uid] = failures + 1
+
+        async def thin(step: Step) -> None:
+            try:
+                output = await self._thinnings[uid].run(step, builds, epochs, imports, stamp)
+            except Error as error:
+                return rest(step.tablet, error)
+            merged.append(Merged({step.tablet.span: (step.segment,)}, output, Pruned()))
+            self._unsurveyed += ((time.monotonic(), each.file) for each in output)
+
         async def merge(
             tablet: Tablet, run: range, inputs: dict[Span, tuple[Segment, ...]], size: int
         ) -> None:
@@ -201,10 +221,9 @@ class Compaction:
                     tablet, COMPACT_SPAN, order, size, holders=_holders_if_cut(tablet)
                 )
             except Error as error:
-                log.warning("%s: %s", collection.name, error)
-                self._resting[uid, tablet.span] = time.monotonic() + _REST_AFTER_FAILURE
-                self._failures[uid] = failures + 1
-                return
+                if prune and is_for_room(error):
+                    self._cramped[uid, tablet.span] = time.monotonic() + _CRAMPED_FOR
+                return rest(tablet, error)
             dropped = sum(segment.own_versions for segment in segments) - built.versions
             dead = max(dead_before(tablet, run.stop) - dropped, 0)
             pruned = Pruned(head.epoch, dead, bisect_left(epochs, head.epoch)) if prune else None
@@ -216,10 +235,10 @@ class Compaction:
             self._rewritten.append((time.monotonic(), uid, 0 if run.start else size))
             self._unsurveyed.append((time.monotonic(), file))
 
-        work, disks = [], room_in(layout)
+        work, disks, cramped = [], room_in(layout), []
         room = max(_GARBAGE_SHARE * sum(tablet.size for tablet in layout.tablets), _LEAST_GARBAGE)
         used = sum(size for _, whose, size in self._rewritten if whose == uid)
-        async for group in breathing(([each] for each in layout.tablets) if importing else in_groups(layout)):
+        async for group in breathing(_groups(layout, disks, importing)):
             tablet = joined(group)
             spared = sum(map(layout.is_open, tablet.segments))
             if len(group) > 1:
@@ -229,22 +248,42 @@ class Compaction:
                 inputs = {tablet.span: tablet.segments[run.start : run.stop]}
             else:
                 continue
-            size = sum(tablet.segments[at].own_size for at in run)
-            if len(group) == 1 and waits(tablet, run):
+            if (uid, tablet.span) in self._resting or (len(group) == 1 and waits(tablet, run)):
                 continue
-            is_due = (uid, tablet.span) not in self._resting and (
-                run.start or not used or used + size <= room
-            )
-            if is_due and disks().take_for_merge(tablet, run):
+            may_thin = not (importing or frees_little(tablet))
+            has_failed = may_thin and (uid, tablet.span) in self._cramped
+            if is_cramped := len(group) == 1 and (has_failed or disks().is_too_large(tablet, run)):
+                run = newest_within(tablet, run, disks().largest(tablet))
+                inputs = {tablet.span: tablet.segments[run.start : run.stop]}
+            size = sum(tablet.segments[at].own_size for at in run)
+            is_due = (run or not is_cramped) and (run.start or not used or used + size <= room)
+            if is_due and disks().take_for_merge(tablet, run, gives_way=is_cramped):
                 used += 0 if run.start else size
                 box = home_box(self._context.members, tablet)
                 work.append((box, size, partial(merge, tablet, run, inputs, size)))
+            elif is_cramped and may_thin:
+                cramped.append(tablet)
+        if cramped and is_known_finished(self._context):
+            thinning = self._thinnings.setdefault(uid, Thinning(self._context, self._replicas, self._survey))
+            for step in await thinning.plan(layout, cramped, epochs, disks()):
+                box = home_box(self._context.members, step.tablet)
+                work.append((box, step.segment.own_size, partial(thin, step)))
         if not work:
             return False
         self._failures.pop(uid, None)
         await in_waves(work, RATE, lanes=1)
         change = partial(_with_merged, merged)
         return bool(merged) and await self._layouts.update(collection, change, stamp)
+
+
+def _groups(layout: Layout, disks: Callable[[], DiskRoom], importing: bool) -> Iterator[list[Tablet]]:
+    """Tablets that cannot be joined must still be merged one by one."""
+    for group in in_groups(layout):
+        whole = joined(group)
+        if len(group) > 1 and (importing or disks().is_too_large(whole, range(len(whole.segments)))):
+            yield from ([each] for each in group)
+        else:
+            yield group
 
 
 def _holders_if_cut(tablet: Tablet) -> tuple[str, ...]:

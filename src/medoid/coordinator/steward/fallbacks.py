@@ -100,7 +100,8 @@ class FallbackKeeper:
         # Where repair cannot end a fallback, it must not keep a disk full or a purge open for ever.
         sound = {uid for uid, copies in fewest.items() if copies >= QUORUM}
         in_the_way = self._filling([each for each in kept if each.uid in sound], listing, short)
-        takers = (n for n, held in survey.holdings.items() if not (held.full or survey.nodes[n].draining))
+        full = await survey.full(listing)
+        takers = (name for name in survey.holdings.keys() - full if not survey.nodes[name].draining)
         if all(held.answers for held in survey.holdings.values()) and survey.domains.copies(takers) < COPIES:
             in_the_way |= sound & {each.uid for each in purges.values() if each.info.state == "collecting"}
         for uid in in_the_way - served:

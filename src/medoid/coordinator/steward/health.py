@@ -107,7 +107,8 @@ async def _describe(
     )
     lost, missing = by_copies[0], sum((COPIES - copies) * number for copies, number in enumerate(by_copies))
     lag = max(0, now - min((batch.stamp for batch in listing.unsealed), default=now))
-    full = [name for name, held in survey.holdings.items() if held.answers and (held.full or held.stuck)]
+    stuck = {name for name, held in survey.holdings.items() if held.answers and held.stuck}
+    full = sorted(stuck | await survey.full(listing))
 
     others = await survey.other_catalogs(listing)
     health.problems[:0] = await explain(others) if explain else map(foreign.warning, others)

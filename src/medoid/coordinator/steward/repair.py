@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterator, Sequence
 from functools import partial
 from itertools import chain
@@ -66,11 +66,14 @@ class Repair:
         self.copying = Copying(context.peers, _RATE / _LANES)
         self._placement = Placement([])
         self._draining: set[str] = set()
+        self._sent = Counter[str]()
+        """The bytes that this wave has ordered for each node."""
 
     async def run(self, listing: Listing) -> bool:
         """One wave of work, the files with the fewest copies first. True if it got anything done."""
         gone, recent = self._context.members.absences.record.gone, time.monotonic() - _OTHERS_FIRST
         self._failed = {pair: when for pair, when in self._failed.items() if when > recent}
+        self._sent.clear()
         if not (listing.files or listing.exposed):
             return False
         self._placement, plans = await self._replicas.placement(), []
@@ -207,7 +210,7 @@ class Repair:
             if not held.answers:
                 if name in awaited:
                     wanted.setdefault(node.machine, name)
-            elif file.name in held.names or not held.full:
+            elif file.name in held.names or self._has_room(name, file):
                 is_second = is_last and all(survey.nodes[each].machine != node.machine for each in answering)
                 if node.machine not in wanted or (is_second and len(answering) < QUORUM):
                     answering.append(name)
@@ -221,6 +224,12 @@ class Repair:
             return _Asked(needy + [name for name in answering if name not in needy], are_all=True)
         return _Asked(needy)
 
+    def _has_room(self, node: str, file: File) -> bool:
+        """Only a file with a single copy may have the reserve."""
+        held, is_last = self._survey.holdings[node], self._survey.copies(file) < QUORUM
+        reserve = held.space.reserve if held.space and is_last else 0
+        return not held.full and self._sent[node] + file.size <= held.room + reserve
+
     async def _copy(self, file: File, asked: _Asked, stamp: int, record: object = None) -> File | None:
         """The file with its new holders, or None if nothing was gained."""
         survey, sources = self._survey, self._sources(file)
@@ -230,6 +239,11 @@ class Repair:
         order = Copy(self._replicas.ref(replace(file, holders=tuple(sources))), stamp)
 
         async def copy_to(name: str) -> bool:
+            if not survey.has(name, file):
+                if not self._has_room(name, file):  # the plan did not know of this wave, or a backup's sizes
+                    self._failed[name, file.name] = time.monotonic()
+                    return False
+                self._sent[name] += file.size
             try:
                 await self.copying.order(survey.nodes[name], order)
             except Error as error:

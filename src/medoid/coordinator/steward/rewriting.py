@@ -7,6 +7,7 @@ import asyncio
 import logging
 from collections import Counter, defaultdict
 from functools import partial
+from itertools import takewhile
 
 import numpy as np
 from msgspec.structs import replace
@@ -97,9 +98,12 @@ class Rewriting:
         return next(iter(found.values()))._replace(segments=segments, blobs=blobs)
 
     async def _rewrite(self, findings: list[Findings], stamp: int) -> Rewritten:
-        """A wave of whole tablets. A file is written once, however many layouts list it."""
+        """A wave of whole tablets. A file is written once, however many layouts list it.
+
+        The first findings are the collection's, and the others its backups'.
+        """
         data, rewritten, turns = self._data, Rewritten(), defaultdict[str, asyncio.Lock](asyncio.Lock)
-        builds = Builds(data.context.peers, data.clock, data.replicas, self._purge.uid)
+        builds, failed = Builds(data.context.peers, data.clock, data.replicas, self._purge.uid), set[str]()
 
         async def rewrite(found: Findings, index: int, old: Segment) -> None:
             def order(name: str, targets: list[Target]) -> Erase:
@@ -117,6 +121,8 @@ class Rewriting:
 
         async def rewrite_all(files: list[tuple[Findings, int, Segment]]) -> None:
             for found, index, old in files:
+                if not failed.isdisjoint(_up_to(old, found.to_rewrite(found.layout.tablets[index]))):
+                    continue  # no layout could list it
                 try:
                     async with turns[old.file.name]:
                         if old.file.name not in rewritten:
@@ -124,6 +130,7 @@ class Rewriting:
                 except Error as error:
                     log.warning("a purge of %s must wait: %s", self._purge.info.collection, error)
                     self.has_failed = True
+                    failed.add(old.file.name)
                     if is_for_room(error):
                         self._cramped[old.file.name] = old.file.holders
 
@@ -143,6 +150,9 @@ class Rewriting:
             size = sum({old.file.name: old.file.size for *_, old in files}.values())
             work.append((box, size, partial(rewrite_all, files)))
         await in_waves(work, RATE, lanes=1)
+        for name in rewritten.keys() - _usable(findings, rewritten) if failed else ():
+            if unused := rewritten.pop(name):
+                data.replicas.remove_soon({holder: [unused.file.name] for holder in unused.file.holders})
         return rewritten
 
     async def _mend(
@@ -189,6 +199,22 @@ class Rewriting:
             [BLOBS.put(name, file)],
         )
         return True
+
+
+def _up_to(last: Segment, segments: list[Segment]) -> list[str]:
+    return [each.file.name for each in segments[: segments.index(last) + 1]]
+
+
+def _usable(findings: list[Findings], rewritten: Rewritten) -> set[str]:
+    """The collection takes a tablet's new files from the oldest on, and a backup only all at once."""
+    usable = set[str]()
+    for found in findings:
+        for tablet in found.layout.tablets:
+            names = [each.file.name for each in found.to_rewrite(tablet)]
+            done = list(takewhile(rewritten.__contains__, names))
+            if found is findings[0] or done == names:
+                usable.update(done)
+    return usable
 
 
 def _having_mended(purge: Purge, backup: str, now: int) -> Purge:

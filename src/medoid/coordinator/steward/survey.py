@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import math
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -113,6 +114,11 @@ class Holdings:
     """So it is asked by itself, and not with its machine."""
     catalogs: set[str] | None = None
     """Those that wrote rows into its files, if that has been worked out."""
+
+    @property
+    def room(self) -> float:
+        """The bytes of copies that it can be given without its reserve."""
+        return self.space.free + self.space.spilled if self.space else math.inf
 
     def update(self, inventory: Inventory) -> None:
         if inventory.whole:
@@ -228,12 +234,39 @@ class Survey:
 
     @property
     def free_disk(self) -> int | None:
-        """Bytes left on the nodes' disks, each counted once. None until half of the nodes have said."""
-        spaces = [(self.nodes[name].box, held.space) for name, held in self.holdings.items() if held.space]
+        """Bytes left on the nodes' disks, each counted once. None until half of the nodes have said.
+
+        A write needs two machines, so one counts for no more than all the others together.
+        """
+        spaces = [(self.nodes[name], held.space) for name, held in self.holdings.items() if held.space]
         if not spaces or 2 * len(spaces) < len(self.holdings):
             return None
-        free = {(box, space.device): space.free for box, space in spaces}
-        return sum(free.values()) + sum(space.spilled for _, space in spaces)
+        free = {(node.box, space.device): space.free for node, space in spaces}
+        users, own = defaultdict[tuple[str, int], set[str]](set), Counter[str]()
+        for node, space in spaces:
+            free[node.box, space.device] += space.spilled
+            users[node.box, space.device].add(node.machine)
+        for disk, machines in users.items():
+            own[min(machines)] += free[disk] * (len(machines) == 1)
+        total = sum(free.values())
+        return min(total, 2 * (total - max(own.values()))) if len(own) > 1 else total
+
+    async def full(self, listing: Listing) -> set[str]:
+        """The nodes that take no file, or not one that needs a copy and finds no room elsewhere."""
+        heard = {name: held for name, held in self.holdings.items() if held.answers}
+        full, short = {name for name, held in heard.items() if held.full}, await self.short(listing)
+        leaving = {name for name, node in self.nodes.items() if node.draining}
+        takers = sorted(heard.keys() - leaving - full, key=lambda name: heard[name].room, reverse=True)
+        least = heard[takers[-1]].room if takers else math.inf
+        async for listed in breathing(listing.files if short or leaving else []):
+            file = listed.file
+            if file.size > least and (file.name in short or not leaving.isdisjoint(file.holders)):
+                staying = [name for name in file.holders if name not in leaving and self.has(name, file)]
+                machines = self.domains.machines(staying)
+                others = [name for name in takers if self.nodes[name].machine not in machines]
+                if others and len(machines) < COPIES and heard[others[0]].room < file.size:
+                    return full.union(others)
+        return full
 
     async def other_catalogs(self, listing: Listing) -> list[str]:
         """Those that have rows on the nodes, and have not been abandoned."""

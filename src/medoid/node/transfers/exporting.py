@@ -15,6 +15,7 @@ from medoid.exporting.folder import Folder
 from medoid.exporting.parts import Parts
 from medoid.exporting.stores import UPLOAD_MEMORY, is_remote
 from medoid.net.wire import WithBulk
+from medoid.node.computing import compute
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
 from medoid.node.transfers.worker import Worker, in_background
@@ -37,7 +38,7 @@ class Exporter:
 
     async def selected(self, order: Selected, _: memoryview) -> WithBulk[None]:
         tables = [each async for each in _Rows(self._shelf, order).within(Span(), order.partitions.rows)]
-        return WithBulk(None, [await self._shelf.work(encode_table, pa.concat_tables(tables))])
+        return WithBulk(None, [await compute(encode_table, pa.concat_tables(tables))])
 
     async def holder(self, target: Target, _: memoryview) -> str:
         return await in_background(lambda: self._destination(target).holder())
