@@ -7,4 +7,4 @@
 - **Fix.** The question ends once most of the holders agree, since the rest could not outvote them. Deletes have a thread of their own.
 - **Test.** `tests/data/test_purge_ailing_disks.py`.
 - **Cost.** One more thread in a node.
-- **Left.** `status` does not name a disk that only hangs in its reads.
+- **Later.** `status` still said Healthy. A node now reports a read that is 20 s overdue, and `status` names it (`test_a_node_reports_a_read_that_hangs`). Its copies still count, and are not made again elsewhere.

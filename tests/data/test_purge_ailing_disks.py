@@ -12,6 +12,7 @@ from medoid.coordinator.steward.remnants import Remnants
 from medoid.coordinator.steward.survey import Holdings, Listing
 from medoid.node.files import Files
 from medoid.protocol.files import Remove
+from medoid.storage import reads
 from medoid.storage.container import pack
 
 
@@ -38,6 +39,32 @@ async def test_a_node_deletes_while_its_reads_hang(tmp_path):
         released.set()
         await asyncio.gather(*reads)
     assert not files.shelf.disk.sizes()
+
+
+async def test_a_node_reports_a_read_that_hangs(tmp_path, monkeypatch):
+    files, held = Files(SimpleNamespace(data_dir=tmp_path, name="node"), None, None), Holdings()
+    files.shelf.disk.write("old", 1, pack([b"rows"]).data)
+    begun, released, preadv = threading.Event(), threading.Event(), reads.os.preadv
+
+    def hanging(*arguments):
+        begun.set()
+        released.wait()
+        return preadv(*arguments)
+
+    async def fails():
+        held.update(await files.inventory(held.version))
+        return held.fails
+
+    monkeypatch.setattr(reads, "_HUNG_AFTER", -1)
+    monkeypatch.setattr(reads.os, "preadv", hanging)
+    read = asyncio.create_task(files._identify("old", None))
+    try:
+        await asyncio.to_thread(begun.wait)
+        assert await fails()
+    finally:
+        released.set()
+        await read
+    assert not await fails()
 
 
 def watching(held):

@@ -32,6 +32,7 @@ from medoid.protocol.fetching import fetch, lay_out
 from medoid.protocol.files import FileRef, Inventory
 from medoid.rows.ipc import encode_table
 from medoid.rows.placement import Span
+from medoid.storage import reads
 from medoid.storage.container import repack
 from medoid.storage.preparing import ArrowRows, prepare
 
@@ -202,6 +203,7 @@ class Files:
                 removed=list(before - names) if before else [],
                 damaged=self._disk.damaged(),
                 stuck=self._disk.stuck(),
+                hangs=reads.any_hangs(),
                 full=full,
                 space=calls.Space(
                     *self._disk.space(), self._spilled(), self._disk.owed(), self._disk.reserve()

@@ -195,6 +195,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True):
     """Of any copy, if it is `whole`."""
     stuck: list[str] = []
     """Those that its disk refuses to delete."""
+    hangs: bool = False
+    """A read from its disk is long overdue."""
 
 
 class BulkBatch(msgspec.Struct, frozen=True, array_like=True):

@@ -23,6 +23,7 @@ from medoid.errors import BadRequest, Unavailable, is_shortage
 from medoid.storage.container import Container, Damaged
 from medoid.storage.drafts import UNFINISHED, Draft, Mapped
 from medoid.storage.pages import READ_WHOLE
+from medoid.storage.reads import read_into
 from medoid.storage.sorted_rows import MappedRows, SortedRows
 
 DISK_FULL, WRITE_REFUSED = "its disk is full", "its disk refused a write"
@@ -397,7 +398,7 @@ def _reader(descriptor: int, size: int, digest: str | None, closes: bool = False
         data = np.empty(count, np.uint8).data
         filled = 0
         while filled < count:
-            if not (more := os.preadv(descriptor, [data[filled:]], offset + filled)):
+            if not (more := read_into(descriptor, data[filled:], offset + filled)):
                 raise Damaged("it is cut short")
             filled += more
         return data

@@ -128,7 +128,8 @@ class Holdings:
         self.names.difference_update(inventory.removed)
         self.names.update(inventory.added)
         self.version, self.damaged, self.full = inventory.version, inventory.damaged, inventory.full
-        self.stuck, self.space, self.answers, self.fails = inventory.stuck, inventory.space, True, False
+        self.stuck, self.space = inventory.stuck, inventory.space
+        self.answers, self.fails = True, inventory.hangs
 
 
 class Survey:
