@@ -1,5 +1,6 @@
 """Rows that had three copies outlive two disks, whatever was sealed or merged while the third was away."""
 
+import contextlib
 import resource
 from unittest import mock
 
@@ -9,11 +10,25 @@ from msgspec.structs import replace
 from medoid.catalog.fallbacks import FALLBACKS, STEPS
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.data import fallbacks
+from medoid.coordinator.members import Members
+from medoid.coordinator.steward.fallbacks import FallbackKeeper
+from medoid.coordinator.steward.repair import Repair
 from medoid.coordinator.steward.survey import Survey
 from medoid.errors import Conflict
+from medoid.protocol.copies import Copier
 from tests.data.helpers import Tracked, copies
-from tests.data.test_keeping_copies import let_pass, stepped
-from tests.support.losses import accept, check, forget, has_bytes, layout_file, scan, start_purge, waiting
+from tests.data.test_keeping_copies import files_of, let_pass, stepped
+from tests.support.losses import (
+    accept,
+    check,
+    forget,
+    has_bytes,
+    layout_file,
+    losses,
+    scan,
+    start_purge,
+    waiting,
+)
 
 
 def lose_disks(cluster, nodes=("node-0", "node-1")):
@@ -55,6 +70,7 @@ def test_what_was_merged_sealed_or_split_during_an_outage_is_made_again(start_cl
     steward.run_until(lambda: on_disk(cluster, "node-0", "node-1") == listed(*everything), within=120)
 
     lose_disks(cluster)
+    steward.run_until(lambda: not any(map(losses, everything)))
     steward.run_until(cluster.is_healthy, within=240)
     for points in everything:
         points.check()
@@ -142,6 +158,7 @@ def test_rows_outlive_outages_of_one_machine_after_another(start_cluster):
     cluster.kill("node-0")
     points.snapshot("v2")
     lose_disks(cluster, ["node-1", "node-2"])
+    steward.run_until(lambda: not losses(points))
     steward.run_until(cluster.is_healthy, within=240)
     check(points)
 
@@ -211,3 +228,77 @@ def test_a_disk_that_takes_no_files_does_not_keep_a_purge_open(start_cluster):
     steward.run_until(lambda: not scan(points, PURGES), within=240)
     assert not has_bytes(cluster, vector)
     points.check()
+
+
+@pytest.mark.parametrize("is_known", [True, False], ids=["known to be down", "not yet missed"])
+def test_segments_are_merged_during_an_outage_and_lose_no_copy(start_cluster, is_known):
+    cluster, steward = stepped(start_cluster, 3)
+    older, newer = (Tracked(cluster, partitions=1, dim=128) for _ in range(2))
+    for points in older, newer:
+        for start in 0, 2000:
+            points.insert(range(start, start + 2000))
+            points.snapshot(f"v{start}")
+        assert len(listed(points)) == 2
+        points.insert([5000])
+        cluster.kill("node-2")
+    with contextlib.nullcontext() if is_known else mock.patch.object(Members, "is_up", return_value=True):
+        steward.run_until(lambda: not waiting(older) and len(listed(older, newer)) == 2, within=240)
+    newer.check()
+    newer.call("DELETE")
+    lose_disks(cluster)
+    steward.run_until(lambda: not losses(older))
+    steward.do("mend")  # the manifests
+    older.check()
+
+
+_PARTLY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/second-outage-has-no-base.md"
+)
+
+
+@pytest.mark.parametrize("left", [0, pytest.param(1, marks=_PARTLY)], ids=["wholly", "partly"])
+def test_rows_that_were_repaired_outlive_a_second_outage(start_cluster, left):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1, dim=128)
+    cluster.kill("node-2")
+    points.insert(range(2000))
+    points.snapshot("large")
+    unrepaired, sources = list(listed(points))[:left], Repair._sources
+    points.insert(range(2000, 2010))
+    points.snapshot("small")
+    cluster.up()
+    with (
+        mock.patch.object(FallbackKeeper, "_served", return_value=set()),
+        mock.patch.object(
+            Repair, "_sources", lambda it, file: [] if file.name in unrepaired else sources(it, file)
+        ),
+    ):
+        steward.run_until(lambda: sum(len(file.holders) < 3 for file in files_of(points)) == left)
+    cluster.kill("node-2")
+    points.insert([9000])
+    points.snapshot("folded")
+    lose_disks(cluster)
+    assert accept(points).rows == 1 + 2000 * left
+
+
+def test_a_disk_that_never_keeps_up_does_not_keep_a_purge_open(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(100))
+    points.snapshot()
+    vector, write = points.rows[7], Copier.write
+
+    def without_node_2(copier, send, size, targets, count):
+        return write(copier, send, size, [each for each in targets if each.name != "node-2"], count)
+
+    def is_purged():
+        points.insert([1000])
+        return not scan(points, PURGES)
+
+    with (
+        mock.patch.object(Copier, "write", without_node_2),
+        mock.patch.object(Repair, "run", return_value=True),
+    ):
+        start_purge(points, [7])
+        steward.run_until(is_purged, within=240)
+    assert not has_bytes(cluster, vector)

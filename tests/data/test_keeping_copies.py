@@ -42,6 +42,8 @@ def test_the_count_of_an_older_collection_moves_during_an_outage(start_cluster):
     for each in both:
         each.delete(range(10, 15))
     steward.run_until(lambda: [each.call("GET")["rows"] for each in both] == [25, 15], within=30)
+    for each in both:
+        each.check()
 
 
 def delete_most_after(fault, start_cluster):

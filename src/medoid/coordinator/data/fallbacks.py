@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from medoid.catalog.data import BLOBS, Batch, File, Head
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.fallbacks import FALLBACKS, STEPS, Base, Fallback, Write
+from medoid.catalog.layout import Layout
 from medoid.catalog.losses import CONTENTS, Contents
 from medoid.catalog.purges import PURGES, ids_name
 from medoid.catalog.tables import Stored
@@ -35,6 +36,7 @@ class Fallbacks:
         self,
         known: Stored[Fallback] | None,
         old: Stored[Head],
+        before: Layout,
         head: Head,
         added: Sequence[File],
         batches: Sequence[Stored[Batch]],
@@ -44,6 +46,9 @@ class Fallbacks:
         is_current = known and known.record.through == old.record.epoch
         record = known.record if known and is_current else Fallback(through=old.record.epoch)
         if weak := [domains.machines(file.holders) for file in added if not domains.is_safe(file)]:
+            had = old.record.layout, *(each.file for each, _ in before.stored())
+            if all(file and domains.is_safe(file) for file in had):  # repair has ended since the last base
+                record = Fallback(through=old.record.epoch)
             record, takers = replace(record, weakened=old.revision), set.intersection(*weak)
             if domains.has_others(takers) and not any(takers >= set(each.takers) for each in record.bases):
                 base = Base(takers=tuple(sorted(takers)), epoch=old.record.epoch, layout=old.record.layout)

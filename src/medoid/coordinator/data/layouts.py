@@ -102,7 +102,7 @@ class Layouts:
                 await self.lists.add(uid, layout, stamp, before)
             file, ops = await self.staged(uid, old.record, head, layout, stamp)
             added = [file, *_added(before, layout)]
-            when, noting = await self._fallbacks.noting(fallback, old, head, added, batches)
+            when, noting = await self._fallbacks.noting(fallback, old, before, head, added, batches)
             outcome = await self._etcd.txn(
                 [HEADS.unchanged(old), floor_allows(stamp), unrestored, *when],
                 ops + noting,

@@ -19,6 +19,8 @@ from medoid.protocol.copies import COPIES, QUORUM
 
 log = logging.getLogger(__name__)
 
+_SETBACKS = 3  # rounds with new files that lack a copy though every node answers
+
 
 class Kept(NamedTuple):
     """What one base needs."""
@@ -48,6 +50,8 @@ class FallbackKeeper:
         self._survey = survey
         self._steps = Mirror(store, STEPS)
         self._segments: dict[File, dict[str, int]] = {}
+        self._setbacks: dict[str, set[int]] = {}
+        """For those that a purge waits for, each `weakened` that was seen since all nodes answer."""
 
     async def tend(self, listing: Listing) -> list[Kept]:
         """Release those that have served. Any file that the listing lacks and another needs is named."""
@@ -85,16 +89,16 @@ class FallbackKeeper:
     ) -> set[str]:
         survey, short = self._survey, await self._survey.short(listing)
         purges = {each.key: each.record for each in await PURGES.scan(self._etcd)}
-        fewest = {}  # copies of a file, where the listing has seen every step back
+        fewest = {}  # copies of a file
         for collection, layout in listing.layouts:
             uid, head = collection.uid, listing.heads[collection.uid]
-            if uid in known and head.record.layout and head.revision > known[uid].record.weakened:
+            if uid in known and head.record.layout:
                 files = head.record.layout, *(each.file for each, _ in layout.stored())
                 fewest[uid] = min(short.get(file.name, COPIES) for file in files)
         served = {
             uid
             for uid, stored in known.items()
-            if fewest.get(uid) == COPIES
+            if (fewest.get(uid) == COPIES and listing.heads[uid].revision > stored.record.weakened)
             or (uid not in listing.heads and stored.revision <= listing.revision)  # release 0.5.0 dropped it
         }
         # Where repair cannot end a fallback, it must not keep a disk full or a purge open for ever.
@@ -102,8 +106,13 @@ class FallbackKeeper:
         in_the_way = self._filling([each for each in kept if each.uid in sound], listing, short)
         full = await survey.full(listing)
         takers = (name for name in survey.holdings.keys() - full if not survey.nodes[name].draining)
-        if all(held.answers for held in survey.holdings.values()) and survey.domains.copies(takers) < COPIES:
-            in_the_way |= sound & {each.uid for each in purges.values() if each.info.state == "collecting"}
+        is_hopeless = survey.domains.copies(takers) < COPIES
+        awaited = sound & {each.uid for each in purges.values() if each.info.state == "collecting"}
+        self._setbacks = {
+            uid: self._setbacks.get(uid, set()) | {known[uid].record.weakened}
+            for uid in (awaited if all(held.answers for held in survey.holdings.values()) else ())
+        }
+        in_the_way |= {uid for uid, seen in self._setbacks.items() if is_hopeless or len(seen) > _SETBACKS}
         for uid in in_the_way - served:
             log.warning(
                 "%s gives up replaced files before their successors have three copies",
