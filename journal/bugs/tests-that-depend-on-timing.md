@@ -9,3 +9,8 @@
   can purge sooner than that, as no real one can. They now outlast that rest.
 - **Not changed.** `test_renamings.py` failed once on a machine with several times more work than cores: a part of `status` timed out for 300 s.
 - **Seen with another seed, and fixed before 0.5.0.** With one partition of 9 rows, k = 1 and `--merge-capacity 8` by region, the plan gave a merger 9 picks, as one leaf's bucket was not split. It is now an example of `test_a_capacity_is_kept_or_refused_with_one_that_works`.
+
+## A fingerprint test that depended on its random IDs
+
+`test_no_layout_keeps_the_fingerprint_of_a_purged_row` failed in a full run soon after it had been made strict. We first blamed a race for the seal's lock.
+In fact a purge's seal folds the tail into each tablet that it touches, and three random IDs touch all three tablets two times in nine. Forcing that repeated the failure. The IDs are now all of one tablet.

@@ -209,3 +209,11 @@ def test_groups_that_the_jobs_number_suits_get_none_of_their_own():
     vectors, group, _ = groups_of([1, 1, 1, 1, 0.05], [500, 500, 500, 500, 300])
     result = points_of(group, vectors).select(100, stratify="g", **RBF)
     assert [name for name, _ in result.request.group_parameters] == ["4"]
+
+
+def test_a_few_rows_of_several_scenes_do_not_pass_for_a_wide_group():
+    rng, scene = np.random.default_rng(3), np.arange(800).repeat(2)
+    vectors = (rng.normal(size=(800, 64))[scene] + 0.3 * rng.normal(size=(1600, 64))).astype(np.float32)
+    result = points_of(scene // 4, vectors).select(800, balance="g", objective="coverage", threshold="auto")
+    assert all(own > result.request.threshold for _, own in result.request.group_parameters)
+    assert len(set(scene[result.ids])) >= 0.98 * 800

@@ -3,6 +3,7 @@
 import asyncio
 import base64
 
+import pyarrow as pa
 import pytest
 
 from medoid.catalog.data import SEALERS
@@ -12,6 +13,7 @@ from medoid.coordinator.data import tail
 from medoid.coordinator.data.whereabouts import read_named, whereabouts
 from medoid.coordinator.steward.held import HeldFiles
 from medoid.errors import NotFound
+from medoid.rows.placement import hash_ids, partition_of
 from tests.data.helpers import coordinator, copies
 from tests.support.annotating import annotated, entries
 from tests.support.backups import back_up
@@ -153,7 +155,10 @@ def test_no_layout_keeps_the_fingerprint_of_a_purged_row(cluster, steward, tmp_p
             ]
 
     assert asyncio.run(count()) == [(True, 100)] * 2
-    asyncio.run(seal_into_the_tail(crowd.purge, crowd.names[:3]))
+    # A purge's seal folds the tail into each tablet that it touches, so these are all of one.
+    places = partition_of(hash_ids(pa.array(crowd.names[:100])), 3)
+    purged = [name for name, place in zip(crowd.names, places, strict=False) if place == 0][:3]
+    asyncio.run(seal_into_the_tail(crowd.purge, purged))
     steward.until()
     assert asyncio.run(count()) == [(True, 97)] * 2
 

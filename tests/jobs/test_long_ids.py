@@ -11,6 +11,7 @@ import medoid
 from medoid.jobs import local, tasks
 from medoid.jobs import plan as any_plan
 from medoid.jobs.match import plan
+from medoid.jobs.regions import numbering
 
 ROWS, WIDTH = 2000, 4000
 
@@ -66,3 +67,15 @@ def test_a_task_with_verdicts_has_room_for_the_ids_that_it_takes_and_gives(kind,
     }
     jobs[kind]()
     assert not lacking
+
+
+def test_dedup_cuts_its_answer_finer_for_long_ids(monkeypatch):
+    monkeypatch.setattr(numbering, "_RANGE_ROWS", 2 * ROWS)
+    vectors = np.random.default_rng(0).normal(size=(ROWS, 4))
+
+    def choosers(width):
+        found = medoid.dedup(vectors, 0.99, ids=[str(row).rjust(width, "x") for row in range(ROWS)])
+        assert found.rows == ROWS
+        return next(stage.tasks for stage in found.trace if stage.name == "choose")
+
+    assert choosers(8) == 1 and choosers(WIDTH) >= 10

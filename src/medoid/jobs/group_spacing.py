@@ -109,5 +109,5 @@ def _suits(request: Request, usual: float, own: Spacing, rows: int, has_picks: b
         return off_half <= max(_OFF_HALF, _CHANCE / math.sqrt(len(own.probes)))
     if rows >= _FEW_ROWS:
         return 1 / _FAR_OFF <= own.distance / usual <= _FAR_OFF
-    # So few rows show only a plain difference. If they lack picks, their distance errs on the wide side.
-    return 1 / _FAR_OFF**2 <= own.distance / usual <= (_FAR_OFF**2 if has_picks else math.inf)
+    # So few rows show only that a group is far narrower. They seem wide whenever a row's kin was not drawn.
+    return own.distance / usual >= 1 / _FAR_OFF**2

@@ -35,6 +35,7 @@ from medoid.jobs.tasks import OUTPUT_COPIES, Inputs, Job, Output, Pull, Reports,
 REGION_ROWS = 4_096
 """At least. Smaller regions would be quicker, but more copies would lie across their borders."""
 _LEAST_REGIONS = 8  # with fewer, nearly every row would visit nearly all
+_USUAL_ID_BYTES = 64
 _encode = msgspec.msgpack.encode
 
 
@@ -74,7 +75,8 @@ def _preparing(job: Job, reports: Reports, points: int) -> Stage:
 
 
 def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
-    regions, ranges, partitions = _regions_for(points), numbering.ranges_for(points), (0, len(job.rows))
+    regions, id_bytes, partitions = _regions_for(points), sampling.id_bytes(job, reports), (0, len(job.rows))
+    ranges = numbering.ranges_for(points * max(1, id_bytes // _USUAL_ID_BYTES))
     loads = msgspec.msgpack.decode(reports["map"][0], type=list[int])
 
     def of_range(index: int, *pulls: Pull) -> Task:
@@ -94,7 +96,7 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
             Pull("probe", partitions, (ranges + index, ranges + index + 1), name="probed"),
         )
 
-    id_bytes, for_all = sampling.id_bytes(job, reports), by_region.memory_for(job, points, points)
+    for_all = by_region.memory_for(job, points, points)
     for_ids = 3 * ID_COPIES * id_bytes  # an offer has two
     has_choice = regions > 1 and borders.may_do_without(job, points, for_all + for_ids * points)
     if "probe" not in reports:
