@@ -27,3 +27,4 @@ Six old bugs can no longer be shown as they first were, since their fixes refuse
 Six of twenty failed. One was a true break: a fix had put a new parameter in the middle of `Collection.delete_during`, and it is now the last.
 Two ran an example that needs an annotation and a bucket, and now make the annotation by the manual and export to a folder.
 Two expected words that the old coordinators do not say. The last now passes over `may_miss_purges`, a field of a reply that no page described, and whose successor the changelog names.
+A second reader (a model) found two of these edits weaker. The check of old coordinators names the format again, and looks for it in their logs. The rolling upgrade from 0.5.0 now also purges through a new coordinator.

@@ -156,3 +156,10 @@ def test_texts_that_would_be_read_back_as_numbers_are_not_saved_as_lines():
         result.write("a.txt")
     result.write("a.parquet")
     assert ids("a.parquet", "string") == result.ids
+
+
+def test_a_few_quoted_cells_do_not_vouch_for_many_swallowed_rows():
+    swallowed = [f"{number},a dog" for number in range(4, 20)]
+    text("a.csv", ["id,caption", '1,"a, b"', '2,"b, c"', '3,"cut', *swallowed, '20,size 5"'])
+    with pytest.raises(BadRequest, match="a quote closes"):
+        ids("a.csv")

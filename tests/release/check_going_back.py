@@ -148,14 +148,17 @@ def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_
         with mock.patch.object(foreground, "MEDOID", release.command):
             machines.start("coordinator", 0)
             site.restart(3)
-        refusal = f"; this release reads up to {release.algorithm}"  # of the first later format that it meets
+        refusal = f"format 6; this release reads up to {release.algorithm}"
         # Only 0.3.0 names the format in its status. The later two stop at an earlier sign.
         signs = {FOURTH: "no node runs the algorithm", LAST: "the catalog does not answer"}
         site.problem(signs.get(release, refusal))
+        eventually(lambda: refusal in machines.log("coordinator", 0), what="the cause in its log")
         old = Keepsakes(tmp_path, release, site.env).old
         for command in ("nodes", "drain", "m3"), ("select", "rows", "-k", 3, "--seed", 9):
             # A client of 0.4.0 or later first waits for a later coordinator.
-            assert refusal in old(*command, code=3 if release is not THIRD else 1).stderr
+            said = old(*command, code=3 if release is not THIRD else 1).stderr
+            met_first = 5 if (release, command[0]) == (THIRD, "select") else 6  # in the collection's records
+            assert f"format {met_first}; this release reads up to {release.algorithm}" in said
 
         machines.start("coordinator", 1)  # which must become the steward, though the other was there first
         env = machines.env("http", coordinators=[1])

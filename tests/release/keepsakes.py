@@ -111,6 +111,8 @@ class Keepsakes:
         """A purge that an old coordinator takes must outlast the upgrade."""
         if self._release is FOURTH:
             assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
+        else:
+            self.purge_a_note(self.new, url=new_url)
         self.begin_an_old_purge(old_url)
         self.new("jobs", "keep", self._result["job"], url=new_url)
         wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}

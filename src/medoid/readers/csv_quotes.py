@@ -33,21 +33,18 @@ class RunawayQuotes:
                 breaks = pc.count_substring_regex(cells, self._between_rows(columns, place))
                 lines = pc.count_substring_regex(cells, r"\n[\r\n]*")
                 cells = cells.filter(pc.greater(pc.multiply(breaks, 2), lines))
-            if len(cells) and self._quotes_every_cell(column.filter(pc.invert(spans)), place, text):
-                cells = cells[:0]
             for example in cells[:1].to_pylist():
                 self._examples.setdefault(place, example)
             self._suspects[place] += pc.sum(pc.count_substring(cells, "\n"), min_count=0).as_py()
-            need_quotes = pc.or_(spans, pc.match_substring(column, self._first.delimiter))
-            self._sound[place] += need_quotes.true_count - len(cells)
+            quoted = pc.or_(spans, pc.match_substring(column, self._first.delimiter))
+            if len(cells) and (place, False) not in quoting(text, self._first):
+                quoted = pc.not_equal(column, "")
+            self._sound[place] += quoted.true_count - len(cells)
 
     def refuse(self) -> None:
         for place, example in self._examples.items():
             if self._suspects[place] >= self._sound[place]:
                 raise BadQuotes.at(example)
-
-    def _quotes_every_cell(self, others: pa.Array, place: int, text: memoryview) -> bool:
-        return pc.not_equal(others, "").true_count > 1 and (place, False) not in quoting(text, self._first)
 
     def _between_rows(self, columns: list[pa.Array], place: int) -> str:
         """The cells after this place, a line's end, and those before it. In prose a space follows a comma."""
