@@ -175,21 +175,21 @@ def thinned(
     versions: Ragged, later: Sequence[pa.Table], epochs: Sequence[int], imports: Sequence[int] = ()
 ) -> Ragged:
     """Any one segment, pruned by the keys of the `later` ones. Tombstones may hide older rows, and stay."""
-    hidden = _hidden([versions.full.select(KEYS), *(each.select(KEYS) for each in later)], epochs)[0]
+    hidden = _hidden([versions.full, *later], epochs)[0]
     return _with_ranks(versions, np.flatnonzero(~hidden), np.arange(len(versions)), imports)
 
 
 def hidden_shares(keys: Sequence[pa.Table], epochs: Sequence[int]) -> list[float]:
     """About the share of each segment's bytes that `thinned` drops."""
     return [
-        float(np.average(hidden, weights=own[WIDTH].to_numpy())) if len(own) else 1.0
+        float(np.average(hidden, weights=with_widths(own, len(own))[WIDTH].to_numpy())) if len(own) else 1.0
         for own, hidden in zip(keys, _hidden(keys, epochs), strict=True)
     ]
 
 
 def _hidden(keys: Sequence[pa.Table], epochs: Sequence[int]) -> list[np.ndarray]:
     """For each segment, which of its versions are rows that nobody can see."""
-    order, followed = group_by_id(versions := join(keys))
+    order, followed = group_by_id(versions := join([own.select(KEYS) for own in keys]))
     hidden = ~versions[DELETED].to_numpy()
     hidden[order[_seen(versions, order, followed, epochs)]] = False
     return np.split(hidden, np.cumsum([len(own) for own in keys])[:-1])
