@@ -7,4 +7,4 @@
 - **Test.** `tests/transfers/test_reruns.py`: `test_a_bad_row_leaves_no_type_behind` and the next.
 - **Cost.** Such files are read once more. Files that state their own types are checked so only up to about 1M rows, since keys of digits are usual there. A second reading of 3 TB seemed the worse fault.
 - **Larger inputs** at first had only the first batch of 16 files checked, which missed a later bad row. Now the doubted columns of all files are read, without the vectors.
-  A file is checked whole if it lacks an ID there, or has a value that needs the wider type: `test_nor_does_one_far_into_a_large_input`.
+  For each, [the first file](sparse-text-reads-input-again.md) that lacks an ID there, or has a value that needs the wider type, is checked that far: `test_nor_does_one_far_into_a_large_input`.

@@ -6,7 +6,7 @@ A line of units or of totals makes text of every column, and is a bad row too.
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Executor
-from itertools import islice
+from itertools import accumulate, islice
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -34,9 +34,26 @@ class LooksNarrower(Question, frozen=True):
 
     def __call__(self, shard: Shard) -> list[str]:
         found = []
-        for name, values in _columns(shard, self.kinds, _ROWS_LOOKED_AT, tables=1):
+        for name, values, _ in _columns(shard, self.kinds, _ROWS_LOOKED_AT, tables=1):
             narrower, others = _counted(values[:_ROWS_LOOKED_AT], self.kinds[name])
             found += [name] if narrower >= others - 1 else []
+        return found
+
+
+class FirstOdd(Question, frozen=True):
+    """For each of these columns, the end of the first batch that needs its type, or that lacks an ID."""
+
+    kinds: dict[str, str]
+    id_column: str | None
+
+    def __call__(self, shard: Shard) -> dict[str, int]:
+        found: dict[str, int] = {}
+        for name, values, end in _columns(shard, self.kinds, _ROWS_AT_ONCE):
+            narrower, others = _counted(values, self.kinds[name])
+            if others or (name == self.id_column and narrower < len(values)):
+                found.setdefault(name, end)
+            if len(found) == len(self.kinds):
+                break
         return found
 
 
@@ -44,31 +61,26 @@ class Check(Question, frozen=True):
     """It raises what the import would."""
 
     recipe: Recipe
-    only_if_odd: dict[str, str] | None
-    """Columns, of which one must lack an ID or have a value that needs its type."""
+    rows: int
+    """It may stop after so many."""
 
     def __call__(self, shard: Shard) -> None:
-        if self.only_if_odd is None or self._is_odd(shard, self.only_if_odd):
-            for _ in self.recipe.batches(shard):
-                pass
-
-    def _is_odd(self, shard: Shard, kinds: dict[str, str]) -> bool:
-        for name, values in _columns(shard, kinds, _ROWS_AT_ONCE):
-            narrower, others = _counted(values, kinds[name])
-            if others or (name == self.recipe.id_column and narrower < len(values)):
-                return True
-        return False
+        for done in accumulate(len(batch.rows) for batch in self.recipe.batches(shard)):
+            if done >= self.rows:
+                break
 
 
 def _columns(
     shard: Shard, wanted: Iterable[str], rows: int, tables: int | None = None
-) -> Iterator[tuple[str, pa.ChunkedArray]]:
-    """They are read without the vectors."""
+) -> Iterator[tuple[str, pa.ChunkedArray, int]]:
+    """They are read without the vectors. Each batch comes with the row before which it ends."""
     for reader in shard.readers:
         if names := [name for name in wanted if name in reader.kinds]:
+            end = 0
             with reading(reader.file.name):
                 for table in islice(reader.tables(dict.fromkeys(names, "string"), rows, alone=True), tables):
-                    yield from ((name, table[name]) for name in names)
+                    end += len(table)
+                    yield from ((name, table[name], end) for name in names)
 
 
 def _counted(values: pa.ChunkedArray, kind: str) -> tuple[int, float]:
@@ -97,4 +109,18 @@ def refuse_types_of_bad_rows(
     if doubted := {name: kinds[name] for names in found for name in names}:
         # Keys of digits are usual in large inputs that state their types, whose vectors are not read twice.
         is_whole = is_text or recipe.rows <= _TYPED_ROWS_CHECKED
-        list(pool.map(Check(recipe, None if is_whole else doubted), shards))
+        some, rows = (shards, recipe.rows) if is_whole else _first_odd(shards, doubted, recipe, pool)
+        if some:
+            list(pool.map(Check(recipe, rows), some))
+
+
+def _first_odd(
+    shards: Sequence[Shard], kinds: dict[str, str], recipe: Recipe, pool: Executor
+) -> tuple[list[Shard], int]:
+    """The shards to check, and how far. One sound row that needs a type settles it."""
+    first: dict[str, tuple[Shard, int]] = {}
+    for shard, ends in zip(shards, pool.map(FirstOdd(kinds, recipe.id_column), shards), strict=True):
+        for name, end in ends.items():
+            first.setdefault(name, (shard, end))
+    some = list(dict.fromkeys(shard for shard, _ in first.values()))
+    return some, max((end for _, end in first.values()), default=0)

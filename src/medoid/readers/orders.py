@@ -10,7 +10,7 @@ from medoid.protocol.files import Taken
 from medoid.protocol.transfers import BatchOrder, Reach
 from medoid.readers.folders import FirstRows, Points
 from medoid.readers.formats import Open
-from medoid.readers.guessed_types import Check, LooksNarrower
+from medoid.readers.guessed_types import Check, FirstOdd, LooksNarrower
 from medoid.readers.headers import Header, ShardHeader
 from medoid.readers.known import digest
 from medoid.readers.outdated import Stems
@@ -58,7 +58,7 @@ class Examined(msgspec.Struct, frozen=True):
     new: Input | None = None
 
 
-LaterQuestion = Hashes | Keys | LooksNarrower | Check
+LaterQuestion = Hashes | Keys | LooksNarrower | FirstOdd | Check
 
 
 class Ask(msgspec.Struct, frozen=True):
