@@ -11,8 +11,8 @@
   - It had stopped, and another began before it was run again. Otherwise a command that was refused for its quota last week would now succeed and change nothing.
 - **Beside it.** A finished import now closes an earlier run on its paths also if the nodes read for one and a client for the other. Otherwise a file that was put back would resume that run, and lose.
 - **Set aside.** A fence on the earlier import must be lifted if the later one fails. Ranking all imports, also those that a program sends in parts over HTTP, would change what the manual promises for them.
-- **Left.** Imports that begin before the upgrade from 0.5.0 is finished have no plan, and rank as they did. A purge erases the later import's version, so an earlier one that has yet to write that ID still writes it.
+- **Left.** Imports that begin before the upgrade from 0.5.0 is finished have no plan, and rank as they did.
 - **Tests.** `tests/transfers/test_overlapping_runs.py`, and the model in `tests/storage/test_versions.py`. That model first failed because it took an insert for a part of the series.
   The tester's script stops with "the runs did not overlap", since its second transfer waits and then passes over the first file.
 - **Cost.** One bit of each row's origin, and one more request in a client's import. While an import is unfinished, the replaced and deleted rows of later ones leave their keys behind too.
-  If a run begins again while a twin has yet to land its first part, the twin fails.
+- **It led to** [lost corrections](resumed-import-drops-own-corrections.md) and [a failing first run](rerun-fails-first-run.md), and had gaps for [a purge](purged-correction-comes-back-stale.md) and [a slow examination](slow-examination-undoes-later-import.md).

@@ -14,6 +14,7 @@ import medoid
 from medoid.readers import planning, source
 from medoid.readers.earlier_names import keep_spelling, mark_in_0_5
 from medoid.readers.files import find_files
+from medoid.readers.known import digest
 from medoid.readers.source import ReadOptions
 from tests.support.importing import by_either, column
 from tests.support.stores import write_points
@@ -61,6 +62,15 @@ def test_the_marks_are_those_that_the_release_itself_gave(url, mark):
     assert mark_in_0_5(find_files(url)[0].files, ReadOptions()) == mark
 
 
+@pytest.mark.parametrize(("members", "is_named"), [("d/a.npy", True), ("d/*.npy", False), ("[d]", False)])
+def test_its_mark_has_the_archives_full_path_unless_a_pattern_matched(members, is_named):
+    os.mkdir("d")
+    Path("d/a.npy").write_bytes(b"rows")
+    append(archive := os.path.realpath("all.zip"), "d/a.npy", 1234567891)
+    key, _ = mark_in_0_5(find_files(f"zip://{members}::{archive}")[0].files, ReadOptions())
+    assert key == digest(("zip://d/a.npy", archive * is_named))
+
+
 @pytest.mark.parametrize(("kind", "time"), [("zip", 0), ("tar", 0), ("tar", 1234567891)])
 @pytest.mark.parametrize("members", ["d/*.parquet", "d"])
 def test_an_archive_stays_known_as_it_grows(client, name, kind, time, members):
@@ -83,11 +93,22 @@ def test_an_archive_stays_known_as_it_grows(client, name, kind, time, members):
     assert (load().rows, column(collection)) == (0, {"it's 11": 7, "it's 22": 2})
 
 
-@pytest.mark.parametrize("start", [0, 3])
-def test_another_tar_with_the_same_made_up_times_is_read(client, name, start):
+def test_a_round_time_among_real_ones_is_real(client, name):
+    for row in range(2):
+        write_points(file := f"d/{row}.parquet", [row], 8, row, v=[1])
+        append("all.tar", file, 1_700_000_000 + row)
+    load = partial(client.import_files, name, "tar://d/*.parquet::all.tar", skip_known=True)
+    with as_0_5():
+        load()
+    (collection := client.collection(name)).delete([0])
+    assert (load().rows, column(collection)) == (0, {1: 1})
+
+
+@pytest.mark.parametrize(("start", "time"), [(0, 0), (3, 0), (3, 1_700_000_000)])
+def test_another_tar_with_the_same_made_up_times_is_read(client, name, start, time):
     def load(day, first):
         write_points("a.parquet", range(first, first + 3), 8, day, v=[day] * 3)
-        append(f"{day}.tar", "a.parquet", 0)
+        append(f"{day}.tar", "a.parquet", time)
         client.import_files(name, f"tar://*.parquet::{day}.tar", skip_known=True)
 
     with as_0_5():

@@ -1,6 +1,7 @@
 """A folder gains a file of corrections, and is imported again while its first import still runs."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from unittest import mock
 
@@ -9,7 +10,7 @@ import pytest
 import medoid
 from medoid.client.importer import Import
 from tests.support.cluster import eventually
-from tests.support.importing import by_either, column, left_unfinished
+from tests.support.importing import abandon_all, by_either, column, left_unfinished
 from tests.support.stores import write_points
 
 ROWS = 2500
@@ -19,6 +20,13 @@ CORRECTED = {row: 1 + (row < 10) for row in range(ROWS)}
 def write_day(folder, day):
     rows = ROWS if day == 1 else 10
     write_points(folder / f"day{day}.parquet", range(rows), 1024, day, v=[day] * rows)
+
+
+def sending_one_part():
+    def send_first(collection, rows, query, patience, send=medoid.Collection.send_rows):
+        return query["part"] or send(collection, rows, query, patience)
+
+    return mock.patch.object(medoid.Collection, "send_rows", send_first)
 
 
 def test_the_second_transfer_takes_its_turn(client, name, web, tmp_path):
@@ -107,3 +115,141 @@ def test_the_nodes_close_a_clients_run_on_files_that_were_then_mended(client, na
         client.import_files(name, shared, read_by="client")
     write_points(shared / "a.parquet", range(3), seed=1)
     assert not client.import_files(name, shared, read_by="nodes").others_unfinished
+
+
+@by_either
+@pytest.mark.parametrize("step", ["note_files", "run"])
+def test_a_run_follows_its_rerun_which_had_to_begin_again(client, name, shared, monkeypatch, read_by, step):
+    write_points(shared / "one.parquet", range(3), v=[1] * 3)
+    write_points(shared / "two.parquet", [2, 3], seed=2, v=[2, 2])
+    go_on = getattr(Import, step)
+
+    def overtaken(*arguments):
+        monkeypatch.setattr(Import, step, go_on)
+        for file in "two.parquet", "one.parquet":
+            client.import_files(name, shared / file, read_by=read_by)
+        client.collection(name).delete([0])
+        return go_on(*arguments)
+
+    monkeypatch.setattr(Import, step, overtaken)
+    done = client.import_files(name, shared / "one.parquet", read_by="client")
+    assert (done.rows, done.others_unfinished) == (3, [])
+    assert column(client.collection(name)) == {1: 1, 2: 1, 3: 2}
+
+
+def test_so_does_a_transfer(client, name, web, tmp_path):
+    write_day(tmp_path / "shared", 1)
+    write_day(tmp_path, 2)
+    collection, url = client.create_collection(name, 1024), f"{web.url}/shared/day1.parquet"
+    is_held, go_on, check = threading.Event(), threading.Event(), Import.check_turn
+
+    def hold_the_nodes(_):
+        if not is_held.is_set() and collection.imports():
+            is_held.set()
+            go_on.wait()
+
+    def then_let_them_go(*arguments):
+        try:
+            check(*arguments)
+        finally:
+            go_on.set()
+
+    web.intercept = hold_the_nodes
+    try:
+        first = client.submit_import(name, url, as_given=True)
+        eventually(is_held.is_set, 300)
+        client.import_files(name, tmp_path / "day2.parquet", read_by="client", as_given=True)
+        with mock.patch.object(Import, "check_turn", then_let_them_go):
+            again = client.import_files(name, url, read_by="client", as_given=True)
+    finally:
+        go_on.set()
+    assert (first.wait().rows, again.rows, collection.imports()) == (ROWS, ROWS, [])
+    assert column(collection) == dict.fromkeys(range(ROWS), 1)
+
+
+def test_a_run_whose_empty_import_is_abandoned_does_not_begin_again(client, name, shared, monkeypatch):
+    write_points(shared / "a.parquet", range(3), v=[1] * 3)
+    run = Import.run
+
+    def abandoned(*arguments):
+        abandon_all(client.collection(name))
+        return run(*arguments)
+
+    monkeypatch.setattr(Import, "run", abandoned)
+    with pytest.raises(medoid.NotFound, match="no unfinished import"):
+        client.import_files(name, shared, read_by="client")
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_a_purge_does_not_let_an_earlier_import_write_a_later_ones_row(
+    cluster, client, name, shared, is_abandoned
+):
+    def purge(*ids):
+        cluster.transport().call(
+            "POST", f"/v1/collections/{name}/deletes", message={"ids": ids, "purge": True}
+        )
+
+    load = partial(client.import_files, name, read_by="client")
+    for seed, (file, ids) in enumerate({"old": [5], "one/0": [0, 1], "one/1": [2, 3], "two": [3, 4]}.items()):
+        write_points(shared / f"{file}.parquet", ids, seed=seed, v=[seed] * len(ids))
+    load(shared / "old.parquet")
+    with left_unfinished(), sending_one_part():
+        load(shared / "one")
+    (stopped,) = load(shared / "two.parquet").others_unfinished
+    collection = client.collection(name)
+    purge(0, 5)
+    with pytest.raises(medoid.Conflict, match=f"import {stopped} began before"):
+        purge(3)
+    abandon_all(collection) if is_abandoned else load(shared / "one")
+    purge(3)
+    assert column(collection) == {1: 1, 4: 3} | ({} if is_abandoned else {2: 2})
+
+
+@by_either
+def test_some_files_of_a_stopped_import_lose_to_its_corrections_and_to_later_ones(
+    client, name, shared, read_by
+):
+    load = partial(client.import_files, name, as_given=True)
+    for v, (file, ids) in enumerate(
+        {"all/a/0": [0], "all/a/1": [1, 2, 3], "all/b": [0, 2], "c": [3]}.items()
+    ):
+        write_points(shared / f"{file}.parquet", ids, seed=v, v=[v] * len(ids))
+    for folder in "all", "all/a":
+        with left_unfinished(), sending_one_part():
+            load(shared / folder, read_by="client")
+    for path in "c.parquet", "all/a", "all":
+        load(shared / path, read_by=read_by)
+    assert column(client.collection(name)) == {0: 2, 1: 1, 2: 2, 3: 3}
+
+
+@by_either
+def test_a_transfer_that_is_slow_to_examine_its_files_stays_the_earlier(
+    client, name, web, tmp_path, caplog, read_by
+):
+    write_points(tmp_path / "shared/slow.parquet", range(3), v=[1] * 3)
+    write_points(tmp_path / "shared/fix.parquet", [2], seed=2, v=[2])
+    go_on = threading.Event()
+    web.intercept = lambda request: "slow" in request.path and go_on.wait() and None
+    with ThreadPoolExecutor() as pool:
+        try:
+            first = client.submit_import(name, f"{web.url}/shared/slow.parquet")
+            second = pool.submit(client.import_files, name, f"{web.url}/shared/fix.parquet", read_by=read_by)
+            eventually(lambda: second.done() or first.id in caplog.text, 300)
+        finally:
+            go_on.set()
+    assert (first.wait().rows, second.result().rows) == (3, 1)
+    assert column(client.collection(name)) == {0: 1, 1: 1, 2: 2}
+
+
+@by_either
+def test_the_deletes_of_a_resumed_import_spare_a_later_ones_rows(client, name, shared, read_by):
+    load = partial(client.import_files, name, shared / "a.parquet", id_from_path="p", replace=True)
+    write_points(shared / "a.parquet", range(4), v=[1] * 4)
+    load(attributes=["v"])
+    write_points(shared / "a.parquet", range(2), seed=2, v=[2] * 2)
+    with left_unfinished(), mock.patch.object(medoid.Collection, "delete_during"):
+        load(attributes=["v"], read_by="client")
+    write_points(shared / "fix.parquet", ["p/a/3"], seed=3, v=[3])
+    client.import_files(name, shared / "fix.parquet", read_by="client")
+    assert load(attributes=["v"], read_by=read_by).replaced == 2
+    assert column(client.collection(name)) == {"p/a/0": 2, "p/a/1": 2, "p/a/3": 3}

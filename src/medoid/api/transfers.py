@@ -14,12 +14,13 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec.structs import force_setattr
+from xxhash import xxh3_64_hexdigest
 
 from medoid.api.collections import ImportsSeen
 from medoid.api.export import Selecting
 from medoid.api.jobs import Failure
 from medoid.api.locations import decoded
-from medoid.errors import BadRequest, Conflict
+from medoid.errors import BadRequest, Conflict, without_credentials
 
 MAX_FILES = 100_000
 MAX_LISTED = 100_000
@@ -98,6 +99,8 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     state: Literal["running", "done", "failed", "cancelled"] = "running"
     import_id: str | None = None
     """Once the import has begun. If the transfer fails after that, the same request resumes it."""
+    paths_digest: str | msgspec.UnsetType = msgspec.UNSET
+    """The same for the imports of the same paths."""
     folder: str = ""
     """Where an export goes. The next three say what it is of."""
     snapshot: str = ""
@@ -121,6 +124,23 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     notes: list[str] = []
     """What it reads, and then anything that it leaves out or doubts."""
     failure: Failure | None = None
+
+    @property
+    def is_examining(self) -> bool:
+        return self.state == "running" and not self.import_id
+
+    def begins_before(self, collection: str, paths: list[str]) -> bool:
+        """Whether an import that is started now must let it begin first. A rerun stands for the same one."""
+        is_rival = self.collection == collection and self.is_examining and bool(self.paths_digest)
+        return is_rival and self.paths_digest != digest_of_paths(paths)
+
+
+def digest_of_paths(paths: list[str]) -> str:
+    return xxh3_64_hexdigest(ascii([without_credentials(each).rstrip("/") for each in paths]).encode())
+
+
+def waiting_note(earlier: TransferInfo) -> str:
+    return f"waiting until transfer {earlier.transfer}, which was started first, has examined its files"
 
 
 def folder_taken(by: TransferInfo) -> Conflict:

@@ -25,7 +25,7 @@ from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, file_options, path_list, plain
 from medoid.client.status import WAIT, ask, until_healthy
 from medoid.client.streams import in_even_pieces
-from medoid.client.transfer import Transfer, for_nodes
+from medoid.client.transfer import Transfer, for_nodes, let_earlier_ones_begin
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from medoid.readers.files import PathLike, shown
@@ -196,6 +196,10 @@ class Client:
                     raise
                 _log.warning(f"this client reads the files itself: {str(refusal).splitlines()[0]}")
                 collection = collection or self._find(name)
+        if let_earlier_ones_begin(self._transport, name, paths):
+            collection = collection or self._find(name)
+            if collection:
+                collection.refresh()
 
         def target(source: Source) -> Collection:
             return self._target(name, collection, source.schema, given, source.expected_rows, source.stamp)

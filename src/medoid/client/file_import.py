@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
+from itertools import chain, count
 from typing import Any
 
 from medoid.api.collections import BeginImport, ImportsSeen
@@ -40,6 +40,7 @@ class FileImport:
     found: Collection | None
     replace: bool = False
     skip_known: bool = False
+    _first_seen: ImportsSeen | None = None
 
     def run(
         self,
@@ -53,14 +54,15 @@ class FileImport:
             self.found = target(source)
             return self.found
 
-        for _ in range(MOST_BEGINNINGS - 1):
+        beginnings = count(1)
+        while True:  # after the last, only another run of these files can make it begin again
             try:
-                return self._run_once(paths, options, into, kept, progress, in_turn=True)
+                in_turn = next(beginnings) < MOST_BEGINNINGS
+                return self._run_once(paths, options, into, kept, progress, in_turn)
             except Conflict as refusal:
                 if not (self.found and must_begin_again(refusal)):
                     raise
                 into = self.found.refresh().schema
-        return self._run_once(paths, options, into, target, progress, in_turn=False)
 
     def _run_once(
         self,
@@ -72,6 +74,7 @@ class FileImport:
         in_turn: bool,
     ) -> Imported:
         seen, earlier = self._look_back(into, self._claimed(paths, options))
+        self._first_seen = self._first_seen or seen
         try:
             with Pool(THREADS) as pool:
                 planned = plan_import(paths, read_options(options), self.replace, earlier, pool)
@@ -85,7 +88,7 @@ class FileImport:
             source=describe_input(spelled, options),
             made_ids=planned.made_ids,
             plan=planned.plan,
-            seen=seen if is_counted else None,
+            seen=self._first_seen if is_counted else None,
         )
         running = Import(
             self.transport, target(source), begin, source.id_columns, source.files[0].vectors.file

@@ -4,12 +4,12 @@ import contextlib
 import logging
 import os
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from medoid.api.locations import decoded
-from medoid.api.transfers import TransferInfo
+from medoid.api.transfers import TransferInfo, waiting_note
 from medoid.client.transport import Transport, path_of
-from medoid.errors import Cancelled, Error, from_status
+from medoid.errors import Cancelled, Error, NotFound, from_status
 
 _log = logging.getLogger(__name__)
 _LOOK_EVERY = 1.0
@@ -77,6 +77,20 @@ class Transfer:
             failure.add_note("this run had not begun to write")
         elif self.info.state == "cancelled":
             failure.add_note(f"the {self.info.kind} is unfinished: run it again to complete it")
+
+
+def let_earlier_ones_begin(transport: Transport, collection: str, paths: Sequence[str]) -> bool:
+    """Before a client reads files itself, since the import that begins later wins. True if it has waited."""
+    earlier, spelled = list[TransferInfo](), list(map(for_nodes, paths))
+    with contextlib.suppress(NotFound):  # as a release without transfers answers
+        found = transport.call("GET", "/v1/transfers", list[TransferInfo])
+        earlier = [each for each in found if each.begins_before(collection, spelled)]
+    for each in earlier:
+        _log.warning(waiting_note(each))
+        with contextlib.suppress(NotFound):
+            while Transfer(transport, each).poll(_LOOK_EVERY).is_examining:
+                pass
+    return bool(earlier)
 
 
 def for_nodes(path: str) -> str:

@@ -1,16 +1,20 @@
 """A collection goes on knowing a file by the name under which an earlier release imported it."""
 
 from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import cache
+from typing import Any
 
 from medoid.api.collections import EVERY_FILE
 from medoid.api.importing import claim_digest
 from medoid.errors import HIDDEN
-from medoid.readers.files import File, name_of, shown
+from medoid.readers.files import File, shown
 from medoid.readers.known import Known, digest, ids_key, place_key, version_of
+from medoid.readers.listing import uncached
 from medoid.readers.shard import Shard
 from medoid.readers.source import ReadOptions
 
 _FIRST_REAL_TIME = 1e9  # in 2001
+_HALF_AN_HOUR = 1800
 
 
 def keep_spelling(
@@ -38,18 +42,18 @@ def adopted_marks(
 
     Its mark seldom names the archive. That leaves a doubt only for a tar with made-up times.
     """
-    sure, doubted = list[Shard](), list[Shard]()
+    sure, doubted, has_round_times = list[Shard](), list[Shard](), cache(_has_round_times)
     for shard in (each for each in marks if known and any(f.outermost is not f for f in each.files)):
         key, (old_key, old) = place_key(shard.files[0]), mark_in_0_5(shard.files, options)
         if known.get(old_key) == old == known.get(key, old):
-            (doubted if _has_made_up_time(shard.files[0]) else sure).append(shard)
+            (doubted if _has_made_up_time(shard.files[0], has_round_times) else sure).append(shard)
     sure += stored_among(doubted) if doubted else []
     return {(key := place_key(shard.files[0])): marks[shard][key] for shard in sure}
 
 
 def mark_in_0_5(files: Sequence[File], options: ReadOptions) -> tuple[str, str]:
     # What a pattern matched was named without its archive.
-    names = [_bare(each) if each.name == name_of(each.filesystem, each.path) else each.name for each in files]
+    names = [_bare(each) if each.is_matched else each.name for each in files]
     place = _bare(files[0]), names[0].partition("::")[2]
     starts = [(f.is_local or HIDDEN in name) and f.start for f, name in zip(files, names, strict=True)]
     return digest(place), version_of([(f.size, f.tag or f.changed) for f in files], starts, options)
@@ -59,8 +63,14 @@ def _bare(file: File) -> str:
     return file.resolved if file.is_local else shown(file.filesystem.unstrip_protocol(file.resolved))
 
 
-def _has_made_up_time(file: File) -> bool:
+def _has_made_up_time(file: File, has_round_times: Callable[[Any], bool]) -> bool:
     if not file.is_in_tar:
         return False
     time = file.filesystem.info(file.path)["mtime"]
-    return time < _FIRST_REAL_TIME or not time % 100
+    return time < _FIRST_REAL_TIME or has_round_times(file.filesystem)
+
+
+def _has_round_times(tar: Any) -> bool:
+    """Among many real times, a few are round."""
+    times = (each["mtime"] for each in uncached(tar).find("", detail=True).values())
+    return all(time % 10_000 == 0 or time % _HALF_AN_HOUR == 0 for time in times)

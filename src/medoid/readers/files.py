@@ -66,6 +66,7 @@ class File:
     resolved: str = field(repr=False, compare=False)  # the path, with any links to folders followed
     tag: str = field(default="", repr=False, compare=False)  # a store's own name for its content
     ends: str = field(default="", repr=False, compare=False)  # `ends_now`, as another process found them
+    is_matched: bool = field(default=False, repr=False, compare=False)  # so no user has spelled its name
     _spelling: str = field(init=False, repr=False)
 
     def __post_init__(self) -> None:
@@ -399,7 +400,8 @@ def _is_left_over(path: str, fixed: int) -> bool:
 
 
 def found_at(filesystem: Any, path: str) -> Found:
-    return _found(filesystem, path, name_of(filesystem, path))
+    found = _found(filesystem, path, name_of(filesystem, path))
+    return found._replace(files=[replace(file, is_matched=True) for file in found.files])
 
 
 def name_of(filesystem: Any, path: str) -> str:

@@ -13,7 +13,7 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.batch import kind_of
-from medoid.storage.part_origins import import_in, series_of
+from medoid.storage.part_origins import import_in, series_of, turn_in, yields
 from medoid.storage.recounting import fingerprints
 from medoid.storage.segment import (
     CHECKSUM,
@@ -86,7 +86,7 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int, 
     stands = ~(outranked & is_new)
     previous = np.roll(np.maximum.accumulate(np.where(stands, np.arange(len(order)), 0)), 1)
     overwrites = np.roll(followed, 1) & ~deleted[previous]
-    imports, counts = np.unique(import_in(origins[overwrites & is_new]), return_counts=True)
+    imports, counts = np.unique(import_in(origins[overwrites & is_new & ~deleted]), return_counts=True)
 
     taken = np.flatnonzero(stands & is_new)
     firsts = taken[np.diff(which_id[taken], prepend=-1) != 0]
@@ -94,7 +94,7 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int, 
     was_live = overwrites[firsts]
     stored = winners[was_live | ~deleted[winners]]
     # An import's highest part leaves a tombstone if it is replaced at once, since a lower one may yet come.
-    traces = np.setdiff1d(taken[highest[taken]], stored, assume_unique=True)
+    traces = np.setdiff1d(taken[highest[taken] & ~deleted[taken]], stored, assume_unique=True)
 
     rows = written.select([name for name in written.names if name != ORDER])
     if len(traces):
@@ -147,4 +147,7 @@ def _rank_parts(which_id: np.ndarray, origins: np.ndarray) -> tuple[np.ndarray, 
         ranks = runs * len(rows) + np.unique(origins[rows], return_inverse=True)[1]
         outranked[rows[1:]] = ranks[1:] <= np.maximum.accumulate(ranks)[:-1]
         highest[rows] = ranks == np.maximum.reduceat(ranks, np.flatnonzero(starts))[runs]
+        of_id, own = which_id[rewritten] << 32, origins[rewritten]
+        latest = np.maximum.accumulate(of_id + turn_in(own)) - of_id
+        outranked[rewritten] |= yields(own) & (latest > import_in(own))
     return outranked, highest

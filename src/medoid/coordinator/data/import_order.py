@@ -9,8 +9,9 @@ import itertools
 import numpy as np
 import pyarrow as pa
 
-from medoid.catalog.data import IMPORTS, PARTS, Collection, File
+from medoid.catalog.data import COLLECTIONS, IMPORTS, PARTS, Collection, File, Import
 from medoid.catalog.purges import EVERY_EPOCH
+from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.imports import import_id_of
 from medoid.coordinator.data.layouts import Layouts
@@ -21,7 +22,7 @@ from medoid.errors import Conflict
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import decode_table
-from medoid.storage.part_origins import import_in, origin_of, part_in
+from medoid.storage.part_origins import import_in, origin_of, part_in, turn_in
 from medoid.storage.segment import KEYS_SECTION, ORIGIN, to_purge
 
 _FETCHED_AT_ONCE = 4
@@ -38,8 +39,15 @@ class ImportOrder:
         self._search = search
 
     async def check_purge(self, collection: Collection, wanted: pa.Table) -> None:
-        """Refuses if an unfinished import wrote any of the IDs in a part that a missing one comes before."""
-        if not (gaps := await self._first_gaps(collection)):
+        """Refuses if an unfinished import wrote any of the IDs in a part that a missing one comes before.
+
+        So it does if an import of files wrote one, and an earlier import of files is unfinished.
+        """
+        unfinished = await IMPORTS.scan(self._context.etcd, collection.uid + "/")
+        of_files = [each.record for each in unfinished if each.record.plan]
+        now = await COLLECTIONS.get(self._context.etcd, collection.name) if of_files else None
+        followed = [each for each in of_files if now and each.number < now.record.imports]
+        if not (gaps := await self._first_gaps(collection, unfinished)) and not followed:
             return
         head = await self._sealer.seal(collection)
         layout = await self._layouts.load(collection.uid, head.record, collection.partitions)
@@ -57,13 +65,20 @@ class ImportOrder:
                         f"the unfinished import {name} wrote some of these rows, and may yet bring older "
                         "versions of them: finish or abandon that import, and purge again"
                     )
+            for earlier in followed:
+                if np.any(turn_in(origins) > earlier.number):
+                    raise Conflict(
+                        f"the unfinished import {import_id_of(collection, earlier)} began before the one "
+                        "that wrote some of these rows, and may yet bring older versions of them: finish or "
+                        "abandon that import, and purge again"
+                    )
 
         await all_of(check(segment.file) for segment, _ in layout.stored() if segment.file.name in found)
 
-    async def _first_gaps(self, collection: Collection) -> dict[str, int]:
+    async def _first_gaps(self, collection: Collection, unfinished: list[Stored[Import]]) -> dict[str, int]:
         """For each import that lacks a part below one that has landed, the origin of the first such."""
         store, gaps = self._context.etcd, {}
-        for each in await IMPORTS.scan(store, collection.uid + "/"):
+        for each in unfinished:
             if each.record.fingerprint == collection.request_id:  # a `--save-as`, which has each ID once
                 continue
             landed = {int(part.key.rpartition("/")[2]) for part in await PARTS.scan(store, each.key + "/")}

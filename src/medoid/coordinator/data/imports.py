@@ -12,7 +12,7 @@ import msgspec
 
 from medoid.api.collections import BeginImport, ImportInfo, MadeIds, Original, Sent
 from medoid.api.headers import MAX_ID_COLUMNS
-from medoid.api.importing import NOT_WHOLE, lacks_rows
+from medoid.api.importing import NOT_WHOLE, OUT_OF_TURN, lacks_rows
 from medoid.catalog.answers import Concluding
 from medoid.catalog.backups import LEAP, RESTORE
 from medoid.catalog.clock import TIME
@@ -70,6 +70,24 @@ def no_such_import(collection: Collection, import_id: str) -> NotFound:
     return NotFound(f"{collection.name!r} has no unfinished import {import_id[:64]!r}")
 
 
+async def why_gone(store: Etcd, collection: Collection, import_id: str) -> Conflict | NotFound:
+    if await IMPORT_ENDS.get(store, _gave_way_key(collection, import_id)):
+        return Conflict(OUT_OF_TURN)
+    return no_such_import(collection, import_id)
+
+
+def _gave_way_key(collection: Collection, import_id: str) -> str:
+    return reruns.end_key(collection.uid, f"{import_id} gave way")
+
+
+async def give_way(store: Etcd, collection: Collection, import_id: str) -> None:
+    """Unless it has written something, end it so that this run and every other on it begin again."""
+    stored = await still_writing(store, collection, import_id)
+    is_empty, ops = _ending_traceless(collection, stored)
+    await store.txn(is_empty, [*ops, IMPORT_ENDS.put(_gave_way_key(collection, import_id), stored.key)])
+    await still_writing(store, collection, import_id)
+
+
 def other_rows(import_id: str, part: int | None) -> Conflict:
     return Conflict(
         f"part {part} of import {import_id} was written with other rows, by another importer whose input has "
@@ -99,7 +117,7 @@ async def _require_receipts(store: Etcd, collection: Collection, stored: Stored[
 async def still_writing(store: Etcd, collection: Collection, import_id: str) -> Stored[Import]:
     """Each of the import's writes is made only if this record is unchanged."""
     if (stored := await IMPORTS.get(store, _key(collection, import_id))) is None:
-        raise no_such_import(collection, import_id)
+        raise await why_gone(store, collection, import_id)
     if stored.record.lost_rows:
         raise _rows_lost(collection, stored)
     if stored.record.overtaken:
@@ -279,7 +297,7 @@ class Imports:
     async def finished(self, collection: Collection, import_id: str) -> ImportInfo:
         if finished := await FINISHED_IMPORTS.get(self._etcd, _key(collection, import_id)):
             return _info(collection, finished.record)
-        raise no_such_import(collection, import_id)
+        raise await why_gone(self._etcd, collection, import_id)
 
     async def prepare_finish(
         self, collection: Collection, import_id: str
@@ -339,10 +357,7 @@ class Imports:
             raise no_such_import(collection, import_id)
         if (stored := await IMPORTS.get(self._etcd, key)) is None:
             return
-        traceless = [*_ending(collection, key), KNOWN_FILES.delete_under(key + "/")]
-        traceless += [ID_CLAIMS.delete(claim)] if (claim := stored.record.claim) else []
-        is_empty = [IMPORTS.exists(key), *(table.none_under(key + "/") for table in (PARTS, IMPORT_DELETES))]
-        was_empty = (await self._etcd.txn(is_empty, traceless)).succeeded
+        was_empty = (await self._etcd.txn(*_ending_traceless(collection, stored))).succeeded
         if not (was_empty or only_if_empty):
             ops = [*await self._abandoning(collection, key), reruns.noting_end(collection.uid, stored)]
             await self._etcd.txn([IMPORTS.exists(key)], ops)
@@ -382,6 +397,14 @@ def _key(collection: Collection, import_id: str) -> str:
 def _ending(collection: Collection, key: str) -> list[Op]:
     under = [table.delete_under(key + "/") for table in (PARTS, IMPORT_DELETES, ID_CLAIMS)]
     return [IMPORTS.delete(key), *under, IMPORT_ENDS.put(collection.uid + "/", key)]
+
+
+def _ending_traceless(collection: Collection, stored: Stored[Import]) -> tuple[list[Compare], list[Op]]:
+    """The transaction that ends an import if it has written nothing."""
+    key = stored.key
+    is_empty = [IMPORTS.exists(key), *(table.none_under(key + "/") for table in (PARTS, IMPORT_DELETES))]
+    ops = [*_ending(collection, key), KNOWN_FILES.delete_under(key + "/")]
+    return is_empty, ops + ([ID_CLAIMS.delete(claim)] if (claim := stored.record.claim) else [])
 
 
 def _info(collection: Collection, record: Import) -> ImportInfo:

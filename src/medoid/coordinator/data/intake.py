@@ -46,7 +46,7 @@ from medoid.rows.origins import after_write, origins_in
 from medoid.rows.placement import hash_ids
 from medoid.rows.schema import ID, Schema
 from medoid.storage.container import Packed
-from medoid.storage.part_origins import origin_of
+from medoid.storage.part_origins import origin_of, origin_of_deletes
 from medoid.storage.preparing import ArrowRows, Check, IdsToDelete, Prepared, Shape, id_set_of, prepare
 
 _CHECKED_INLINE = 16 << 10
@@ -82,7 +82,7 @@ class _Once(NamedTuple):
     @property
     def needs_fingerprints(self) -> bool:
         """An import sends a lost part again. A purge lists its IDs itself, and must leave no other sign."""
-        return not (self.origin or self.along[1])
+        return not (self.table is PARTS or self.along[1])
 
     @property
     def keys(self) -> list[str]:
@@ -149,6 +149,8 @@ class Intake:
             running = await still_writing(self._etcd, stored.record, during)
             along = [*along[0], IMPORTS.unchanged(running)], along[1]
         once = (await self._once(stored.record, write, by_name))._replace(along=along, seen=seen)
+        if during and running.record.plan and not once.origin:
+            once = once._replace(origin=origin_of_deletes(running.record.number))
         if during and once.table is UNTIMED_RECEIPTS:
             body = ""  # a later run may find fewer of the IDs, or some that have been inserted again
             if await is_finished(self._context):
@@ -442,7 +444,8 @@ class Intake:
             raise BadRequest("import_id and part go together")
         if write.import_id is not None and write.part is not None:
             running = await still_writing(self._etcd, collection, write.import_id)
-            origin = origin_of(running.record.number, write.part, is_of_files=bool(running.record.plan))
+            record = running.record
+            origin = origin_of(record.number, write.part, bool(record.plan), bool(record.is_excerpt))
             return _Once(PARTS, f"{running.key}/{write.part}", IMPORTS.unchanged(running), origin=origin)
         named = f"@{collection.name}/{write.request_id}" if by_name and write.request_id else None
         if write.request_id is not None and write.ticket is None:

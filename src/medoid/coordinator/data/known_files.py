@@ -4,12 +4,14 @@ from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from medoid.api.collections import ImportsSeen
-from medoid.api.importing import OUT_OF_TURN
-from medoid.catalog.data import COLLECTIONS, IMPORTS, Collection
+from medoid.catalog.data import COLLECTIONS, IMPORTS, PARTS, Collection, Import
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, RUN_AFTER, Marks
-from medoid.coordinator.data.imports import import_number, no_such_import, still_writing
+from medoid.coordinator.data.imports import give_way, import_number, still_writing, why_gone
 from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.reruns import has_parts
 from medoid.errors import Conflict
@@ -56,7 +58,8 @@ class KnownFiles:
         With `seen`, the files are to be written only because they were not known then.
         """
         running, later = await still_writing(self._etcd, collection, import_id), set[str]()
-        for key, noted in reversed((await self._by_import(collection)).items()):
+        found = await self._by_import(collection)
+        for key, noted in reversed(found.items()):
             is_news = seen and noted.is_finished and not seen.had_ended(key.partition("/")[2])
             if is_news and noted.marks.items() & marks.items() and not await has_parts(self._etcd, running):
                 raise Conflict("another import has just brought some of these files: run this again")
@@ -71,19 +74,35 @@ class KnownFiles:
         for name, piece in pieces.items():
             put = KNOWN_FILES.put(f"{running.key}/{name}", Marks(piece))
             if not (await self._etcd.txn([IMPORTS.exists(running.key)], [put])).succeeded:
-                raise no_such_import(collection, import_id)
+                raise await why_gone(self._etcd, collection, import_id)
+        if running.record.plan and not running.record.is_excerpt and marks:
+            wider = [key for key, noted in found.items() if marks.items() < noted.marks.items()]
+            await self._note_excerpt(running, [key for key in wider if not found[key].is_finished])
+
+    async def _note_excerpt(self, running: Stored[Import], wider: list[str]) -> None:
+        """All its parts must rank alike. An import without parts needs no such care, as it begins again."""
+        for other in await IMPORTS.get_many(self._etcd, wider) if wider else ():
+            if other.record.number < running.record.number and await has_parts(self._etcd, other):
+                is_empty = [IMPORTS.unchanged(running), PARTS.none_under(running.key + "/")]
+                excerpt = replace(running.record, is_excerpt=True)
+                await self._etcd.txn(is_empty, [IMPORTS.put(running.key, excerpt)])
+                return
 
     async def require_turn(self, collection: Collection, import_id: str, seen: ImportsSeen) -> None:
         """Of two imports of files, the one that began later wins. Call it once this one's files are noted."""
+        if await self._is_out_of_turn(collection, import_id, seen):
+            await give_way(self._etcd, collection, import_id)
+
+    async def _is_out_of_turn(self, collection: Collection, import_id: str, seen: ImportsSeen) -> bool:
         running = await still_writing(self._etcd, collection, import_id)
         number = running.record.number
         if not running.record.plan or await has_parts(self._etcd, running):
-            return
+            return False
         if import_id in seen.unfinished and seen.begun > number:  # with nothing to resume, it is a new one
-            raise Conflict(OUT_OF_TURN)
+            return True
         now = await COLLECTIONS.get(self._etcd, collection.name)
         if now and now.record.imports <= number <= seen.begun + 1:  # no other has begun meanwhile
-            return
+            return False
         found = await self._by_import(collection)
         own = found.pop(running.key, _Noted()).marks.items()
         for key, noted in found.items():
@@ -91,7 +110,8 @@ class KnownFiles:
             first, last = (own, noted.marks.items()) if number < other else (noted.marks.items(), own)
             # The last may have listed the files earlier, and would undo what the others correct in them.
             if other > seen.begun and first & last and first - last:
-                raise Conflict(OUT_OF_TURN)
+                return True
+        return False
 
     async def _by_import(self, collection: Collection) -> dict[str, _Noted]:
         """In the order in which they take effect."""

@@ -1,6 +1,7 @@
 """An import by the nodes, from its paths to its end. Any step may be taken again by another driver."""
 
 import asyncio
+import itertools
 from functools import partial
 
 import msgspec
@@ -17,10 +18,11 @@ from medoid.api.collections import (
     Sent,
     Write,
 )
+from medoid.api.transfers import waiting_note
 from medoid.catalog.data import COLLECTIONS, DROPPED, FINISHED_IMPORTS, IMPORT_ENDS, IMPORTS, Collection
 from medoid.catalog.etcd import Fence, Fenced
 from medoid.catalog.tables import Stored
-from medoid.catalog.transfers import RUNNING, Transfer, transfer_blob
+from medoid.catalog.transfers import RUNNING, TRANSFERS, Transfer, transfer_blob
 from medoid.coordinator.data import claims, reruns
 from medoid.coordinator.data.export import export_rows
 from medoid.coordinator.data.imports import still_writing
@@ -57,6 +59,7 @@ class _Import:
         self._etcd = run.data.context.etcd
         self._request, self._reach = request, reach
         self._options = asdict(request.asked)
+        self._first_seen = request.seen
         self._submitted = 0
         """The catalog's revision at the time."""
 
@@ -64,7 +67,7 @@ class _Import:
         if not (running := await RUNNING.get(self._etcd, self._info.transfer)):
             return
         self._submitted = running.created
-        for tried in range(importing.MOST_BEGINNINGS):
+        for tried in itertools.count():  # after the last, only another run can make it begin again
             again = f"seen{tried + 1}"
             try:
                 if not await self._data.blobs.find(transfer_blob(self._info.transfer, again)):
@@ -219,6 +222,7 @@ class _Import:
         return collection
 
     async def _begin(self, files: Input) -> _Plan:
+        await self._let_earlier_ones_begin()
         collection = await self._collection(files)
         memory = min(node.memory or 1 << 40 for node in self._data.context.members.nodes.values())
         begin = BeginImport(
@@ -227,7 +231,7 @@ class _Import:
             + importing.BY_THE_NODES,
             made_ids=files.made_ids,
             plan=files.plan,
-            seen=self._request.seen,
+            seen=self._first_seen,
         )
         rerun = await IMPORT_ENDS.get(self._etcd, reruns.end_key(collection.uid, self._info.transfer))
         if rerun and not await reruns.ended_meanwhile(self._etcd, collection, begin):
@@ -270,6 +274,19 @@ class _Import:
         for name, ids in outdated.deletes(plan.import_id, info.skipped):
             some, write = IdsToDelete(ids.cast(pa.large_string())), Write(request_id=name)
             await data.intake.write(stored, write, some, some.ids.nbytes, "", during=plan.import_id)
+
+    async def _let_earlier_ones_begin(self) -> None:
+        """Or one whose files take longer to examine would count as the later import, and win."""
+        own = self._info
+        for other in await beside(self._data, own, only_earlier=True):
+            if not other.begins_before(own.collection, self._request.asked.paths):
+                continue
+            own.notes.append(waiting_note(other))
+            await self._run.report()
+            while (now := await TRANSFERS.get(self._etcd, other.transfer)) and now.record.is_examining:
+                await asyncio.sleep(0.2)
+            own.notes.pop()
+            self._run.dealer.progressed()
 
     async def _let_earlier_ones_end(self) -> None:
         """A command that is run again while its transfer goes on must not double the work."""

@@ -13,7 +13,7 @@ from msgspec.structs import asdict, replace
 from medoid.api.collections import ImportsSeen
 from medoid.api.jobs import Failure
 from medoid.api.locations import folder_url
-from medoid.api.transfers import TransferInfo, folder_taken
+from medoid.api.transfers import TransferInfo, digest_of_paths, folder_taken
 from medoid.catalog.backups import no_restore
 from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS, IMPORTS
 from medoid.catalog.etcd import Compare, Op
@@ -74,6 +74,7 @@ class Transfers:
         self, name: str, team: str, collection: str, request: ImportRequest
     ) -> TransferInfo:
         info = Transfer(transfer=name, kind="import", collection=collection, team=team, started=time.time())
+        info.paths_digest = digest_of_paths(request.asked.paths)
         seen = ImportsSeen()
         if request.uid:
             begun = (await self._data.collections.get(collection, request.uid)).record.imports

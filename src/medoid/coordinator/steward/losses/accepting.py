@@ -55,7 +55,7 @@ from medoid.coordinator.upgrade import is_finished, require_finished
 from medoid.errors import Conflict, Unavailable
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
-from medoid.storage.part_origins import import_in, part_in
+from medoid.storage.part_origins import import_in, of_deletes, part_in
 
 _ROUNDS = 30
 _MOST_NAMED = 1000  # in each list of the report, which is one record
@@ -324,7 +324,7 @@ class _Steps:
             (import_in(batch.record.origin), part_in(batch.record.origin)),
         )
         for each in await IMPORTS.scan(self._etcd, self._under):
-            if each.record.number == number:
+            if each.record.number == number and not of_deletes(batch.record.origin):
                 ops += [
                     PARTS.delete(f"{each.key}/{part}"),
                     IMPORTS.put(each.key, replace(each.record, lost_parts=(*each.record.lost_parts, part))),

@@ -1,0 +1,10 @@
+# A resumed import lost its corrections to a copy of its own first file
+
+- **Found by** a tester of the fixes to imports (a model).
+- **Showed** when a folder's import stopped, its good file was imported alone, and the folder was then finished. No correction in its later file took effect. Release 0.5.0 had them.
+- **Cause.** Since [imports take effect in the order of their beginnings](overlapping-runs-lose-corrections.md), the second copy of the good file outranked all of the folder.
+- **Fix.** An import whose files are all among those of a wider, earlier one that is unfinished and has written rows is an *excerpt*. That is settled before its first part. It still loses to later imports, but outranks no earlier one.
+- **Set aside.** Beginning the folder again would undo deletes and purges. A new rank for its remaining parts would put them above its own later files. Taking the excerpt out of the order altogether would let it write over later imports when it is resumed.
+- **Left.** An import of that good file together with a new one is no excerpt, and wins as a whole, as the manual says. Any earlier, unfinished import can write over an excerpt's rows, also after they were deleted, as in 0.5.0.
+- **Test.** `tests/transfers/test_overlapping_runs.py`: `test_some_files_of_a_stopped_import_lose_to_its_corrections_and_to_later_ones`.
+- **Cost.** Bit 61 of a row's origin, and a field in the import's record.
