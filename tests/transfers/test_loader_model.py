@@ -22,7 +22,7 @@ def test_the_loader_expects_the_rows_that_are_planned(tmp_path, seed):
             write_points(tmp_path / name, numbers, seed=rng.randrange(1 << 30))
         options = ReadOptions(as_given=has_repeats(files))
         with Pool(2) as pool:
-            planned = plan_import([tmp_path], options, False, Earlier(known=known), pool)
+            planned = plan_import([tmp_path], options, False, Earlier(known=known, skip_known=True), pool)
         rows = sum(shard.rows_kept for shard in planned.source.files)
         assert (rows, planned.known_files) == (rows_due(new, files), len(files) - len(new))
         known |= planned.marks
