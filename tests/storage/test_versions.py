@@ -19,7 +19,7 @@ from tests.support.old_segments import pack_as_release_3_did
 SCHEMA = Schema(dim=2, id_type="string", attributes={"tag": "int64"})
 IDS = st.lists(st.integers(0, 11), min_size=1, max_size=8, unique=True)
 BATCH = st.tuples(
-    st.sampled_from(["insert", "tagged", "delete", "import-1", "import-2", "import-3"]),
+    st.sampled_from(["insert", "tagged", "delete", "import-1", "import-2", "import-3", "import-4"]),
     IDS,
     st.integers(0, 5),
 )
@@ -104,7 +104,7 @@ def test_every_snapshot_reads_as_the_model(epochs, upgraded, imports_end):
             merged = segment.merge_and_prune(run, sorted(snapshots)) if prunes else segment.merge(run)
             segments[start : start + length] = [stored(merged, epoch > upgraded)] if merged else []
         elif segments and epoch > upgraded:
-            at, unfinished = length % len(segments), [1, 2, 3] * (epoch < imports_end)
+            at, unfinished = length % len(segments), [1, 2, 3, 4] * (epoch < imports_end)
             left = segment.thinned(segments[at], keys(segments[at + 1 :]), sorted(snapshots), unfinished)
             segments[at : at + 1] = [stored(left)] if left else []
             assert not left or not segment.hidden_shares(keys(segments), sorted(snapshots))[at]
