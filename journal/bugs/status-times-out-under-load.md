@@ -15,7 +15,7 @@
 The first fix had not been seen to work on a cluster. With 0.2 s added to each sync of every etcd member, a look took half a minute. The fourth call and the later ones were healthy, so the minutes were gone.
 But the first three exited 3 on a sound cluster, and said that it needed a person.
 
-- **Fix.** A look that is still under way is no verdict. `medoid status` and `Client.status()` ask again, for up to two minutes, while that is the only problem. It no longer counts as needing a person.
+- **Fix.** A look that is still under way is no verdict. `medoid status` and `Client.status()` ask again, for up to two minutes. At first they did so only if nothing else was wrong, which hid missing copies and purges while a node was down. It no longer counts as needing a person.
   Reads that do not depend on each other now share their trips to etcd.
 - **Test.** `test_one_call_of_status_gets_the_verdict_of_a_slow_check`.
 - **What is left.** One call over HTTP can still say "timed out", unless it has `wait`. With 0.45 s for each sync the catalog is called silent, and inserts failed then too.

@@ -121,10 +121,11 @@ def test_one_call_of_status_gets_the_verdict_of_a_slow_check(verdict):
         calls.append(None)
         found = runner.run(looks.take(["up"], 0.01))
         lasting = [each for each in found.problems if each not in found.passing]
-        rest = {"notes": [], "gauges": [], "processes": []}
+        rest = {"notes": [], "gauges": [], "processes": [down] if verdict else []}
         return Status(healthy=not found.problems, problems=found.problems, needs_person=lasting, **rest)
 
     calls, looks = [], Looks(check)
+    down = Process(name="", role="node", machine="", url="", up=False)
     with asyncio.Runner() as runner:
         found = until_healthy(ask, timeout=0)
     assert (found.healthy, found.problems) == (not verdict, verdict)

@@ -31,8 +31,7 @@ def until_healthy(look: Callable[[], Status], timeout: float, safe: bool = False
     while True:
         began = time.monotonic()
         found = look()
-        is_open = set(found.problems) == {STILL_LOOKING} and not found.needs_person
-        is_open = is_open and (safe or all(each.up for each in found.processes))
+        is_open = STILL_LOOKING in found.problems
         if found.is_well(safe) or time.monotonic() >= deadline + _LONGEST_LOOK * (is_open and not timeout):
             return found
         # A look asks every node, so rest for longer than it took.
