@@ -47,5 +47,5 @@ The records stay while a transfer from before them runs, and the last 256 stay a
 
 - If a later file is changed or removed so that it no longer corrects a row, `--skip-known` keeps the correction, like any change to a known file's row. A full import takes it back. The old file's IDs are not stored, and reading every earlier file again would undo their deletes (`test_a_correction_that_is_withdrawn_is_taken_back`).
   Storing which rows of a known file were corrected would not be enough. A user who purges an ID, and then takes it out of the file of corrections, would get it back from the older file.
-  A fix needs a write that takes effect only where a row is still the one that a given import wrote. It has not been built, and the seeded sequences withdraw no correction.
+  A fix needs a write that takes effect only where a row is still the one that a given import wrote. [An attempt](bugs/skip-known-keeps-withdrawn-correction.md) failed, and the seeded sequences withdraw no correction.
 - A command that is started after its import has ended is a new import. Nothing can tell it from one that is meant.
