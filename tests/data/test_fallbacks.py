@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from medoid.catalog import layout as layouts
 from medoid.catalog.fallbacks import FALLBACKS, STEPS
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.data import fallbacks
@@ -193,6 +194,32 @@ def test_a_write_whose_ids_are_not_noted_is_undone_only_on_request(start_cluster
     cluster.client().collection(points.name).accept_loss(keep_outdated=True)
     points.rows = dict(points.snapshots["before"])
     check(points)
+
+
+@pytest.mark.parametrize("is_noted", [True, False], ids=["noted", "not noted"])
+def test_older_rows_outlive_a_list_of_outdated_rows_from_the_outage(start_cluster, monkeypatch, is_noted):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1, dim=128)
+    points.insert(range(2000))
+    points.snapshot("before")
+    older = listed(points)
+    cluster.kill("node-2")
+    points.delete(range(50))
+    cluster.kill("coordinator")
+    monkeypatch.setattr(layouts, "_OUTDATED_BYTES", (16, 0))
+    if not is_noted:
+        monkeypatch.setattr(fallbacks, "_MOST_NOTED", 100)
+    steward.run_until(lambda: not waiting(points))
+    assert older < listed(points) and points.layout().tablets[0].segments[-1].outdated is None
+    lose_disks(cluster)
+    if is_noted:
+        assert accept(points).rows == 0
+    else:
+        with pytest.raises(Conflict, match="--keep-outdated"):
+            accept(points)
+        cluster.client().collection(points.name).accept_loss(keep_outdated=True)
+        points.rows = dict(points.snapshots["before"])
+    points.check()
 
 
 def test_a_full_disk_gives_up_old_files_only_if_the_new_ones_then_fit(start_cluster):

@@ -47,7 +47,7 @@ from medoid.coordinator.steward.losses.finding import Missing
 from medoid.coordinator.steward.losses.precautions import Remains
 from medoid.coordinator.steward.losses.relisting import relist
 from medoid.coordinator.steward.losses.replaying import Replay
-from medoid.coordinator.steward.losses.segments import Salvage
+from medoid.coordinator.steward.losses.segments import ListLost, Salvage
 from medoid.coordinator.steward.losses.stand_ins import delete_of, touched
 from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.survey import Listing, Survey
@@ -123,7 +123,12 @@ class Acceptor:
         elif missing.segments and (replay := await Replay.find(self._data, self._survey, missing)):
             await steps.fall_back(missing, replay, keep_outdated)
         elif missing.segments:
-            await steps.segments(missing, remains)
+            replay = await Replay.find(self._data, self._survey, missing, or_empty=True)
+            try:
+                await steps.segments(missing, remains, needs_lists=replay is not None)
+            except ListLost:  # one from an outage has no more copies than its segment
+                assert replay
+                await steps.fall_back(missing, replay, keep_outdated)
         else:
             for blob in missing.purge_lists:
                 await steps.purge_list(blob)
@@ -233,12 +238,12 @@ class _Steps:
                 old, head, layout, whole.__contains__, stamp, undone=replay.may_revive, **went
             )
 
-    async def segments(self, missing: Missing, remains: Remains) -> None:
+    async def segments(self, missing: Missing, remains: Remains, needs_lists: bool) -> None:
         data, collection, surveyed = self._data, self._collection, missing.layout
         assert surveyed
         async with data.clock.stamp() as stamp:
             salvage = Salvage(data, collection, missing.head.record, stamp)
-            left = await salvage.without(surveyed, missing.segments, remains)
+            left = await salvage.without(surveyed, missing.segments, remains, needs_lists)
             went = {"files": len(missing.segments), "partitions": left.partitions, "doubtful": left.doubtful}
             # Repair is busy after a loss, and changes the layout faster than a large one is counted again.
             for _ in range(_ROUNDS):

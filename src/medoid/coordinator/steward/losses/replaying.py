@@ -56,9 +56,12 @@ class Replay:
 
     @staticmethod
     async def find(
-        data: Data, survey: Survey, missing: Missing, found: Relisted | None = None
+        data: Data, survey: Survey, missing: Missing, found: Relisted | None = None, or_empty: bool = False
     ) -> "Replay | None":
-        """From the latest base that is in reach. Of a lost layout, `found` is what the disks gave."""
+        """From the latest base that is in reach. Of a lost layout, `found` is what the disks gave.
+
+        With `or_empty`, also from one that has no row for the gaps: it still says what their writes touched.
+        """
         uid, fallback, everything = missing.collection.uid, missing.fallback, [(0, math.inf)]
         if fallback is None:
             return None
@@ -74,11 +77,11 @@ class Replay:
             gaps = dict.fromkeys(range(len(harmed.tablets)), everything)
         steps = await STEPS.scan(data.context.etcd, uid + "/")
         for base in reversed(fallback.bases if gaps else ()):
-            if await (replay := Replay(data, missing, harmed, gaps, base))._gather(survey, steps):
+            if await (replay := Replay(data, missing, harmed, gaps, base))._gather(survey, steps, or_empty):
                 return replay
         return None
 
-    async def _gather(self, survey: Survey, steps: list[Stored[list[Write]]]) -> bool:
+    async def _gather(self, survey: Survey, steps: list[Stored[list[Write]]], or_empty: bool) -> bool:
         """False if the base is not in reach, or if nothing that is kept belongs in a gap."""
         epochs: set[int] = set()
         if self._base.layout:
@@ -102,7 +105,7 @@ class Replay:
                     else:
                         self._lacks_batches = True
         known, gaps = sorted(epochs), (gap for own in self._gaps.values() for gap in own)
-        return any(bisect_left(known, start) < bisect_left(known, stop) for start, stop in gaps)
+        return or_empty or any(bisect_left(known, start) < bisect_left(known, stop) for start, stop in gaps)
 
     @property
     def may_revive(self) -> bool:

@@ -27,6 +27,10 @@ from medoid.storage.recounting import fingerprints
 _DROPPED_AT_ONCE = 4  # tablets, whose IDs pass through this process
 
 
+class ListLost(Exception):
+    """Neither the layout nor a file says which rows a lost segment had outdated."""
+
+
 class Remainder(NamedTuple):
     head: Head
     layout: Layout
@@ -72,11 +76,11 @@ class Salvage:
         self._turns = asyncio.Semaphore(_DROPPED_AT_ONCE)
         self._tombstone_bytes = 0
 
-    async def without(self, layout: Layout, lost: set[str], remains: Remains) -> Remainder:
+    async def without(self, layout: Layout, lost: set[str], remains: Remains, needs_lists: bool) -> Remainder:
         """Each lost segment gives its place and its epoch to tombstones for the rows that it had outdated.
 
         So earlier snapshots keep those rows, later writes still win, and a purge that would have reached the
-        segment reaches the tombstones.
+        segment reaches the tombstones. With no list of them, all older rows go, unless it `needs_lists`.
         """
         old = layout.tablets
         sound = [replace(t, segments=tuple(s for s in t.segments if s.file.name not in lost)) for t in old]
@@ -93,6 +97,8 @@ class Salvage:
                 elif each.file.name not in harmless and tablet.segments:
                     if (prints := each.outdated) is None:
                         prints = await remains.outdated(each.file.name, tablet.span)
+                    if prints is None and needs_lists:
+                        raise ListLost
                     if prints != b"":
                         tablet = await self._deleting(tablet, each.first_epoch, prints)
             return at, tablet
