@@ -14,3 +14,8 @@
 
 `test_no_layout_keeps_the_fingerprint_of_a_purged_row` failed in a full run soon after it had been made strict. We first blamed a race for the seal's lock.
 In fact a purge's seal folds the tail into each tablet that it touches, and three random IDs touch all three tablets two times in nine. Forcing that repeated the failure. The IDs are now all of one tablet.
+
+## Limits that nobody had chosen
+
+At a load of 500, two tests ran into the 3 s that `urllib3.request` allows by default. Such calls now have two minutes.
+The test of a write that is cut before a split had the floor's 10 s for that split, since its coordinator renewed no mark. It now renews one.

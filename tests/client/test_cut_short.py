@@ -154,6 +154,6 @@ def test_every_client_is_told(cluster, client, name):
     options = ["--balance", "side", "--objective", "coverage", "--threshold", 0.95, "--min-gain", 1]
     assert warning in cli("select", name, "-k", 420, *options, "--columns", "side").err
     url, token = f"{cluster.urls[0]}/v1/jobs/{result.job}", {"Authorization": f"Bearer {cluster.token}"}
-    reply = json.loads(urllib3.request("GET", f"{url}/result", headers=token).data)
+    reply = json.loads(urllib3.request("GET", f"{url}/result", timeout=120, headers=token).data)
     assert (reply["cut_short"], reply["warnings"]) == (True, [warning])
-    assert SAID in urllib3.request("GET", f"{url}/report", headers=token).data.decode()
+    assert SAID in urllib3.request("GET", f"{url}/report", timeout=120, headers=token).data.decode()

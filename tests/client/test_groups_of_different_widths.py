@@ -144,7 +144,9 @@ def test_every_client_gets_the_numbers_and_can_repeat_the_job(cluster, client, n
 
     def call(method, path, **body):
         headers = {"Authorization": f"Bearer {cluster.token}"}
-        return urllib3.request(method, f"{cluster.urls[0]}/v1/jobs{path}", headers=headers, **body).json()
+        return urllib3.request(
+            method, f"{cluster.urls[0]}/v1/jobs{path}", timeout=120, headers=headers, **body
+        ).json()
 
     request = call("GET", f"/{result.job}/result")["request"]
     assert request == json.loads(msgspec.json.encode(result.request))

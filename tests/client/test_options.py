@@ -54,7 +54,7 @@ def http(cluster):
 
     def send(method, path, body=None):
         headers = {"Authorization": f"Bearer {token}"}
-        return urllib3.request(method, transport.urls[0] + path, body=body, headers=headers)
+        return urllib3.request(method, transport.urls[0] + path, timeout=120, body=body, headers=headers)
 
     return send
 

@@ -561,6 +561,7 @@ def post_once(tracked, headers):
     reply = urllib3.request(
         "POST",
         f"{tracked.cluster.urls[0]}{tracked.path}/accept-loss",
+        timeout=120,
         headers={"Authorization": f"Bearer {tracked.cluster.token}", **headers},
     )
     if reply.status != 200:

@@ -7,6 +7,7 @@ import pytest
 
 import medoid
 from medoid.api.collections import Write
+from medoid.net.loops import every, running
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows
 from medoid.rows.placement import SPLIT_AT
@@ -82,15 +83,16 @@ def test_old_snapshots_keep_their_rows_and_subsets_while_files_are_shared_and_af
 
 async def test_a_large_write_that_was_cut_before_a_split_lands_whole_after_it(cluster):
     points = growing(cluster, dim=64)
-    async with coordinator(cluster) as data:
+    # It keeps its stamp good as a real coordinator does, however long the split takes.
+    async with coordinator(cluster) as data, lease_held(data), running(every(0.5, data.clock.refresh)):
         commits, vectors = HeldCommits(data, "batches/"), points.vectors(3000)
         stored = await data.collections.get(points.name)
         rows = check_rows(from_arrays(range(3000), vectors), stored.record.schema)
         late = asyncio.create_task(data.intake.write(stored, Write(), lambda _: rows, rows.nbytes, ""))
         await commits.reached.wait()
-        points.insert(range(2000, 5000))
-        assert partitions(points) == 4
-        points.insert(range(4000, 7000))
+        await asyncio.to_thread(points.insert, range(2000, 5000))
+        assert await asyncio.to_thread(partitions, points) == 4
+        await asyncio.to_thread(points.insert, range(4000, 7000))
         commits.release.set()
         await late
     points.rows.update(enumerate(map(bytes, vectors)))

@@ -58,7 +58,7 @@ def routes(served):
     """Each route's method, a target that exists and a body. It leaves out those that would remove it."""
     cluster, job = served
     names = {"collection": "c", "snapshot": "v1", "job": job}
-    paths = urllib3.request("GET", f"{cluster.urls[0]}/openapi.json").json()["paths"]
+    paths = urllib3.request("GET", f"{cluster.urls[0]}/openapi.json", timeout=120).json()["paths"]
     return [
         (
             method.upper(),

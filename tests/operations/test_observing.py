@@ -16,7 +16,7 @@ from tests.support.cluster import eventually
 
 def scrape(cluster):
     reply = urllib3.request(
-        "GET", f"{cluster.urls[0]}/metrics", headers={"Authorization": f"Bearer {cluster.token}"}
+        "GET", f"{cluster.urls[0]}/metrics", timeout=120, headers={"Authorization": f"Bearer {cluster.token}"}
     )
     families = text_string_to_metric_families(reply.data.decode())
     return {(each.name, *each.labels.values()): each.value for family in families for each in family.samples}
@@ -27,7 +27,7 @@ def test_metrics_and_status_follow_the_cluster(cluster, steward):
     steward.do("mend")
     cluster.wait_healthy()
     for number in range(5):
-        urllib3.request("GET", f"{cluster.urls[0]}/v1/jobs/job-{number}")
+        urllib3.request("GET", f"{cluster.urls[0]}/v1/jobs/job-{number}", timeout=120)
     steward.do("mend")
     before = scrape(cluster)
     assert before["medoid_healthy",] == 1 and before["medoid_processes_up", "node"] == 4
@@ -74,7 +74,7 @@ print("last words", file=sys.stderr)
 
 
 def test_openapi_describes_every_route_and_its_references_resolve(cluster):
-    reply = urllib3.request("GET", f"{cluster.urls[0]}/openapi.json")
+    reply = urllib3.request("GET", f"{cluster.urls[0]}/openapi.json", timeout=120)
     described = reply.json()
     operations = [operation for path in described["paths"].values() for operation in path.values()]
     assert all(operation["description"] for operation in operations)
