@@ -16,3 +16,5 @@ From reading:
 - The scrub does not notice a sound file under another's name, and damage in the recovery location is not noticed before a restore.
 - A third copy may go to the writer's own rack if all other racks are a little slow.
 - A job with no time limit would fail to word its error, if a `TimeoutError` reached its driver.
+- Two matches with the same answer leave its CSV file unlinked, with a warning. A folder with one misspelt list says "it purged nothing", though its other lists were purged. Each was seen once.
+- The model of versions does not cover the origins of an import that is an excerpt of another.
