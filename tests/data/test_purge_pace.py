@@ -7,11 +7,13 @@ import pytest
 
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.mends import MENDS
+from medoid.coordinator.data.builds import Builds
+from medoid.coordinator.steward.erasure import Erasure
 from medoid.errors import Unavailable
 from medoid.net.peers import Peers
 from medoid.protocol.files import ERASE
 from tests.data.helpers import coordinator, copies
-from tests.support.backups import BACKUPS, back_up
+from tests.support.backups import BACKUPS, ask_for_backup, back_up
 from tests.support.purging import Crowd, collect_garbage, file_under, lose_everywhere, stop_without
 
 
@@ -102,6 +104,38 @@ def test_a_file_that_cannot_be_rewritten_holds_up_only_its_own_purge(cluster, st
     with on_erasing(refuse):
         steward.do(*["purge"] * 4)
     assert [state()["state"] for state in states] == ["erasing", "collecting"]
+
+
+@pytest.mark.parametrize("trouble, most", [("a released backup", 2), ("a failed write", 5), ("unlike", 4)])
+def test_no_purge_rewrites_a_file_that_another_has_replaced(
+    cluster, steward, tmp_path, monkeypatch, trouble, most
+):
+    crowd, waves = Crowd(cluster, partitions=1), []
+    crowd.points.snapshot()
+    back_up(cluster, tmp_path / "old.json")
+    back_up(cluster, file := tmp_path / "new.json")
+    third = ask_for_backup(cluster)
+    states = [crowd.purge([name]) for name in crowd.names[:4]]
+
+    async def disturb_the_first(builds, tablet, rpc, *others, run=Builds.run):
+        if rpc is ERASE and builds not in waves:
+            waves.append(builds)
+            if len(waves) == 1 and trouble == "a released backup":
+                cluster.transport().call("POST", f"{BACKUPS}/{third}/saved")
+            if len(waves) == 1 and trouble == "a failed write":
+                raise Unavailable("it cannot be written")
+        return await run(builds, tablet, rpc, *others)
+
+    monkeypatch.setattr(Builds, "run", disturb_the_first)
+    if trouble == "unlike":
+        monkeypatch.setattr(Erasure, "kind", property(lambda erasure: erasure.stored.key))
+    steward.until("collecting", "waiting")
+    assert 2 <= len(waves) <= most
+    assert [state()["matched"] for state in states] == [1] * 4
+    steward.until()
+    assert not crowd.left_of(crowd.names[:4])
+    crowd.restore(file)
+    assert (crowd.ids(), crowd.points.snapshot().rows) == (set(crowd.names[4:]), len(crowd.names) - 4)
 
 
 @pytest.mark.parametrize("lost", [HOLDS, MENDS])

@@ -23,6 +23,10 @@ from medoid.coordinator.steward.reach import Reach
 from medoid.errors import Unavailable
 
 
+class Overtaken(Unavailable):
+    """The catalog has changed since the step began, so the next may well succeed."""
+
+
 class Erasure:
     """One step of one purge, before and after the files are written again."""
 
@@ -109,6 +113,6 @@ async def note_together(
         [*(PURGES.put(each.stored.key, record) for each, record in noted.items()), *also],
     )
     if not outcome.succeeded:
-        raise Unavailable("its record, or a backup's, has changed meanwhile")
+        raise Overtaken("its record, or a backup's, has changed meanwhile")
     for each, record in noted.items():
         each.stored = replace(each.stored, record=record, revision=outcome.revision)

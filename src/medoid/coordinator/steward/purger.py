@@ -6,7 +6,7 @@ import logging
 import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -29,7 +29,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import former_purges, new_purge
 from medoid.coordinator.steward.duties import each_by_itself
 from medoid.coordinator.steward.entries import Entries
-from medoid.coordinator.steward.erasure import Erasure
+from medoid.coordinator.steward.erasure import Erasure, Overtaken
 from medoid.coordinator.steward.held import Held, HeldFiles, HoldOutOfReach
 from medoid.coordinator.steward.orphans import add_orphans
 from medoid.coordinator.steward.reach import Kept, Look, Reach, strangers, uncleared
@@ -61,11 +61,11 @@ class _Batch:
     prepared: list[Erasure] = field(default_factory=list)
 
 
-def _in_batches(purges: Iterable[Stored[Purge]]) -> Iterator[_Batch]:
-    by_uid = defaultdict[str, list[Stored[Purge]]](list)
+def _in_batches(purges: Iterable[Stored[Purge]], alone: Container[str]) -> Iterator[_Batch]:
+    groups = defaultdict[str, list[Stored[Purge]]](list)
     for each in purges:
-        by_uid[each.record.uid].append(each)
-    for its in by_uid.values():
+        groups[each.key if each.key in alone else each.record.uid].append(each)
+    for its in groups.values():
         batch = _Batch()
         for each in its:
             ids = sum(one.record.info.ids for one in (*batch.purges, each))
@@ -138,7 +138,11 @@ class Purger:
         async def rewrite(erasures: list[Erasure], batch: _Batch) -> bool:
             before, rewriting = [each.stored for each in erasures], Rewriting(self._data, erasures)
             self._failed.update(keys := {each.key for each in before})
-            has_worked = await rewriting.run()
+            try:
+                has_worked = await rewriting.run()
+            except Overtaken:
+                self._failed -= keys
+                raise
             if not rewriting.has_failed:
                 self._failed -= keys
             for stored in (each for each in before if each.record.info.state != "erasing" and not has_worked):
@@ -154,21 +158,21 @@ class Purger:
 
         def steps(batch: _Batch) -> Iterator[Step]:
             yield from (partial(attempt, batch, partial(step, stored)) for stored in batch.purges)
-            for erasures in self._sharing(batch.prepared, can_share):  # once those steps have been taken
-                yield partial(attempt, batch, partial(rewrite, erasures))
+            by_kind = defaultdict[str, list[Erasure]](list)
+            for each in batch.prepared:  # once those steps have been taken
+                by_kind[each.kind].append(each)
+            for number, erasures in enumerate(by_kind.values()):
+                if number == 0:
+                    yield partial(attempt, batch, partial(rewrite, erasures))
+                else:  # these look again, since the files and backups that they saw may have been replaced
+                    yield from steps(_Batch([each.stored for each in erasures]))
 
         can_share = await upgrade.is_finished(self._data.context)  # 0.5.0's nodes erase up to just one epoch
         # A dropped namesake keeps its rows until the purge that was asked for has counted them.
         ready = [each for each in purges if (each.record.part_of, each.record.uid) not in uncounted]
-        await each_by_itself(each for batch in _in_batches(self._in_turn(ready)) for each in steps(batch))
+        batches = _in_batches(self._in_turn(ready), self._failed if can_share else {it.key for it in ready})
+        await each_by_itself(each for batch in batches for each in steps(batch))
         return busy
-
-    def _sharing(self, erasures: list[Erasure], can_share: bool) -> list[list[Erasure]]:
-        alike = defaultdict[str, list[Erasure]](list)
-        for each in erasures:
-            key = each.stored.key
-            alike[each.kind if can_share and key not in self._failed else key].append(each)
-        return list(alike.values())
 
     async def _kept(self, batch: _Batch) -> Kept:
         batch.kept = batch.kept or Kept(self._data, await self._held.read())
