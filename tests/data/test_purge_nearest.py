@@ -57,6 +57,20 @@ def test_an_answer_in_csv_is_linked_to_what_gave_all_its_rows(cluster, steward, 
     assert left == [[10, 11, 12], [10], [11, 12, 13, 14, 15], [15]]
 
 
+def test_verdicts_outlive_a_collection_that_they_read(cluster, steward, tmp_path):
+    train, old, test, client = Crowd(cluster), Crowd(cluster), Crowd(cluster), cluster.client()
+    jobs = train.points.submit_match(old.name, above=0), old.points.submit_dedup(0.9)
+    before = [job.wait().to_arrow() for job in jobs]
+    train.points.match(test.name, above=0).write(file := tmp_path / "leaks.csv")
+    old.points.drop()
+    assert [client.job(job.id).wait().to_arrow() for job in jobs] == before
+    client.import_files(name := f"{train.name}-leaks", file, annotates=train.name)
+    nearest = nearest_in(cluster, name)
+    test.purge(nearest[:1])
+    steward.until()
+    assert nearest_in(cluster, name) == [each for each in nearest if each != nearest[0]]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says that such a column holds IDs")
 def test_a_purge_finds_its_ids_in_any_column_of_an_annotation(cluster, steward):
     crowd = Crowd(cluster)

@@ -225,7 +225,8 @@ class JobRoutes:
 
     async def _as_of_now(self, record: JobRecord, stored: pa.Buffer) -> pa.Buffer:
         """The file is not changed, since a purge takes one that is marked for one that it has cleaned."""
-        if (await self._jobs.as_of_now([record]))[0].info.repeatable:
+        has_picks = not record.info.options  # verdicts do not say whether they are repeatable
+        if not has_picks or (await self._jobs.as_of_now([record]))[0].info.repeatable:
             return stored
         return await asyncio.to_thread(lambda: encode_table(reissued(decode_table(stored), repeatable=False)))
 
