@@ -7,6 +7,7 @@ import pytest
 
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.mends import MENDS
+from medoid.catalog.purges import PURGES
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.steward.erasure import Erasure
 from medoid.errors import Unavailable
@@ -58,6 +59,26 @@ def test_a_new_steward_does_not_wait_for_garbage_that_came_after_the_purge(clust
         return state()["state"] == "done"
 
     assert any(take_a_turn() for _ in range(12))
+    assert not crowd.left_of(crowd.names[:1])
+
+
+def test_the_steward_does_not_rest_when_only_a_purges_list_is_left(cluster, steward):
+    crowd = Crowd(cluster)
+    state = crowd.purge(crowd.names[:1])
+    steward.until("collecting")
+
+    async def work_until_a_rest():
+        async with steward.steward() as (data, acting):
+            while await acting.purger.run():
+                pass
+            return [each.record for each in await PURGES.scan(data.context.etcd)]
+
+    for _ in range(12):
+        collect_garbage(steward)
+        if not (left := asyncio.run(work_until_a_rest())):
+            break
+        assert not left[0].ids_file
+    assert state()["state"] == "done"
     assert not crowd.left_of(crowd.names[:1])
 
 

@@ -132,7 +132,7 @@ class Purger:
 
         async def watch(stored: Stored[Purge], holds: list[Held]) -> bool:
             if listing:
-                await self._remnants.step(stored, listing, holds, others, stored.key in needed)
+                return await self._remnants.step(stored, listing, holds, others, stored.key in needed)
             return False
 
         async def rewrite(erasures: list[Erasure], batch: _Batch) -> bool:

@@ -44,6 +44,7 @@ from medoid.storage.drafts import UNFINISHED
 
 _MOST_NOTED, _MOST_AWAY = 2_000, 200  # in a purge's record
 _DIGEST_BYTES = 4
+_LAST_STEPS = 2  # the list leaves the catalog, and then the nodes
 
 
 @dataclass
@@ -57,6 +58,8 @@ class _Watch:
     """For each node that has answered, the unlisted files that it had then, and that may hold the rows."""
     lasting: set[str] = field(default_factory=set)
     """Suspects that outlasted a step. A backup may keep them, and then repair copies them to other nodes."""
+    last_steps: int = 0
+    """Counted, so that a list which will not go cannot keep the steward from resting."""
 
 
 class Remnants:
@@ -77,14 +80,15 @@ class Remnants:
         holds: list[Held],
         others: Sequence[str] = (),
         is_needed: bool = False,
-    ) -> None:
+    ) -> bool:
         """`listing` was read after the purge's record, and `holds` after that.
 
         `others` are lost catalogs whose files may hold the rows. The list stays while it `is_needed`.
+        True if the next step need not wait.
         """
         key, purge = stored.key, stored.record
         if listing.floor <= purge.at:  # a file may yet be committed
-            return
+            return False
         ids = await BLOBS.get(self._etcd, ids_name(key))
         ids_file = ids.record.name if ids else purge.ids_file
         unsearched = uncleared(purge, holds) + [each for each in holds if each.uid == UNKNOWN]
@@ -124,9 +128,12 @@ class Remnants:
             info = replace(
                 info, state="waiting" if silent else "collecting", waits_for_nodes=silent[:MOST_NAMED]
             )
+        is_ending, watch = bool(ops) or not ids, self._watches[key]
+        watch.last_steps += is_ending
         await self._record(stored, replace(purge, info=info, watched=self._watched(stored, away)), when, ops)
         if not ids:  # nothing reads it, so it needs no grace
             await asyncio.gather(*(self._remove(node, ids_file) for node in self._survey.holdings))
+        return is_ending and watch.last_steps <= _LAST_STEPS
 
     async def _may_be_undone(self, stored: Stored[Purge]) -> bool:
         """By a fallback, which also has the fingerprints of its IDs."""
