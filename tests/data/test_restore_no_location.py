@@ -135,8 +135,7 @@ def test_a_purge_waits_for_a_disk_that_the_last_roll_names(cluster, steward, tmp
     crowd.purge(crowd.names[:1])
     lose_catalog_without(cluster, *new)
     assert "node-3, node-4" in refusal(cluster, file)
-    # Three of six machines cannot vouch for it.
-    assert "Stop the lost catalog" not in restore(cluster, crowd, file, "--skip-lost")
+    assert "Stop the lost catalog" in restore(cluster, crowd, file, "--skip-lost")
 
 
 @pytest.mark.parametrize("command", ["restore", "abandon"])

@@ -215,6 +215,6 @@ class Restored(msgspec.Struct, kw_only=True):
     absent_nodes: list[str] = []
     """They have not joined. Purges wait for them until they do, or are removed."""
     fenced: bool = True
-    """If false, `stopped` left so many machines untold that the lost catalog could acknowledge writes."""
+    """If false, so many machines were left untold that the lost catalog could acknowledge writes."""
     earlier: bool = False
     """An earlier request had finished it, and no row has been written since. This one changed nothing."""

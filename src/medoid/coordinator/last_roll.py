@@ -27,6 +27,7 @@ from medoid.coordinator.data.whereabouts import Whereabouts, read_named, whereab
 from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import all_of
+from medoid.protocol.copies import QUORUM
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import HASH, ID
@@ -116,10 +117,20 @@ class LastRoll:
         return [f"a purge cannot be ruled out, since {doubt}, {_OR_SKIP}" for doubt in doubts[:1]]
 
     def may_run_on(self, missing: list[NodeInfo], told: Collection[NodeInfo]) -> list[str]:
+        return may_run_on(self.roll, self._untold(missing, told), self._has_location())
+
+    def is_fenced(self, missing: list[NodeInfo], told: Collection[NodeInfo]) -> bool:
+        """With no location, two machines can vouch for the lost catalog once it has removed the rest."""
+        could_shrink = not self._has_location() and len(self._untold(missing, told)) >= QUORUM
+        return not (could_shrink or self.may_run_on(missing, told))
+
+    def _has_location(self) -> bool:
+        return bool(self.location) and not any(self._of_history())
+
+    def _untold(self, missing: list[NodeInfo], told: Collection[NodeInfo]) -> set[str]:
         urls, machines = {node.url for node in told}, {node.machine for node in self.roll.nodes}
         silent = [node for node in self._places.answered if node.machine in machines]
-        away = {node.machine for node in (*missing, *silent) if node.url not in urls}
-        return may_run_on(self.roll, away, bool(self.location) and not any(self._of_history()))
+        return {node.machine for node in (*missing, *silent) if node.url not in urls}
 
     def _of_history(self) -> Iterator[str]:
         backup, roll = self._backup, self.roll

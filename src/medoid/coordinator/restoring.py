@@ -183,7 +183,7 @@ class _Restore:
             lost=[at for at, name in enumerate(found) if not found[name]],
             purge_again=[at for at, name in enumerate(found) if name in asked],
             with_tokens=options.with_tokens,
-            is_fenced=not unfenced,
+            is_fenced=last.is_fenced(missing, told),
         )
         finish = [
             *setting(Time(backup.time.catalog, now, now, now)),
