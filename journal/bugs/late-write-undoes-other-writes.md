@@ -13,7 +13,7 @@
    What is forgotten, a restart and silence all count as yes. That costs a live sender one 412.
 3. If all say no, the commit is sent again, and now requires only that nobody's write is over a second later than the question, by the cluster's clock. That second doubles with each round.
 
-Nobody keeps the IDs of an import's parts, so a write gets 412 if the collection's record has changed since and it has had an import. [busy-id-starves-purge.md](busy-id-starves-purge.md) has the rule that lets a write to busy IDs through.
+Nobody keeps the IDs of an import's parts, so a write gets 412 if the collection's record has changed since and it has had an import, or if [an import has ended since](late-write-undoes-import.md). [busy-id-starves-purge.md](busy-id-starves-purge.md) has the rule that lets a write to busy IDs through.
 
 **Test.** tests/data/test_overtaking.py, from `test_a_late_delete_spares_a_later_write_of_one_of_its_ids` on, and tests/data/test_recent_writes.py.
 

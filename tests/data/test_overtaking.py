@@ -1,10 +1,12 @@
 """A copy of a write that its sender has given up never lands on top of a later write to any of its IDs."""
 
+import asyncio
 import contextlib
 import json
 import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import numpy as np
@@ -13,7 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from medoid.api import headers
-from medoid.api.collections import Write
+from medoid.api.collections import BeginImport, Write
 from medoid.api.jobs import ARROW
 from medoid.errors import Stale, Unavailable
 from medoid.rows.ipc import encode_table
@@ -185,3 +187,74 @@ async def test_a_third_copy_that_is_given_up_at_once_spares_the_next_write(clust
             seen = data.context.etcd.revision
             await send([1], Write(), seen)
             assert await send([1, 2], write, seen) is None
+
+
+async def stop_clock(data):
+    """Lateness is then judged by this mock's `return_value`, however slow the box."""
+    now = AsyncMock(return_value=await data.clock.now())
+    data.intake.overtaking._clock = SimpleNamespace(
+        now=now, refresh=AsyncMock(), window_lease=data.clock.window_lease
+    )
+    return now
+
+
+@pytest.mark.parametrize(("size", "third"), [(3_600_000, 2), (100, None)])
+async def test_only_its_upload_excuses_a_slow_third_copy(cluster, points, size, third):
+    async with coordinator(cluster) as data:
+        stored, now = await data.collections.get(points.name), await stop_clock(data)
+        write, answers = Write(request_id="same", ticket=now.return_value), []
+
+        async def send(ids, write, size, seen):
+            with contextlib.suppress(Stale):
+                return await data.intake.write(stored, write, IdsToDelete(pa.array(ids)), size, "", seen=seen)
+
+        for _ in range(3):
+            seen = data.context.etcd.revision
+            now.return_value += 36
+            assert await send([1], Write(), 0, seen) == 1
+            answers.append(await send([1, 2], write, size, seen))
+        assert answers == [None, None, third]
+
+
+async def test_overtaken_writes_that_come_together_still_share_their_batches(cluster, points):
+    own_ids = range(10, 30)
+    points.insert(own_ids, np.ones((20, 2)), version=0)
+    async with coordinator(cluster) as data:
+        stored, ticket = await data.collections.get(points.name), (await stop_clock(data)).return_value
+        batches = data.replicas.write_batch = AsyncMock(wraps=data.replicas.write_batch)
+
+        async def send(ids, request_id, seen):
+            write = Write(request_id=request_id, ticket=ticket)
+            with contextlib.suppress(Stale):
+                return await data.intake.write(stored, write, IdsToDelete(pa.array(ids)), 0, "", seen=seen)
+
+        for answer in None, None, 2:
+            seen = data.context.etcd.revision
+            assert await send([1], None, seen) == 1
+            assert (
+                await asyncio.gather(*(send([1, one], f"r{one}", seen) for one in own_ids)) == [answer] * 20
+            )
+        assert batches.await_count < 40  # for 60 copies
+    assert versions(cluster, points) == {2: 0, 3: 0}
+
+
+_UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import's parts leave no mark")
+
+
+@pytest.mark.parametrize("has_ended", [True, pytest.param(False, marks=_UNMARKED)])
+def test_a_late_delete_spares_the_rows_of_an_import_that_had_begun(cluster, points, has_ended):
+    path = f"/v1/collections/{points.name}"
+    import_id = points.begin_import(BeginImport(fingerprint="new")).import_id
+    late = held_back(cluster, points, "deletes", {"ids": [1, 2]})
+    cluster.transport().request(
+        "POST",
+        f"{path}/rows",
+        query={"import_id": import_id, "part": 0},
+        body=json.dumps(rows(1, version=1)).encode(),
+        headers={"Content-Type": "application/json"},
+    )
+    if has_ended:
+        points.finish_import(import_id)
+    status = late()
+    points.finish_import(import_id)
+    assert (status, versions(cluster, points)) == (412, {1: 1, 2: 0, 3: 0})

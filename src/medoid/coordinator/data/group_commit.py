@@ -19,7 +19,7 @@ from medoid.catalog.data import BATCHES, COLLECTIONS, Batch, Collection, File
 from medoid.catalog.etcd import MAX_OPS, Compare, Op
 from medoid.catalog.losses import BLOCKED, CONTENTS, Contents
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.overtaking import Mark, Overtaking
+from medoid.coordinator.data.overtaking import UNSAID, Mark, Obstacle, Overtaking, overtaken
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.grouping import Groups
 from medoid.rows.origins import joined
@@ -31,7 +31,7 @@ T = TypeVar("T")
 MOST_BYTES = 1 << 20
 _MOST_ROWS = 1024  # the catalog always notes so many IDs
 _STUCK_AFTER = 0.5  # seconds
-_MOST_OPS = MAX_OPS - 5
+_MOST_OPS = MAX_OPS - 6
 
 
 class Joiner(NamedTuple):
@@ -63,7 +63,7 @@ class GroupCommit:
         self._overtaking = overtaking
         self._clock = clock
         self._replicas = replicas
-        self._groups = WeakValueDictionary[Hashable, Groups[Joiner, bool]]()
+        self._groups = WeakValueDictionary[Hashable, Groups[Joiner, bool | Obstacle]]()
         self._turns = asyncio.Lock()
 
     async def in_turn(self, check: Callable[[], T]) -> T:
@@ -73,9 +73,27 @@ class GroupCommit:
             return check()
 
     async def write(self, stored: Stored[Collection], shape: Shape, deletes: bool, joiner: Joiner) -> bool:
-        """False if that is not known to have committed it."""
-        rows = joiner.rows
-        alike = stored.record.uid, stored.revision, deletes, *rows.schema.names, *rows.schema.types
+        """False if that is not known to have committed it.
+
+        One that is overtaken is judged here. With a commit for each, they would swamp the catalog.
+        """
+        ended, mark = await self._join(stored, shape, deletes, joiner), joiner.mark
+        if ended in (Obstacle.SOME_IDS, Obstacle.SAME_IDS):
+            write = f"{joiner.receipt}/{mark.body}"
+            its = await self._overtaking.note_refusal(stored.record.uid, write, mark.seen)
+            if ended is Obstacle.SAME_IDS and its.was_asked_anew:
+                return False  # it may be able to yield
+            if not its.prompt_until:
+                raise overtaken()
+            renewed = joiner._replace(mark=mark._replace(seen=UNSAID, prompt_until=its.prompt_until))
+            ended = await self._join(stored, shape, deletes, renewed)
+        return ended is True
+
+    async def _join(
+        self, stored: Stored[Collection], shape: Shape, deletes: bool, joiner: Joiner
+    ) -> bool | Obstacle:
+        rows, is_prompt = joiner.rows, bool(joiner.mark.prompt_until)
+        alike = stored.record.uid, stored.revision, deletes, is_prompt, *rows.schema.names, *rows.schema.types
         if (groups := self._groups.get(alike)) is None:
             run = partial(self._run, stored, shape, deletes)
             groups = self._groups[alike] = Groups(
@@ -85,19 +103,20 @@ class GroupCommit:
 
     async def _run(
         self, stored: Stored[Collection], shape: Shape, deletes: bool, joiners: list[Joiner]
-    ) -> list[bool]:
+    ) -> list[bool | Obstacle]:
         firsts = {each.receipt: each for each in reversed(joiners)}  # a request's copy may be here too
         by_ids = {each.mark.digest: each for each in reversed(joiners)}  # any of these may be the late one
         parts = _within_limits(
             [each for each in joiners if firsts[each.receipt] is each is by_ids[each.mark.digest]]
         )
         done = await asyncio.gather(*(self._commit(stored, shape, deletes, part) for part in parts))
-        committed = {id(each) for part in done for each in part}
-        return [id(each) in committed for each in joiners]
+        ends = {joiner: end for part in done for joiner, end in part.items()}
+        return [ends.get(id(each), False) for each in joiners]
 
     async def _commit(
         self, stored: Stored[Collection], shape: Shape, deletes: bool, joiners: list[Joiner]
-    ) -> list[Joiner]:
+    ) -> dict[int, bool | Obstacle]:
+        """By the `id` of a joiner: True if it is committed, or what stood in its way, if that is known."""
         uid, rows = stored.record.uid, joined(each.rows for each in joiners).combine_chunks()
         prepared, packed = prepare(IdsToDelete(rows[ID]) if deletes else lambda _: rows, shape)
         assert packed
@@ -112,9 +131,10 @@ class GroupCommit:
                 + listing(uid, file, prepared, stamp, 0, prepared.fingerprints),
             )
         if outcome.succeeded:
-            return joiners
+            return dict.fromkeys(map(id, joiners), True)
         new = [each for each, obstacle in zip(joiners, obstacles, strict=True) if not obstacle]
-        return await self._commit(stored, shape, deletes, new) if 0 < len(new) < len(joiners) else []
+        ends = await self._commit(stored, shape, deletes, new) if 0 < len(new) < len(joiners) else {}
+        return ends | {id(each): end for each, end in zip(joiners, obstacles, strict=True) if end}
 
 
 def _conditions(joiners: list[Joiner]) -> dict[bytes, Compare]:

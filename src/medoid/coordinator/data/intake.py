@@ -73,6 +73,8 @@ class _Once(NamedTuple):
     """Where a second receipt goes, which outlives the collection and so guards a later one of its name."""
     along: tuple[Sequence[Compare], Sequence[Op]] = (), ()
     seen: int = UNSAID
+    size: int = 0
+    """Of the request's body."""
     prompt_until: int = 0
     is_admitted: bool = False
     claimed: int = 0
@@ -148,7 +150,7 @@ class Intake:
         if during:
             running = await still_writing(self._etcd, stored.record, during)
             along = [*along[0], IMPORTS.unchanged(running)], along[1]
-        once = (await self._once(stored.record, write, by_name))._replace(along=along, seen=seen)
+        once = (await self._once(stored.record, write, by_name))._replace(along=along, seen=seen, size=size)
         if during and running.record.plan and not once.origin:
             once = once._replace(origin=origin_of_deletes(running.record.number))
         if during and once.table is UNTIMED_RECEIPTS:
@@ -356,7 +358,8 @@ class Intake:
         (when, also), under = once.along, collection.uid + "/"
 
         async def unless_late(can_yield: bool) -> tuple[Receipt | None, Stored[Collection] | None]:
-            its = await self.overtaking.note_refusal(collection.uid, f"{once.key}/{receipt.body}", once.seen)
+            write = f"{once.key}/{receipt.body}"
+            its = await self.overtaking.note_refusal(collection.uid, write, once.seen, once.size)
             if can_yield and its.was_asked_anew:  # it counts as made just before the one that replaced it
                 return await self._commit(stored, once, receipt, prepared, None, stamp)
             if not its.prompt_until:

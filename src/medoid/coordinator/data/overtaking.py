@@ -21,6 +21,7 @@ from xxhash import xxh3_64_hexdigest
 from medoid.api import headers
 from medoid.catalog import etcd, records
 from medoid.catalog.clock import Clock, sortable
+from medoid.catalog.data import IMPORT_ENDS
 from medoid.catalog.etcd import Compare, Entry, Op, Outcome
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.coordinator.context import Context
@@ -30,9 +31,10 @@ from medoid.net.loops import all_of
 
 UNSAID = 1 << 62
 """In place of a revision, for a write that does not say what its sender had seen."""
+SLOWEST_UPLOAD = 64 << 10  # bytes a second, after the first minute
 _SPARE_SECONDS = 30 * 86_400  # for which the records outlast a clock that stands still
 _ASK_WITHIN = 2.0  # seconds
-_LONGEST_GRACE = 30  # seconds: half of a client's patience
+_LONGEST_GRACE = 30  # seconds, beyond the upload: half of a client's patience
 
 
 class _Refusals(msgspec.Struct, frozen=True):
@@ -108,7 +110,10 @@ class Overtaking:
         reads = [_WRITERS.read_under(under), *receipts, *map(_SAME_IDS.read, keys), *otherwise]
         own, count = f"{under}{self.recent.process}/{self._context.config.url}", len(marks)
         seen, slack = min(mark.seen for mark in marks), 1
-        until = sortable(marks[0].prompt_until) if marks[0].prompt_until else ""  # such a one comes alone
+        when = [*when, IMPORT_ENDS.not_written_after(under, seen)]  # nobody remembers an import's IDs
+        reads.append(IMPORT_ENDS.read(under))
+        prompt_until = min(mark.prompt_until for mark in marks)  # all are prompt, or none is
+        until = sortable(prompt_until) if prompt_until else ""
         while True:
             now, lease, before = await self._clock.now(), await self._lease(), self._etcd.revision
             left = [
@@ -124,10 +129,11 @@ class Overtaking:
                     self.recent.add(write, outcome.revision)
             if outcome.succeeded:
                 return outcome, [None] * count
+            import_end = outcome.reads.pop()
             writers = list(map(_WRITERS.decode, outcome.reads[0]))
-            obstacles = await self._obstacles(marks, writers, outcome.reads[1:])
+            obstacles = await self._obstacles(marks, writers, import_end, outcome.reads[1:])
             is_news = any(each.record > until if until else each.revision > seen for each in writers)
-            if is_news and marks[0].prompt_until:
+            if is_news and prompt_until:
                 obstacles = [obstacles[0] or Obstacle.SOME_IDS]
             if any(obstacles) or not (is_news or (until and not writers)):
                 return outcome._replace(reads=outcome.reads[1 + 2 * count :]), obstacles
@@ -136,12 +142,19 @@ class Overtaking:
             until, slack = sortable(latest + slack) if writers else "", 2 * slack
 
     async def _obstacles(
-        self, marks: Sequence[Mark], writers: list[Stored[str]], reads: list[list[Entry]]
+        self,
+        marks: Sequence[Mark],
+        writers: list[Stored[str]],
+        import_end: list[Entry],
+        reads: list[list[Entry]],
     ) -> list[Obstacle | None]:
         found = [
             Obstacle.RECEIPT if receipt else Obstacle.SAME_IDS if _is_after(same, mark.seen) else None
             for mark, receipt, same in zip(marks, reads, reads[len(marks) :], strict=False)
         ]
+        for at, mark in enumerate(marks):
+            if not found[at] and _is_after(import_end, mark.seen):
+                found[at] = Obstacle.SOME_IDS
 
         async def overtaken_by(writer: Stored[str]) -> list[int]:
             places = [at for at, mark in enumerate(marks) if not found[at] and mark.seen < writer.revision]
@@ -166,8 +179,11 @@ class Overtaking:
                 return await peers.call(url, WRITTEN_SINCE, question, timeout=_ASK_WITHIN)
         return [True] * len(marks)
 
-    async def note_refusal(self, uid: str, write: str, seen: int) -> Standing:
-        """`write` is the same however often it is asked for. Copies of one request count once."""
+    async def note_refusal(self, uid: str, write: str, seen: int, size: int = 0) -> Standing:
+        """`write`, of `size` bytes, is the same however often it is asked for.
+
+        Copies of one request count once.
+        """
         key = f"{uid}/{xxh3_64_hexdigest(write.encode())}"
         known, _ = await asyncio.gather(_REFUSALS.get(self._etcd, key), self._clock.refresh())
         now = await self._clock.now()
@@ -176,7 +192,8 @@ class Overtaking:
         if known and now < known.record.prompt_until:
             return Standing(True, known.record.prompt_until)
         if known:  # the next copy will take about as long as this one did
-            record = _Refusals(now, now + min(2 * (now - known.record.last) + 3, _LONGEST_GRACE))
+            longest = _LONGEST_GRACE + size // SLOWEST_UPLOAD
+            record = _Refusals(now, now + min(2 * (now - known.record.last) + 3, longest))
         else:
             record = _Refusals(now)
         same = _REFUSALS.unchanged(known) if known else _REFUSALS.absent(key)

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 
 from aiohttp import web
 
+from medoid.coordinator.data.overtaking import SLOWEST_UPLOAD
 from medoid.coordinator.http.allowance import Allowance
 from medoid.coordinator.http.metrics import RECEIVED
 from medoid.errors import BadRequest, TooLarge
@@ -15,7 +16,6 @@ from medoid.net.wire import read_exactly
 MAX_BODY = 256 << 20
 MAX_HELD_FOR_TEAM = 1 << 30
 MAX_HELD = 3 << 30
-_SLOWEST = 64 << 10  # bytes a second, after the first minute
 _MOST_READ_AHEAD = 1 << 30  # of all the parts that wait
 _READ_AHEAD = 8 << 20  # what aiohttp buffers of a body that nobody reads
 _LONGEST_WAIT = 20.0  # seconds; a client gives up a connection that takes nothing for 30
@@ -42,7 +42,7 @@ class Bodies:
             await self._wait_for_room(team, size)
         with self._allowance.hold(team, size):
             try:
-                body = await asyncio.wait_for(read_exactly(request.content, size), 60 + size / _SLOWEST)
+                body = await asyncio.wait_for(read_exactly(request.content, size), 60 + size / SLOWEST_UPLOAD)
             except (TimeoutError, ConnectionError):
                 raise BadRequest("the body did not arrive in full") from None
             RECEIVED.labels(team).inc(size)
