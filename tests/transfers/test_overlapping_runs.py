@@ -253,3 +253,36 @@ def test_the_deletes_of_a_resumed_import_spare_a_later_ones_rows(client, name, s
     client.import_files(name, shared / "fix.parquet", read_by="client")
     assert load(attributes=["v"], read_by=read_by).replaced == 2
     assert column(client.collection(name)) == {"p/a/0": 2, "p/a/1": 2, "p/a/3": 3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with another file it is no excerpt")
+def test_a_file_of_a_stopped_import_loses_to_its_corrections_beside_a_new_file(client, name, shared):
+    load = partial(client.import_files, name, as_given=True, read_by="client")
+    for v, (file, ids) in enumerate({"all/a": [0, 1], "all/b": [1], "new": [2]}.items()):
+        write_points(shared / f"{file}.parquet", ids, seed=v, v=[v] * len(ids))
+    with left_unfinished(), sending_one_part():
+        load(shared / "all")
+    load([shared / "all/a.parquet", shared / "new.parquet"])
+    load(shared / "all")
+    assert column(client.collection(name)) == {0: 0, 1: 1, 2: 2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets its rank only when it begins")
+def test_a_client_that_is_slow_to_examine_its_files_stays_the_earlier(client, name, web, tmp_path):
+    write_points(tmp_path / "shared/slow.parquet", range(3), v=[1] * 3)
+    write_points(tmp_path / "fix.parquet", [2], seed=2, v=[2])
+    load, is_held, go_on = (
+        partial(client.import_files, name, read_by="client"),
+        threading.Event(),
+        threading.Event(),
+    )
+    web.intercept = lambda _: is_held.set() or (go_on.wait() and None)
+    with ThreadPoolExecutor() as pool:
+        try:
+            first = pool.submit(load, f"{web.url}/shared/slow.parquet")
+            is_held.wait(300)
+            load(tmp_path / "fix.parquet")
+        finally:
+            go_on.set()
+        first.result()
+    assert column(client.collection(name)) == {0: 1, 1: 1, 2: 2}
