@@ -18,3 +18,5 @@ From reading:
 - A job with no time limit would fail to word its error, if a `TimeoutError` reached its driver.
 - Two matches with the same answer leave its CSV file unlinked, with a warning. A folder with one misspelt list says "it purged nothing", though its other lists were purged. Each was seen once.
 - The model of versions does not cover the origins of an import that is an excerpt of another.
+- If a lost list sends `accept-loss` to a fallback, `--keep-outdated` undoes the outage's unnoted writes in every harmed tablet.
+- With a spare layout, a backup's segments no longer stand in for a merged one that is lost. The tests that lose a layout beside purges, splits and restores lose its spare too.

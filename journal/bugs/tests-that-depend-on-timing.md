@@ -19,3 +19,5 @@ In fact a purge's seal folds the tail into each tablet that it touches, and thre
 
 At a load of 500, two tests ran into the 3 s that `urllib3.request` allows by default. Such calls now have two minutes.
 The test of a write that is cut before a split had the floor's 10 s for that split, since its coordinator renewed no mark. It now renews one.
+
+In that run some twenty more tests failed within four minutes, while the load passed 700 and the disk stalled. Most said that etcd had timed out. We changed nothing for those.
