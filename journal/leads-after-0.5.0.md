@@ -20,3 +20,8 @@ From reading:
 - The model of versions does not cover the origins of an import that is an excerpt of another.
 - If a lost list sends `accept-loss` to a fallback, `--keep-outdated` undoes the outage's unnoted writes in every harmed tablet.
 - With a spare layout, a backup's segments no longer stand in for a merged one that is lost. The tests that lose a layout beside purges, splits and restores lose its spare too.
+- The stand-in for a lost delete of `--replace` has no rank, so `accept-loss` may delete a later import's rows. Nor does such a delete outrank an earlier import.
+- A fallback's new base forgets its purges, and keeps the steps with their fingerprints. A fallback may be given up while repair still makes progress, or for another collection's large file.
+- Thinning a segment was not raced with `accept-loss`, a purge or a split.
+- A transfer from a silent store holds up later imports into its collection, and the end of any import refuses the writes that are under way.
+- A change of a large layout fails if its spare cannot be written.

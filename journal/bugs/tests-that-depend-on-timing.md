@@ -13,7 +13,7 @@
 ## A fingerprint test that depended on its random IDs
 
 `test_no_layout_keeps_the_fingerprint_of_a_purged_row` failed in a full run soon after it had been made strict. We first blamed a race for the seal's lock.
-In fact a purge's seal folds the tail into each tablet that it touches, and three random IDs touch all three tablets two times in nine. Forcing that repeated the failure. The IDs are now all of one tablet.
+In fact a purge's seal folds the tail into each tablet that it touches, and three random IDs touch all three tablets two times in nine. Forcing that repeated the failure. The IDs are now of two tablets.
 
 ## Limits that nobody had chosen
 

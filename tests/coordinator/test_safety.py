@@ -110,7 +110,8 @@ async def test_a_check_that_always_outlasts_the_patience_is_still_heard():
 
 
 @pytest.mark.parametrize("verdict", [[], ["a disk is full"]])
-def test_one_call_of_status_gets_the_verdict_of_a_slow_check(verdict):
+@pytest.mark.parametrize("is_down", [False, True])
+def test_one_call_of_status_gets_the_verdict_of_a_slow_check(verdict, is_down):
     async def check():
         while len(calls) < 4:
             await asyncio.sleep(0.001)
@@ -121,7 +122,7 @@ def test_one_call_of_status_gets_the_verdict_of_a_slow_check(verdict):
         calls.append(None)
         found = runner.run(looks.take(["up"], 0.01))
         lasting = [each for each in found.problems if each not in found.passing]
-        rest = {"notes": [], "gauges": [], "processes": [down] if verdict else []}
+        rest = {"notes": [], "gauges": [], "processes": [down] if verdict and is_down else []}
         return Status(healthy=not found.problems, problems=found.problems, needs_person=lasting, **rest)
 
     calls, looks = [], Looks(check)

@@ -238,6 +238,24 @@ async def test_overtaken_writes_that_come_together_still_share_their_batches(clu
     assert versions(cluster, points) == {2: 0, 3: 0}
 
 
+async def test_third_copies_that_are_late_together_are_all_refused(cluster, points):
+    async with coordinator(cluster) as data:
+        stored, now = await data.collections.get(points.name), await stop_clock(data)
+        ticket = now.return_value
+
+        async def send(ids, request_id, seen):
+            write = Write(request_id=request_id, ticket=ticket)
+            with contextlib.suppress(Stale):
+                return await data.intake.write(stored, write, IdsToDelete(pa.array(ids)), 0, "", seen=seen)
+
+        for delay in 0, 0, 100:
+            seen, now.return_value = data.context.etcd.revision, ticket + delay
+            assert await send([1], None, seen) == 1
+            now.return_value = ticket  # they came in time, and were then held up
+            assert await asyncio.gather(*(send([1, n], f"r{n}", seen) for n in range(2, 22))) == [None] * 20
+    assert versions(cluster, points) == {2: 0, 3: 0}
+
+
 _UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import's parts leave no mark")
 
 

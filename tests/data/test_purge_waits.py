@@ -155,9 +155,9 @@ def test_no_layout_keeps_the_fingerprint_of_a_purged_row(cluster, steward, tmp_p
             ]
 
     assert asyncio.run(count()) == [(True, 100)] * 2
-    # A purge's seal folds the tail into each tablet that it touches, so these are all of one.
+    # A purge's seal folds the tail into each tablet that it touches, so these spare one of the three.
     places = partition_of(hash_ids(pa.array(crowd.names[:100])), 3)
-    purged = [name for name, place in zip(crowd.names, places, strict=False) if place == 0][:3]
+    purged = [crowd.names[at] for at in (*(places == 0).nonzero()[0][:2], (places == 1).argmax())]
     asyncio.run(seal_into_the_tail(crowd.purge, purged))
     steward.until()
     assert asyncio.run(count()) == [(True, 97)] * 2

@@ -134,7 +134,7 @@ class Overtaking:
             obstacles = await self._obstacles(marks, writers, import_end, outcome.reads[1:])
             is_news = any(each.record > until if until else each.revision > seen for each in writers)
             if is_news and prompt_until:
-                obstacles = [obstacles[0] or Obstacle.SOME_IDS]
+                obstacles = [each or Obstacle.SOME_IDS for each in obstacles]
             if any(obstacles) or not (is_news or (until and not writers)):
                 return outcome._replace(reads=outcome.reads[1 + 2 * count :]), obstacles
             # Writes that came together with these may go first. If this process is held up, it asks again.
