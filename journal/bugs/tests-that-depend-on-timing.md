@@ -21,3 +21,7 @@ At a load of 500, two tests ran into the 3 s that `urllib3.request` allows by de
 The test of a write that is cut before a split had the floor's 10 s for that split, since its coordinator renewed no mark. It now renews one.
 
 In that run some twenty more tests failed within four minutes, while the load passed 700 and the disk stalled. Most said that etcd had timed out. We changed nothing for those.
+
+## A request of an earlier test
+
+A test of late copies once delivered a request to a cluster that was gone. An earlier test's failed export had left a thread that still asked for rows, by POST, and the helper kept every POST of the process. It now keeps only changes.

@@ -15,6 +15,7 @@ from medoid.api.operations import MakeBackup
 from medoid.api.purges import PurgeInfo
 from medoid.catalog import backups
 from medoid.catalog.data import BLOBS
+from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.holds import UNKNOWN, Label
 from medoid.catalog.purges import PURGES, UNHELD, Purge
 from medoid.catalog.tables import Stored
@@ -492,7 +493,8 @@ async def test_a_purge_also_waits_for_a_copy_that_repair_made_for_a_backup_meanw
     stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)
 
     async def state(*holds):
-        with patch.object(BLOBS, "get", AsyncMock(return_value=None)):
+        nothing = AsyncMock(return_value=None)
+        with patch.object(BLOBS, "get", nothing), patch.object(FALLBACKS, "get", nothing):
             await remnants.step(stored, Listing(floor=1, catalog="catalog", abandoned=set()), holds)
         return remnants._record.call_args.args[1].info.state
 

@@ -1,6 +1,7 @@
 """Keeps copies of the requests by which this process's clients change things, to deliver them later."""
 
 import contextlib
+import re
 from unittest import mock
 
 import urllib3
@@ -16,7 +17,8 @@ def intercepting(decide):
     """
 
     def send(pool, method, url, **options):
-        if method != "GET" and decide(method, url, lambda: _SEND(pool, method, url, **options)):
+        is_read = method == "GET" or re.search("/snapshots/[^/]+/rows", url)  # maybe of an earlier test
+        if not is_read and decide(method, url, lambda: _SEND(pool, method, url, **options)):
             raise urllib3.exceptions.ProtocolError("held back")
         return _SEND(pool, method, url, **options)
 
