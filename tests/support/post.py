@@ -17,8 +17,7 @@ def intercepting(decide):
     """
 
     def send(pool, method, url, **options):
-        is_read = method == "GET" or re.search("/snapshots/[^/]+/rows", url)  # maybe of an earlier test
-        if not is_read and decide(method, url, lambda: _SEND(pool, method, url, **options)):
+        if method != "GET" and decide(method, url, lambda: _SEND(pool, method, url, **options)):
             raise urllib3.exceptions.ProtocolError("held back")
         return _SEND(pool, method, url, **options)
 
@@ -32,11 +31,17 @@ class Post:
 
     def copying(self):
         """Requests go through, as if a second coordinator had answered while the first slept."""
-        return intercepting(lambda _, __, deliver: self._kept.append(deliver))
+        return intercepting(lambda _, url, deliver: self._keeps(url, deliver) and False)
 
     def holding(self):
         """No request goes through, so its sender gives up without knowing the outcome."""
-        return intercepting(lambda _, __, deliver: self._kept.append(deliver) or True)
+        return intercepting(lambda _, url, deliver: self._keeps(url, deliver))
+
+    def _keeps(self, url, deliver):
+        """Not a read of rows, which may be an earlier test's."""
+        if is_change := not re.search("/snapshots/[^/]+/rows", url):
+            self._kept.append(deliver)
+        return is_change
 
     def deliver(self):
         """Everything that was kept, twice. Returns the replies."""
