@@ -18,7 +18,7 @@ from tests.support.stepping import Stepper
 async def test_a_purge_names_a_node_that_cannot_delete():
     file = "catalog-segment-1"
     holdings = {"sound": Holdings(), "read-only": Holdings(names={file}, stuck=[file])}
-    remnants = Remnants(SimpleNamespace(etcd=None), SimpleNamespace(holdings=holdings))
+    remnants = Remnants(SimpleNamespace(etcd=None), SimpleNamespace(holdings=holdings, nodes={}))
     remnants._record = AsyncMock()
     info = PurgeInfo(purge="p", collection="c", state="collecting")
     stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)

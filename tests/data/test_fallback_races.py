@@ -8,10 +8,9 @@ import pytest
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.steward.repair import Repair
 from tests.data.helpers import Tracked, copies
-from tests.data.test_fallbacks import listed, lose_disks, on_disk
-from tests.data.test_keeping_copies import let_pass, stepped
 from tests.support.backups import back_up
 from tests.support.losses import accept, check, forget, scan, start_purge, waiting
+from tests.support.outages import let_pass, listed, lose_disks, on_disk, stepped
 
 
 def test_what_is_saved_in_the_middle_of_the_stewards_round_is_not_collected(start_cluster):

@@ -18,7 +18,6 @@ from medoid.coordinator.steward.survey import Survey
 from medoid.errors import Conflict
 from medoid.protocol.copies import Copier
 from tests.data.helpers import Tracked, copies
-from tests.data.test_keeping_copies import files_of, let_pass, stepped
 from tests.support.losses import (
     accept,
     check,
@@ -30,22 +29,7 @@ from tests.support.losses import (
     start_purge,
     waiting,
 )
-
-
-def lose_disks(cluster, nodes=("node-0", "node-1")):
-    """Nobody has a layout in memory any more."""
-    cluster.kill("node", "coordinator")
-    for path in copies(cluster, nodes=nodes):
-        path.unlink()
-    cluster.up()
-
-
-def on_disk(cluster, *nodes):
-    return {path.stem for kind in ("segment", "batch") for path in copies(cluster, kind, nodes)}
-
-
-def listed(*collections):
-    return {each.file.name for points in collections for each, _ in points.layout().stored()}
+from tests.support.outages import files_of, let_pass, listed, lose_disks, on_disk, stepped
 
 
 def test_what_was_merged_sealed_or_split_during_an_outage_is_made_again(start_cluster):

@@ -11,22 +11,8 @@ from medoid.coordinator.steward import repair
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually
-from tests.support.losses import blobs, layout_file, waiting
-from tests.support.stepping import Stepper
-
-
-def stepped(start_cluster, nodes):
-    cluster = start_cluster(nodes=nodes, coordinators=1)
-    return cluster, Stepper(cluster).take_over()
-
-
-def let_pass(steward, seconds):
-    end = steward.seconds + seconds
-    steward.run_until(lambda: steward.seconds >= end, within=2 * seconds)
-
-
-def files_of(points):
-    return {layout_file(points), *waiting(points), *(each.file for each, _ in points.layout().stored())}
+from tests.support.losses import blobs, waiting
+from tests.support.outages import files_of, let_pass, stepped
 
 
 def test_the_count_of_an_older_collection_moves_during_an_outage(start_cluster):

@@ -17,6 +17,8 @@ import pytest
 from medoid.api import headers
 from medoid.api.collections import BeginImport, Write
 from medoid.api.jobs import ARROW
+from medoid.catalog import etcd
+from medoid.coordinator.data.overtaking import Obstacle
 from medoid.errors import Stale, Unavailable
 from medoid.rows.ipc import encode_table
 from medoid.storage.preparing import IdsToDelete
@@ -241,19 +243,20 @@ async def test_overtaken_writes_that_come_together_still_share_their_batches(clu
 async def test_third_copies_that_are_late_together_are_all_refused(cluster, points):
     async with coordinator(cluster) as data:
         stored, now = await data.collections.get(points.name), await stop_clock(data)
-        ticket = now.return_value
-
-        async def send(ids, request_id, seen):
-            write = Write(request_id=request_id, ticket=ticket)
-            with contextlib.suppress(Stale):
-                return await data.intake.write(stored, write, IdsToDelete(pa.array(ids)), 0, "", seen=seen)
-
-        for delay in 0, 0, 100:
-            seen, now.return_value = data.context.etcd.revision, ticket + delay
-            assert await send([1], None, seen) == 1
-            now.return_value = ticket  # they came in time, and were then held up
-            assert await asyncio.gather(*(send([1, n], f"r{n}", seen) for n in range(2, 22))) == [None] * 20
-    assert versions(cluster, points) == {2: 0, 3: 0}
+        overtaking, deadline = data.intake.overtaking, now.return_value + 1
+        commit = overtaking.commit = AsyncMock(wraps=overtaking.commit)
+        now.return_value += 100
+        await data.intake.write(
+            stored, Write(), IdsToDelete(pa.array([1])), 0, "", seen=data.context.etcd.revision
+        )
+        uid, (other,), *_ = commit.call_args.args
+        own = {
+            "seen": data.context.etcd.revision,
+            "prompt_until": deadline,
+            "read_receipt": etcd.read("none"),
+        }
+        outcome, obstacles = await commit(uid, [other._replace(digest=each, **own) for each in "ab"], [], [])
+        assert (outcome.succeeded, obstacles) == (False, [Obstacle.SOME_IDS] * 2)
 
 
 _UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import's parts leave no mark")

@@ -7,22 +7,18 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from medoid.api.jobs import Failure
 from medoid.api.results import outline_of, reissued
-from medoid.api.transfers import SkippedRow
 from medoid.catalog.jobs import JOBS, job_blob
-from medoid.catalog.transfers import DRIVERS, RUNNING, TRANSFERS, Transfer
 from medoid.coordinator.data.purge_watch import PurgeWatch
-from medoid.coordinator.transfers.run import Run
 from medoid.errors import BadRequest, NotFound
 from medoid.rows.annotating import is_among
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.times import times_in_text
-from tests.data.helpers import coordinator
 from tests.support.annotating import annotated, begin_purge, entries
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
 from tests.support.purging import NODES, Crowd, holders
+from tests.support.quoting import fail, on_coordinator, quotes, running
 
 
 @pytest.fixture(scope="module")
@@ -34,15 +30,6 @@ def cluster(start_shared_cluster):
 def no_backup_is_left(cluster):
     yield
     cluster.up().transport().request("DELETE", "/v1/catalog/backups")
-
-
-def on_coordinator(cluster, act):
-    async def run():
-        async with coordinator(cluster) as data:
-            await data.clock.refresh()
-            return await act(data)
-
-    return asyncio.run(run())
 
 
 @pytest.mark.parametrize("is_finished", [True, False])
@@ -187,31 +174,6 @@ def test_a_refusal_that_quotes_a_row_is_not_recorded_in_etcd(cluster):
     with pytest.raises(BadRequest, match=born):
         crowd.points.submit(2, given_where="born >= '1985-01-01'")
     assert not holders(cluster, [born.encode()], "data/etcd-*/")
-
-
-def running(cluster, collection, **facts):
-    """A transfer that the test drives, and whose report quotes a row."""
-    facts = {"kind": "import", "team": "admin", "transfer": f"of-{collection}", **facts}
-    info = Transfer(collection=collection, started=0, **facts)
-
-    async def begin(data):
-        name = info.transfer
-        records = [TRANSFERS.put(name, info), RUNNING.put(name, info.team), DRIVERS.put(name, "test")]
-        await data.context.etcd.txn((), records)
-        info.skipped = [SkippedRow(0, "quoted", "its vector is zero", None)]
-        await Run(data, info).report()
-
-    on_coordinator(cluster, begin)
-    return info
-
-
-def fail(cluster, info):
-    failed = replace(info, state="failed", failure=Failure("quoted too", 400))
-    on_coordinator(cluster, lambda data: Run(data, info).end(failed))
-
-
-def quotes(cluster, info):
-    return repr(cluster.client().transfer(info.transfer).poll()).count("quoted")
 
 
 def test_a_transfer_that_runs_through_a_purge_does_not_store_its_bad_rows_again(cluster, steward):

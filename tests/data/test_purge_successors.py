@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from medoid.catalog.jobs import JOBS
 from medoid.coordinator.data.purge_watch import PurgeWatch
-from tests.data.test_purge_lineage import fail, on_coordinator, quotes, running
 from tests.support.annotating import annotated, begin_purge, entries
 from tests.support.backups import BACKUPS, back_up
 from tests.support.purging import Crowd
+from tests.support.quoting import fail, on_coordinator, quotes, running
 
 
 @pytest.fixture(scope="module")

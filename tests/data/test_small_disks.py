@@ -9,8 +9,8 @@ import pytest
 from medoid.coordinator.steward import garbage, survey
 from medoid.protocol.files import Space
 from tests.data.helpers import Tracked, copies, shares_files
-from tests.data.test_keeping_copies import let_pass, stepped
 from tests.support.cluster import eventually
+from tests.support.outages import let_pass, stepped
 
 MB, NODES = 1 << 20, ("node-0", "node-1", "node-2")
 

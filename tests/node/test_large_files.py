@@ -66,7 +66,7 @@ async def test_a_large_copy_is_written_as_it_arrives(nodes, file):
 @pytest.mark.parametrize("cause", ["disk is full", "wrong digest"])
 async def test_its_refusal_names_the_cause_and_leaves_nothing(nodes, file, monkeypatch, cause):
     if cause == "disk is full":
-        monkeypatch.setattr(nodes[0].disk, "_spare", lambda: 0)
+        monkeypatch.setattr(nodes[0].disk, "reserve", lambda: 1 << 60)
     put, data = Put("large", file.digest, 1, use_reserve=False), [file.data[:-100], bytes(100)]
     with pytest.raises(Unavailable, match=cause):
         await nodes[1].shelf.peers.call(nodes[0].url, PUT, put, data)
