@@ -255,7 +255,9 @@ async def test_third_copies_that_are_late_together_are_all_refused(cluster, poin
             "prompt_until": deadline,
             "read_receipt": etcd.read("none"),
         }
-        outcome, obstacles = await commit(uid, [other._replace(digest=each, **own) for each in "ab"], [], [])
+        outcome, obstacles = await commit(
+            uid, [other._replace(hashes=other.hashes * n, **own) for n in (2, 3)], [], []
+        )
         assert (outcome.succeeded, obstacles) == (False, [Obstacle.SOME_IDS] * 2)
 
 
