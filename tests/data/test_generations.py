@@ -18,11 +18,11 @@ from aiohttp.test_utils import make_mocked_request
 from medoid.catalog.clock import Time
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.rolls import ELECTORATE, Electorate
+from medoid.catalog.rolls import ELECTORATE, Electorate, Roll
 from medoid.coordinator.backups import Backups
 from medoid.coordinator.data import generations
 from medoid.coordinator.data.generations import confirm, names_lost, take_over
-from medoid.coordinator.data.lost_catalogs import lost_catalogs
+from medoid.coordinator.data.lost_catalogs import lost_catalogs, may_run_on
 from medoid.coordinator.data.recovery import own_folder
 from medoid.coordinator.http import standing as standing_module
 from medoid.coordinator.http.standing import Standing
@@ -321,8 +321,13 @@ async def test_a_lost_catalog_stops_though_a_forced_restore_has_told_none_of_its
 
 
 @pytest.mark.parametrize("has_location", [True, False])
-def test_no_two_halves_of_five_to_fifteen_machines_can_both_vouch(has_location):
-    assert all(2 * generations.vouching(machines, has_location) > machines for machines in range(5, 16))
+def test_no_two_halves_of_the_machines_can_both_have_the_catalog(has_location):
+    for machines in range(4, 40):
+        names = list(map(str, range(machines)))
+        nodes = [NodeInfo(name=name, machine=name, box="", cores=1, url="", algorithm=3) for name in names]
+        enough = generations.vouching(machines, has_location)
+        assert may_run_on(Roll(catalog="lost", at=(0, 0), nodes=nodes), names[:enough], has_location)
+        assert 2 * enough > machines if has_location else 2 * enough <= machines + 1
 
 
 async def test_a_restore_that_was_cut_short_keeps_its_generation(cluster, name):

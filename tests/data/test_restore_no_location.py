@@ -135,7 +135,9 @@ def test_a_purge_waits_for_a_disk_that_the_last_roll_names(cluster, steward, tmp
     crowd.purge(crowd.names[:1])
     lose_catalog_without(cluster, *new)
     assert "node-3, node-4" in refusal(cluster, file)
-    assert "Stop the lost catalog" in restore(cluster, crowd, file, "--skip-lost")
+    said = cluster.run("catalog", "restore", file, "--skip-lost", code=2).stderr
+    assert "could acknowledge writes on" in said
+    assert "Stop the lost catalog" in restore(cluster, crowd, file, "--skip-lost", "--stopped")
 
 
 @pytest.mark.parametrize("command", ["restore", "abandon"])

@@ -54,8 +54,6 @@ class Roll(msgspec.Struct, frozen=True, kw_only=True):
     """The keys of `PURGED_LISTS`, oldest first."""
     rights: Rights | None = None
     """Release 0.5.0 did not say."""
-    needs_majority: bool = False
-    """No coordinator of release 0.5.0 is left, for which fewer machines could vouch."""
     moved_to: str = ""
     """In a roll on the nodes, the recovery location that has it and the later ones."""
 

@@ -111,7 +111,7 @@ async def take_over(context: Context, names: Sequence[str], *, in_location: bool
     await context.etcd.in_batches(TAKEN.put(name, _Taken(held.generations[catalog])) for name in names[1:])
     told = await tell(context, (await read_held(context)).generations, heard)
     untold = {node.machine for node in nodes if node not in told}
-    if (silent := heard.keys() - told) and len(untold) >= fewest_vouching(len({n.machine for n in nodes})):
+    if (silent := heard.keys() - told) and len(untold) >= vouching(len({n.machine for n in nodes}), False):
         which = some_of(sorted(node.name for node in silent))
         raise Unavailable(f"{which} stopped answering: start every node and try again")
     return set(told)
@@ -196,16 +196,10 @@ def vouching(machines: int, has_location: bool) -> int:
     """How many of a catalog's machines can vouch for it. A restore must not leave so many untold.
 
     With a location they only stand in for it, so more can be asked of them, and less of a restore.
-    With none it is a majority, but that four machines must go on when the disks of two are lost. And they are
-    asked every second while there are changes, so of many machines a few must do.
+    With none, half will do. They are asked every second while there are changes, so of many a few must do.
     """
     if has_location:
         return max(QUORUM, machines - max(1, (machines - 1) // 3))
-    return machines // 2 + 1 if 2 * QUORUM < machines < 2 * _FEW_VOUCH else fewest_vouching(machines)
-
-
-def fewest_vouching(machines: int) -> int:
-    """So many were enough for release 0.5.0, if it had no location."""
     return max(QUORUM, min(-(-machines // 2), _FEW_VOUCH), machines // 16 + 1)
 
 

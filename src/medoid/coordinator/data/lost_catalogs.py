@@ -8,7 +8,7 @@ from medoid.catalog import foreign, records
 from medoid.catalog.backups import LEAP
 from medoid.catalog.holds import HOLDS, decode_hold
 from medoid.catalog.rolls import Roll, is_roll
-from medoid.coordinator.data.generations import fewest_vouching, tell, vouching
+from medoid.coordinator.data.generations import tell, vouching
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recovery import Folder
 from medoid.coordinator.data.roll import latest_roll
@@ -56,10 +56,7 @@ async def _rolls_on_nodes(data: Data, places: Whereabouts) -> list[Roll]:
 def may_run_on(roll: Roll, untold: Collection[str], has_location: bool) -> list[str]:
     """Why its catalog could go on acknowledging writes, if it is cut off or is started again."""
     machines = len({node.machine for node in roll.nodes})
-    enough = (
-        vouching(machines, has_location) if has_location or roll.needs_majority else fewest_vouching(machines)
-    )
-    if len(untold) < enough:
+    if len(untold) < vouching(machines, has_location):
         return []
     return [
         f"the lost catalog could acknowledge writes on the machines {some_of(sorted(untold))}: start their "

@@ -33,7 +33,7 @@ from medoid.catalog.tables import Stored, Table
 from medoid.catalog.tokens import RIGHTS_CHANGED
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.generations import confirm, fewest_vouching
+from medoid.coordinator.data.generations import confirm, vouching
 from medoid.coordinator.data.recovery import own_folder
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.members import CHANGED, NODES
@@ -227,7 +227,7 @@ class Rolls:
             if not draft.published:
                 await self._hand_down(file, stamp)
             await self._replicas.scatter(
-                file, stamp, machines if roll.moved_to else fewest_vouching(machines)
+                file, stamp, machines if roll.moved_to else vouching(machines, False)
             )
             same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ON_NODES)
             named = [BLOBS.put(key, file), *([BLOBS.delete(old.key)] if old and old.key != key else [])]
@@ -272,7 +272,6 @@ class Rolls:
             stand_ins=list(await scan(ABANDONED)),
             gaps=[each for entry in gaps for each in GAPS.decode(entry).record],
             ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
-            needs_majority=is_seated,
         )
         digest = digest_of(
             replace(roll, at=(0, 0)), [entry.revision for entry in changed + rights], is_seated
