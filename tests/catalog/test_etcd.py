@@ -3,13 +3,14 @@
 import asyncio
 import math
 from functools import partial
+from unittest import mock
 
 import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from medoid.catalog.etcd import Etcd, Fence, Outdated, at_revision, put, read
+from medoid.catalog.etcd import Etcd, Fence, Outdated, Unreachable, at_revision, put, read
 from medoid.errors import TooLarge, Unavailable
 
 SOUND = {"header": {"revision": "7"}, "succeeded": True, "responses": [{"response_range": {}}] * 2}
@@ -89,6 +90,11 @@ async def test_batches_of_large_records_stay_within_the_limit(cluster):
         assert {entry.key: entry.value for entry in await store.scan("large/")} == records
 
 
+def size_of(reply):
+    parts = [reply, *(part.get("response_range", {}) for part in reply.get("responses", ()))]
+    return sum(len(entry.value) for part in parts for entry in part.get("kvs", ()))
+
+
 async def test_no_reply_is_longer_than_the_oldest_etcd_passes(cluster):
     """The first records are small, so that the page has grown when it meets the wide ones."""
     sizes = [10] * 1000 + [1_000_000] + [60_000] * 150 + [10] * 1000
@@ -97,11 +103,10 @@ async def test_no_reply_is_longer_than_the_oldest_etcd_passes(cluster):
         await store.in_batches(map(put, records, records.values()))
         revision, call, longest = store.revision, store.call, 0
 
-        async def measured(path, body):
+        async def measured(*request):
             nonlocal longest
-            reply = await call(path, body)
-            parts = [reply, *(part.get("response_range", {}) for part in reply.get("responses", ()))]
-            longest = max(longest, sum(len(entry.value) for part in parts for entry in part.get("kvs", ())))
+            reply = await call(*request)
+            longest = max(longest, size_of(reply))
             return reply
 
         store.call = measured
@@ -123,6 +128,32 @@ async def test_a_page_that_the_gateway_refuses_is_asked_for_again_shorter(member
     )
     assert await store.scan("wide/") == []
     assert len(seen) == 2 and limits[1] < limits[0]
+
+
+@pytest.mark.parametrize("small", [0, 300])
+async def test_a_page_that_takes_too_long_is_asked_for_again_shorter(cluster, small):
+    sizes = [10] * small + [2000] * 40
+    records = {f"slow{small}/{number:04}": b"x" * size for number, size in enumerate(sizes)}
+    async with cluster.etcd() as store:
+        await store.in_batches(map(put, records, records.values()))
+        call = store.call
+
+        async def slow(path, body, *_):
+            if size_of(reply := await call(path, body)) > 30_000:
+                raise Unreachable("timed out")
+            return reply
+
+        store.call = slow
+        for found in await store.scan(f"slow{small}/"), await store.get_many(list(records)):
+            assert {entry.key: entry.value for entry in found} == records
+
+
+async def test_an_outage_is_not_taken_for_a_long_page():
+    store = Etcd(["a"], None, wary=False)
+    store.call = mock.AsyncMock(side_effect=Unreachable("timed out"))
+    with pytest.raises(Unreachable):
+        await store.scan("any/")
+    assert store.call.await_count == 2
 
 
 async def test_reads_at_once_share_a_trip_and_each_gets_its_own_records(cluster):

@@ -335,11 +335,6 @@ def _reads_present(op: Op) -> bool:
     return "request_range" in op and not op["request_range"].get("revision")
 
 
-def _fewer(records: int) -> int:
-    assert records > 1, "one record always fits a reply, as it did a request"
-    return -(-records // 8)
-
-
 def next_page_limit(limit: int, size: int) -> int:
     """After a full page of that many bytes."""
     return min(max(1, limit * _PAGE_BYTES // size), 8 * limit, _LONGEST_PAGE)
@@ -538,12 +533,20 @@ class Etcd:
                     some = await self.txn(
                         (), [read(key, revision=revision) for key in keys[done : done + count]]
                     )
-            except Overflow:
-                count = _fewer(count)
+            except (Overflow, Unreachable) as error:
+                count = await self._fewer(min(count, len(keys) - done), error)
             else:
                 entries += itertools.chain(*some.reads)
                 done += count
         return entries
+
+    async def _fewer(self, records: int, error: Error) -> int:
+        """How many to ask for next, if their number can have caused the error."""
+        if records == 1:
+            raise error
+        if isinstance(error, Unreachable):  # a busy member may never finish a long reply in time
+            await self.call("kv/txn", {"success": [_THROUGH_LOG, _READ_OWN]}, 2 * _LEAST_TIMEOUT)
+        return -(-records // 8)
 
     async def scan(self, prefix: str, revision: int = 0) -> list[Entry]:
         """Every key under `prefix`, in order, as they all were at `revision`, or else during the call."""
@@ -559,8 +562,8 @@ class Etcd:
                     page = _entries(await self._range({**rest, "limit": limit}, revision))
                 else:
                     _, revision, (page,) = await self.txn((), [read(prefix, True, limit)])
-            except Overflow:
-                limit = _fewer(limit)
+            except (Overflow, Unreachable) as error:
+                limit = await self._fewer(limit, error)
                 continue
             entries += page
             if len(page) < limit:
