@@ -116,6 +116,7 @@ async def test_two_old_disks_lose_no_write_while_a_member_is_away(tmp_path):
         copy_disk(tmp_path / "data/old", disk)
         for i in 1, 2, 3:
             machines.start("etcd", i)
+        store.revision = 0  # a client that outlived the power cut would notice the loss, and refuse to read
         with contextlib.suppress(TimeoutError):  # waiting for 0 would be right
             await assert_kept(store, written)
 

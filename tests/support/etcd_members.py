@@ -1,10 +1,14 @@
 """Writing to real etcd members, and asking each what it holds."""
 
+import contextlib
 import itertools
 import shutil
+from functools import partial
+
+import psutil
 
 from medoid.catalog import etcd
-from tests.support.cluster import until
+from tests.support.cluster import eventually, until
 
 KEYS = itertools.count()
 
@@ -34,5 +38,16 @@ async def assert_all_hold(store, written):
 
 
 def copy_disk(source, target):
+    """As it is at one moment. A running member's database could get ahead of the copy of its log."""
     shutil.rmtree(target, ignore_errors=True)
-    shutil.copytree(source, target, ignore=shutil.ignore_patterns("*.tmp"))
+    with contextlib.ExitStack() as paused:
+        for process in filter(partial(_runs_on, source), psutil.Process().children(recursive=True)):
+            process.suspend()
+            paused.callback(process.resume)
+            eventually(lambda process=process: process.status() == psutil.STATUS_STOPPED)
+        shutil.copytree(source, target, ignore=shutil.ignore_patterns("*.tmp"))
+
+
+def _runs_on(disk, process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return f"--data-dir={disk}" in process.cmdline()
