@@ -286,6 +286,20 @@ async def test_a_member_that_wakes_after_another_has_died_serves_with_the_third(
             ids, urls = await member_ids(store), store.urls
             await store.txn((), [put("precious", b"the right value")])
             async with long_pause(machines, store, ids) as (leader, away):
+                machines.kill("etcd", 3 - away - leader)
+            async with open_catalog(urls, load_security(machines.credentials, tls=True)) as catalog:
+                await until(partial(catalog.is_echo, urls[away]))
+                assert (await catalog.get("precious")).value == b"the right value"
+
+
+async def test_a_keepers_account_follows_the_writes_and_vouches_for_a_woken_member(tmp_path):
+    with Machines(tmp_path, count=3) as machines:
+        for i in range(3):
+            machines.start("etcd", i)
+        async with machines.etcd() as store:
+            ids, urls = await member_ids(store), store.urls
+            await store.txn((), [put("precious", b"the right value")])
+            async with long_pause(machines, store, ids) as (leader, away):
                 before = (database := machines.data_dir("etcd", away) / "member/snap/db").stat().st_ino
                 await until(partial(account_of, machines, urls[leader]))
                 await store.txn((), [put("rewritten", b"first"), put("gone", b"")])
