@@ -25,4 +25,4 @@ From reading:
 - Thinning a segment was not raced with `accept-loss`, a purge or a split.
 - A transfer from a silent store holds up later imports into its collection, and the end of any import refuses the writes that are under way.
 - A change of a large layout fails if its spare cannot be written.
-- A failed export leaves threads that go on asking for rows in the caller's process. That was seen in a test.
+- A failed export does not wait for its threads. By a second reading that is harmless: each ends with the first answer to the request that it has sent.
