@@ -13,6 +13,7 @@ from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.placement import Fleet
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.jobs import bundles, local, plan
+from medoid.jobs.dedup import borders, in_one
 from medoid.jobs.kinds import KINDS
 from medoid.net.loops import running
 from medoid.node.box.board import Board
@@ -43,6 +44,7 @@ JOBS = {
     "score": ("score", {"where": "row > 900", "columns": ("row",)}, {"ids": range(20)}),
     "describe": ("describe", {}, {}),
     "dedup": ("dedup", {"where": "row > 90"}, {}),
+    "one region": ("dedup", {"where": "row > 90"}, {}),
     "downsample": ("downsample", {"where": "row > 90"}, {}),
     "match": ("match", {"where": "row > 90"}, {}),
     "ids": ("ids", {"where": "row > 900"}, {}),
@@ -113,6 +115,10 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
         monkeypatch.setattr(cache, "_FOR_BUCKETS", 0)
     if name == "pieces":
         with_little_room(monkeypatch.setattr, 1500, is_routed=False)
+    if name == "one region":
+        monkeypatch.setattr(borders, "may_do_without", lambda *_: True)
+        monkeypatch.setattr(borders, "cost_too_much", lambda *_: True)
+        monkeypatch.setattr(in_one, "BLOCK_BYTES", 40_000)
     (kind, request, lists), draw = JOBS[name], random.Random(f"{name} {large}")
     job = DATA.job(kind, **request)
     tables = {each: DATA.id_list([DATA.ids[row] for row in rows]) for each, rows in lists.items()}
@@ -120,7 +126,7 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     if name == "match":
         tables["against-0"] = DATA.table[:50].select(["$id", "$vector"])
     job = msgspec.structs.replace(
-        job, options=OPTIONS.get(name, {}), attachments={n: len(tables[n]) for n in tables}
+        job, options=OPTIONS.get(kind, {}), attachments={n: len(tables[n]) for n in tables}
     )
     tables["frame"] = local.frame_of(job, DATA.share, 1, None)
     right = local.run(job, DATA.share, tables, 1)

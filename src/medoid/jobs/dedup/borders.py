@@ -1,4 +1,4 @@
-"""Whether regions would keep far too many rows, so that one task should take them all if it can.
+"""Whether regions would keep far too many rows, so that all rows should be one region if they can.
 
 That happens when most rows have many copies, scattered over many regions. See journal/dedup.md.
 """
@@ -13,16 +13,14 @@ from medoid.jobs.regions.atlas import Atlas
 from medoid.jobs.regions.numbering import ROW
 from medoid.jobs.tasks import Job
 from medoid.kernels.codes import total
-from medoid.tree.costs import USUAL_MEMORY
 
-_ONE_REGION = 1 << 48  # multiplications, or about half an hour of one core
+_ONE_REGION = 1 << 50  # multiplications, or about two hours of one core
 _TOO_MANY = 1.15
 _MENDED_BY_VISITS = 3  # copies
 
 
-def may_do_without(job: Job, points: int, memory: int) -> bool:
-    """If one task would need so much `memory` for all rows."""
-    return points**2 * max(job.schema.dim, 64) <= _ONE_REGION and memory <= USUAL_MEMORY
+def may_do_without(job: Job, points: int) -> bool:
+    return points**2 * max(job.schema.dim, 64) <= _ONE_REGION
 
 
 def copies_of_probes(

@@ -8,7 +8,7 @@ from medoid.jobs.dedup import piles
 from medoid.jobs.dedup.copies import Rows
 from medoid.jobs.dedup.covering import cover, room_for
 from medoid.jobs.dedup.covering_all import cover_all
-from medoid.jobs.dedup.offers import id_bytes_in, offers
+from medoid.jobs.dedup.offers import by_range, offers
 from medoid.jobs.dedup.options import RANK, best_first, finder_of, own_rows, prefers
 from medoid.jobs.parts import pack, unpack
 from medoid.jobs.regions import atlas, numbering, sampling
@@ -19,8 +19,6 @@ from medoid.jobs.tasks import Inputs, Job, Output, Task
 from medoid.kernels.codes import Space
 from medoid.rows.schema import VECTOR, to_matrix
 
-ALL_IN_ONE = b"one"
-"""Tells `route` to do without the map and the piles."""
 _PAIR_BYTES = 64
 _LARGE_REGION = 150_000
 
@@ -44,9 +42,7 @@ def draw_map(job: Job, task: Task, inputs: Inputs) -> Output:
 def route(job: Job, task: Task, inputs: Inputs) -> Output:
     parts, rows, threads = unpack(inputs.table("map")), own_rows(job, task, inputs), inputs.threads
     drawn = Atlas.of(parts)
-    if task.params == ALL_IN_ONE:
-        drawn = Atlas.of_one_region(job.schema.dim, 0)
-    elif len(staying := piles.members(job, rows, parts["heads"], threads)[0]):
+    if len(staying := piles.members(job, rows, parts["heads"], threads)[0]):
         rows = rows.take(np.delete(np.arange(len(rows)), staying))
     lots = numbering.lots(job, rows[ROW].to_numpy())
     sent, offsets = drawn.send(rows, lots, finder_of(job, threads).reach, threads)
@@ -54,7 +50,6 @@ def route(job: Job, task: Task, inputs: Inputs) -> Output:
 
 
 def cover_regions(job: Job, task: Task, inputs: Inputs) -> Output:
-    """A bucket for each range, with the offers to its rows. It reports the bytes of their IDs."""
     (ranges, is_all), rows = msgspec.msgpack.decode(task.params), inputs.joined("rows")
     inputs.require(memory_for(job, len(rows), atlas.most_at_home(rows)))
     rows, nobody = rows.combine_chunks(), np.empty(0, np.int64)
@@ -62,9 +57,7 @@ def cover_regions(job: Job, task: Task, inputs: Inputs) -> Output:
     for own, visitors in atlas.arrivals(rows):
         found += _offers_of(job, rows, own, visitors, is_all, inputs.threads)
     row, other, cosine, merit = map(np.concatenate, zip(*found, strict=True))
-    table = offers(inputs, rows, row, rows, other, cosine, merit)
-    bucket = numbering.range_of(job, table[ROW].to_numpy(), ranges)
-    return numbering.in_buckets(table, bucket, ranges, id_bytes_in(table))
+    return by_range(job, offers(inputs, rows, row, rows, other, cosine, merit), ranges)
 
 
 def _offers_of(
@@ -76,9 +69,9 @@ def _offers_of(
     space = Space.around(at_home := vectors[own], True)
     rows, everyone = Rows.of(at_home, space, threads), np.arange(len(own))
     if is_all and not prefers(job):
-        gain = np.bincount(pick := cover_all(rows, finder), minlength=len(own))
+        gain = np.bincount(pick := cover_all(rows, finder, room_for(len(own))), minlength=len(own))
     else:
-        pick, gain = cover(rows, finder, in_order=prefers(job))
+        pick, gain = cover(rows, finder, room_for(len(own)), in_order=prefers(job))
 
     cosine, dropped = np.ones(len(own)), np.flatnonzero(pick != everyone)
     cosine[dropped] = finder.cosines(rows, dropped, rows, pick[dropped])

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from typing import Protocol, TypeVar
 
 import numpy as np
 
@@ -29,6 +30,17 @@ class Rows:
 
     def __getitem__(self, rows: np.ndarray | slice) -> "Rows":
         return Rows(self.vectors, self.places[rows], self.codes[rows])
+
+
+Listed = TypeVar("Listed", Rows, np.ndarray, contravariant=True)
+
+
+class Search(Protocol[Listed]):
+    """A `Finder` of rows that are held, or the `Blocks` of those that are not."""
+
+    def pairs(self, points: Listed, sites: Listed, room: int) -> tuple[np.ndarray, np.ndarray] | None: ...
+
+    def counts(self, points: Listed, sites: Listed) -> np.ndarray: ...
 
 
 @dataclass(frozen=True)
@@ -76,9 +88,7 @@ class Finder:
         """About how many copies each site has among the points. Only the codes are asked."""
         span = self.reach**2 / 256 + _SLACK
         limit, slope = (np.full(len(points), each, np.float32) for each in (self.reach**2 + span, 1 / span))
-        return np.ceil(
-            search.gains(sites.codes, points.codes, limit, slope, span, self.threads) - 0.01
-        ).astype(int)
+        return search.gains(sites.codes, points.codes, limit, slope, span, self.threads)
 
     def marks(self, points: Rows, sites: Rows) -> np.ndarray:
         """For each point and site, whether they are copies. Only the doubtful are measured exactly."""

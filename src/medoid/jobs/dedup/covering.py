@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from medoid.jobs.dedup.copies import Finder, Rows
+from medoid.jobs.dedup.copies import Listed, Search
 
 _PAIRS_A_ROW = 32
 _LEAST_ROOM, _MOST_ROOM = 1 << 17, 1 << 23
@@ -14,16 +14,21 @@ def room_for(rows: int) -> int:
 
 
 def cover(
-    rows: Rows, finder: Finder, in_order: bool = False, least_gain: int = 1, candidates: int | None = None
+    rows: Listed,
+    finder: Search[Listed],
+    room: int,
+    in_order: bool = False,
+    least_gain: int = 1,
+    candidates: int | None = None,
 ) -> tuple[np.ndarray, np.ndarray]:
     """The pick that first covered each row, and how many rows each pick was the first to cover.
 
     A pick has itself, and a row that no pick of the `least_gain` covers has -1. Earlier rows win ties.
     With `in_order` they win whatever they gain, and no pick is a copy of another.
     """
-    pick, gain = np.full(len(rows), -1), np.zeros(len(rows), np.int64)
-    room, most = room_for(len(rows)), candidates or len(rows)
-    left, tried = np.arange(len(rows)), most
+    pick, gain = np.full(len(rows), -1, np.int32), np.zeros(len(rows), np.int64)
+    most = candidates or len(rows)
+    left, tried = np.arange(len(rows), dtype=np.int32), most
     while len(left):
         # Where copies are dense, a few candidates cover them about as well as all would.
         while (pairs := finder.pairs(rows, rows[:tried], room)) is None:

@@ -7,8 +7,8 @@ and greedy picks among those until a part of the rows is covered. So memory does
 import numpy as np
 
 from medoid.greedy.graph import EXACT, Graph
-from medoid.jobs.dedup.copies import Finder, Rows
-from medoid.jobs.dedup.covering import cover, room_for
+from medoid.jobs.dedup.copies import Listed, Search
+from medoid.jobs.dedup.covering import cover
 
 _TRIED = 1 / 6  # of the candidates, in a turn
 _COVERED = 1 / 8  # of the uncovered rows, in a turn
@@ -17,17 +17,18 @@ _NEARLY_BEST = 0.8  # of what any candidate could gain
 _ENOUGH = 128  # copies of the best candidate, in the sample of rows that is counted
 
 
-def cover_all(rows: Rows, finder: Finder) -> np.ndarray:
+def cover_all(rows: Listed, finder: Search[Listed], room: int) -> np.ndarray:
     """The pick that first covered each row. A pick has itself. The rows must be in random order."""
-    pick, left, uncovered = np.arange(len(rows)), np.arange(len(rows)), rows
+    pick, left, uncovered = np.arange(len(rows), dtype=np.int32), np.arange(len(rows), dtype=np.int32), rows
     hope, stride = np.full(len(rows), len(rows)), 1  # about the most that each candidate can still gain
     while len(left) and len(hopeful := np.flatnonzero(hope > 1)):
         tried = _best_first(hopeful, hope)[: int(_TRIED * len(rows)) + 1]
-        found = finder.counts(uncovered[::stride], rows[tried])
+        found = np.ceil(finder.counts(uncovered[::stride], rows[tried]) - 0.01).astype(int)
         hope[tried] = (found + (stride > 1)) * stride  # a sample rules out no candidate
         tried = _best_first(tried, hope)
-        sites = tried[: hope[tried].cumsum().searchsorted(_LISTED * len(left)) + _LEAST_LISTED]
-        while (pairs := finder.pairs(uncovered, rows[sites], room_for(len(rows)))) is None:
+        listed = min(_LISTED * len(left), room * 3 // 4)
+        sites = tried[: hope[tried].cumsum().searchsorted(listed) + _LEAST_LISTED]
+        while (pairs := finder.pairs(uncovered, rows[sites], room)) is None:
             sites = sites[: len(sites) // 4 + 1]
         point, site = pairs
         hope[sites] = 0
@@ -41,7 +42,9 @@ def cover_all(rows: Rows, finder: Finder) -> np.ndarray:
         pick[sites[best]] = sites[best]
         hope[sites] = np.bincount(site[stays[point]], minlength=len(sites))
         left, uncovered = left[stays], uncovered[stays]
-    pick[left] = left[cover(uncovered, finder)[0]]  # the counts may have missed copies that are very near
+    pick[left] = left[
+        cover(uncovered, finder, room)[0]
+    ]  # the counts may have missed copies that are very near
     return pick
 
 

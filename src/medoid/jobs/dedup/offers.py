@@ -51,6 +51,12 @@ def id_bytes_in(table: pa.Table) -> int:
     return text_bytes(table[ID]) + text_bytes(table["representative"])
 
 
+def by_range(job: Job, table: pa.Table, ranges: int) -> Output:
+    """A bucket for each range, with the offers to its rows. It reports the bytes of their IDs."""
+    bucket = numbering.range_of(job, table[ROW].to_numpy(), ranges)
+    return numbering.in_buckets(table, bucket, ranges, id_bytes_in(table))
+
+
 def choose(job: Job, task: Task, inputs: Inputs) -> Output:
     """A bucket for each range, with one choice of each of its rows that was chosen; then all choices."""
     ranges, table = msgspec.msgpack.decode(task.params), inputs.joined("offers").combine_chunks()

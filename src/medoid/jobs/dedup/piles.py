@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 from medoid.jobs.dedup import sightings
 from medoid.jobs.dedup.borders import copies_of_probes
 from medoid.jobs.dedup.copies import Rows
-from medoid.jobs.dedup.covering import cover
+from medoid.jobs.dedup.covering import cover, room_for
 from medoid.jobs.dedup.offers import OTHER, id_bytes_in, offers
 from medoid.jobs.dedup.options import RANK, finder_of, own_rows, prefers
 from medoid.jobs.parts import Parts, unpack
@@ -42,7 +42,7 @@ def find_heads(job: Job, task: Task, inputs: Inputs) -> Output:
     if msgspec.msgpack.decode(task.params) > 1:  # regions
         vectors, finder = to_matrix(rows[VECTOR]), finder_of(job, inputs.threads)
         sample = Rows.of(vectors, Space.around(vectors, True), inputs.threads)
-        _, gain = cover(sample, finder, least_gain=_LEAST_PILE, candidates=_CANDIDATES)
+        _, gain = cover(sample, finder, room_for(len(rows)), least_gain=_LEAST_PILE, candidates=_CANDIDATES)
     heads = rows.take(np.flatnonzero(gain))
     return Output(heads, msgspec.msgpack.encode(len(heads)))
 

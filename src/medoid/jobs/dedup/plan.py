@@ -6,6 +6,8 @@ round 1   probe     the rows in piles are offered their heads
 round 2   cover     each region offers its picks
 round 3   choose    each row takes its best offer, and claims that row
           settle    the rows that are claimed are kept
+
+If regions would keep too many rows, the stages of `in_one` take the place of "route" and "cover".
 """
 
 import math
@@ -13,7 +15,7 @@ import math
 import msgspec
 
 from medoid.errors import Error
-from medoid.jobs.dedup import borders, by_region, offers, piles
+from medoid.jobs.dedup import borders, by_region, in_one, offers, piles
 from medoid.jobs.dedup.options import Options, own_rows, prefers
 from medoid.jobs.kind import Kind
 from medoid.jobs.regions import atlas, numbering, sampling
@@ -77,7 +79,6 @@ def _preparing(job: Job, reports: Reports, points: int) -> Stage:
 def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
     regions, id_bytes, partitions = _regions_for(points), sampling.id_bytes(job, reports), (0, len(job.rows))
     ranges = numbering.ranges_for(points * max(1, id_bytes // _USUAL_ID_BYTES))
-    loads = msgspec.msgpack.decode(reports["map"][0], type=list[int])
 
     def of_range(index: int, *pulls: Pull) -> Task:
         rows = points // ranges
@@ -85,8 +86,8 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
         return Task(index=index, pulls=pulls, params=_encode(ranges), memory=memory, seconds=5e-7 * rows)
 
     def choosing(index: int) -> Task:
-        sources = [("probe", partitions)] * (not in_one) + [("cover", (0, len(loads)))]
-        return of_range(index, *(Pull(*source, (index, index + 1), name="offers") for source in sources))
+        pulls = (Pull(each, (0, len(reports[each])), (index, index + 1), name="offers") for each in sources)
+        return of_range(index, *pulls)
 
     def settling(index: int) -> Task:
         return of_range(
@@ -96,25 +97,19 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
             Pull("probe", partitions, (ranges + index, ranges + index + 1), name="probed"),
         )
 
-    for_all = by_region.memory_for(job, points, points)
-    for_ids = 3 * ID_COPIES * id_bytes  # an offer has two
-    has_choice = regions > 1 and borders.may_do_without(job, points, for_all + for_ids * points)
+    has_choice = regions > 1 and borders.may_do_without(job, points)
     if "probe" not in reports:
         scan = msgspec.structs.replace(with_map(job, regions), params=_encode((ranges, has_choice)))
         stage = on_shares(job, "probe", 1, scan, 4, seconds_for(job, piles.PROBES))
         return with_room(stage, ID_COPIES * id_bytes, job.rows)
     sizes, copies = zip(*map(msgspec.msgpack.decode, reports["probe"]), strict=True)
-    offered = sum(sizes) + numbering.total(reports.get("cover", ()))
-    if in_one := has_choice and borders.cost_too_much(copies, points, numbering.total(reports["piles"])):
-        regions, loads = 1, [points]
-    if "route" not in reports:
-        return routing(job, regions, loads, id_bytes, by_region.ALL_IN_ONE * in_one)
-    if "cover" not in reports:
-        task = Task(index=0, params=_encode((ranges, regions == 1)))
-        tasks = of_regions(job, task, loads, by_region.memory_for, points // regions)
-        tasks = (msgspec.structs.replace(tasks[0], memory=for_all),) if in_one else tasks
-        joins = in_small_pieces(64 * points, len(loads), ranges)
-        return with_room(Stage(name="cover", round=2, tasks=tasks, joins=joins), for_ids, loads)
+    if has_choice and borders.cost_too_much(copies, points, numbering.total(reports["piles"])):
+        sources, offering = [in_one.END], in_one.next_stage(job, reports, ranges)
+    else:
+        sources, offering = ["probe", "cover"], _by_region(job, reports, points, ranges)
+    if offering:
+        return offering
+    offered = sum(sizes) + numbering.total(reports[sources[-1]])
     if "choose" not in reports:
         return Stage(name="choose", round=3, tasks=tuple(map(choosing, range(ranges))), joins=True)
     if (chosen := numbering.total(reports["choose"])) != points:
@@ -124,7 +119,21 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
     return None
 
 
+def _by_region(job: Job, reports: Reports, points: int, ranges: int) -> Stage | None:
+    regions, id_bytes = _regions_for(points), sampling.id_bytes(job, reports)
+    loads = msgspec.msgpack.decode(reports["map"][0], type=list[int])
+    if "route" not in reports:
+        return routing(job, regions, loads, id_bytes)
+    if "cover" in reports:
+        return None
+    task = Task(index=0, params=_encode((ranges, regions == 1)))
+    tasks = of_regions(job, task, loads, by_region.memory_for, points // regions)
+    stage = Stage(name="cover", round=2, tasks=tasks, joins=in_small_pieces(64 * points, len(loads), ranges))
+    return with_room(stage, 3 * ID_COPIES * id_bytes, loads)  # an offer has two IDs
+
+
 _TASKS = {
+    **in_one.TASKS,
     "count": sampling.count,
     "sample": lambda job, task, inputs: sampling.sample(job, task, inputs, own_rows(job, task, inputs)),
     "piles": piles.find_heads,

@@ -54,10 +54,10 @@ def with_map(job: Job, regions: int) -> Task:
     return Task(index=0, pulls=(MAP,), memory=16 * job.schema.dim * (regions + _OTHERS_IN_MAP))
 
 
-def routing(job: Job, regions: int, loads: list[int], id_bytes: int, params: bytes = b"") -> Stage:
+def routing(job: Job, regions: int, loads: list[int], id_bytes: int) -> Stage:
     joins = in_small_pieces(share_bytes(job, sum(loads)), len(job.rows), len(loads))
     copies, seconds = 4 + 2 * atlas.VISITS, seconds_for(job, regions)
-    task = replace(with_map(job, regions), params=params)
+    task = with_map(job, regions)
     return with_room(
         sampling.on_shares(job, "route", 1, task, copies, seconds, joins), copies * id_bytes, job.rows
     )
