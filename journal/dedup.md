@@ -135,5 +135,5 @@ The pairs that are held no longer grow with the rows, so one region now takes up
 
 A few very large regions would not do for more rows. On 200,000 x 24 at 0.69, two kept 1.21 times as many as one, eight 1.54 times, and the usual 48 kept 2.03 times.
 
-A job in one region needs a box with room for that task. On 500,000 rows of the corpus and of boilerplate, at 0.8 and 0.95, the counts and the times are unchanged.
+That task [no longer holds the rows](bugs/dedup-one-region-refused.md), and takes more of them. On 500,000 rows of the corpus and of boilerplate, at 0.8 and 0.95, the counts and the times are unchanged.
 **Larger inputs still miss 1.2,** and the last line shows that the miss grows with the rows. `test_such_a_threshold_keeps_nearly_as_few_as_greedy` is still expected to fail.

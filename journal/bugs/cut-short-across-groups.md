@@ -10,6 +10,11 @@
   Under `coverage` a barred row counts only if a spare candidate lies within both angles of a row to avoid, since no other could cover it.
   As without `--avoid`, the warning rests on a bound: it says that rows *may* be missing.
 - **Third fix.** A job of up to 8,192 points checks that some row would really gain enough, but did not if it had a target. With up to as many candidates, the scoring tasks now send those too.
-- **Open.** A larger job can still have `cut_short` when k was just enough. To rule that out takes the largest gain of any row, exactly, which is [all pairs](min-gain-list-short-of-greedy.md), and a fourth round.
-  A sample would instead let a cut list pass for whole, which is worse. `test_nor_does_it_in_a_job_whose_rows_no_task_has_at_the_end` is expected to fail.
+- **Fourth fix.** A larger job could still have `cut_short` when k was just enough. Its last task now reads the partitions, as a root may, and sums the candidates' exact gains until one has enough (`jobs/spare_gain.py`).
+  We had held that this takes all pairs, and that a sample would let a cut list pass for whole. But rows come in random order, and no row has more to earn than the scoring reports.
+  So Chernoff's bound drops a candidate that lags, and wrongly with a chance under exp(-45) for each piece of rows. On 100,000 rows in twelve topics, under a twentieth of the pairs were compared.
+  Small jobs go through the same function, and so no longer count a barred row, or a candidate of a spent group.
+- **Its cost.** A large list that k ended has its last task read the rows once or more. If no candidate gains enough, that task may take five minutes of a core.
+- **Open.** The bound alone still decides if the snapshot has over 2^29 numbers, or the check would take longer than that. Where many rows nearly gain enough, it takes [all pairs](min-gain-list-short-of-greedy.md).
+  `test_nor_is_it_taken_for_cut` is expected to fail.
 - **Test.** `tests/client/test_cut_short.py`.

@@ -8,6 +8,8 @@ import urllib3
 
 import medoid
 from medoid.api.results import reissued
+from medoid.jobs import spare_gain
+from medoid.tree import relisting
 from tests.client.helpers import cli, clusters
 
 DISTINCT = np.random.default_rng(0).standard_normal((400, 64), "f4")
@@ -69,10 +71,74 @@ def test_a_k_that_is_just_enough_cuts_nothing_though_much_is_left(objective, opt
     assert (len(whole.ids), is_cut(short), is_cut(whole)) == (k, True, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/cut-short-across-groups.md")
 def test_nor_does_it_in_a_job_whose_rows_no_task_has_at_the_end():
     vectors = DISTINCT[np.arange(9000) % 12] + 0.3 * np.random.default_rng(1).standard_normal((9000, 64))
     assert not is_cut(medoid.select(vectors, 12, min_gain=150))
+
+
+def topics(rows, scale=1):
+    topic = np.arange(rows) % 12
+    vectors = DISTINCT[topic] + 0.3 * np.random.default_rng(1).standard_normal((rows, 64), "f4")
+    return medoid.Points(
+        vectors * scale, attributes={"side": topic % 2, "topic": topic, "w": 2}, partitions=5
+    )
+
+
+@pytest.mark.parametrize(
+    "objective", [{}, {"objective": "rbf", "gamma": 0.01}, {"objective": "coverage", "threshold": 0.89}]
+)
+@pytest.mark.parametrize(
+    ("options", "k"),
+    [
+        ({"balance": "side"}, 12),
+        ({"given": [0]}, 11),
+        ({"weight": "w"}, 12),
+        ({"where": "topic > 0", "exclude": range(1, 12_000, 12)}, 10),
+        ({"represent": "id < 11000", "candidates": "@rest"}, 12),
+        ({"candidates": "topic > 1", "balance": "side"}, 10),
+        ({"avoid": "id = 0", "avoid_threshold": 0.7}, 11),
+    ],
+    ids=str,
+)
+def test_a_job_that_reads_its_rows_again_is_cut_just_if_a_topic_is_missing(
+    objective, options, k, monkeypatch
+):
+    monkeypatch.setattr(spare_gain, "_PIECE_BYTES", 1 << 20)
+    short, whole = (topics(12_000).select(each, min_gain=250, **objective, **options) for each in (k - 1, k))
+    assert (len(whole.ids), is_cut(short), is_cut(whole)) == (k, True, False)
+
+
+@pytest.mark.parametrize("scale", [1, 1e-12])
+def test_so_is_one_whose_groups_have_their_own_gammas_at_any_scale(scale):
+    options = {"objective": "rbf", "gamma": 0.01 / scale**2, "group_parameters": [("1", 0.005 / scale**2)]}
+    points = topics(12_000, scale)
+    assert [is_cut(points.select(k, min_gain=250, balance="side", **options)) for k in (11, 12)] == [
+        True,
+        False,
+    ]
+
+
+def test_a_row_that_gains_just_enough_is_not_dropped_early():
+    piles = np.repeat(np.arange(10), [6000, 3000] + [2999] * 8)
+    points = medoid.Points(DISTINCT[piles], partitions=4)
+    cuts = [is_cut(points.select(1, **NO_COPIES | {"min_gain": least})) for least in (3000, 3001)]
+    assert cuts == [True, False]
+
+
+def test_candidates_that_lag_far_behind_meet_few_rows(monkeypatch):
+    monkeypatch.setattr(relisting, "most_pairs", lambda *_: 100_000**2 / 20)
+    assert not is_cut(topics(100_000).select(12, min_gain=2000))
+
+
+def test_a_list_that_is_too_dear_to_check_does_not_pass_for_whole(monkeypatch):
+    monkeypatch.setattr(relisting, "_EXACT_WORK", 0)
+    assert is_cut(topics(12_000).select(11, min_gain=250))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/cut-short-across-groups.md")
+def test_nor_is_it_taken_for_cut(monkeypatch):
+    monkeypatch.setattr(relisting, "_EXACT_WORK", 0)
+    assert not is_cut(topics(12_000).select(12, min_gain=250))
 
 
 @pytest.mark.parametrize("k", [12, 100])

@@ -52,6 +52,9 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
 
     def with_rows(task: Task) -> Task:
         reads_rows = stage.name == "root" and (job.request.objective == "coverage" or job.request.min_gain)
+        if stage.name.endswith("score.end"):  # for `spare_gain`, which checks few
+            memory = task.memory + share_bytes(job, count) + cover_bytes(0, count, dim)
+            return replace(task, pulls=(*task.pulls, ON_DEMAND), memory=memory)
         if task.partition is None and not reads_rows:
             return task
         if task.partition is None and not allotted_by(job.request):

@@ -2,8 +2,8 @@
 
 A list, or a group's part of it, is *spent* if its last pick gained too little, or it took every candidate.
 Any other was cut short if it leaves a candidate, and the least gain still to be earned. Under `coverage` so
-was any list that leaves a candidate uncovered whose own weight is enough. If the scoring's sample has
-every row, and the candidates are as few, one of them must also really gain enough.
+was any list that leaves a candidate uncovered whose own weight is enough. Otherwise `spare_gain` then asks
+whether a candidate would really gain enough.
 
 A row that `avoid` bars is no candidate. Under `coverage` its weight is still to be earned only if a candidate
 that passes *borders* on the rows to avoid: lies so near to one that it could cover a barred row.
@@ -19,7 +19,7 @@ from medoid.jobs import avoid, eligible, group_objectives, strata
 from medoid.jobs.request import allotted_by
 from medoid.jobs.strata import GROUP
 from medoid.jobs.tasks import Inputs, Job
-from medoid.kernels.exact import Cover, cover, gains_over
+from medoid.kernels.exact import Cover
 from medoid.kernels.objectives import Coverage
 from medoid.rows.schema import ID, VECTOR, to_matrix
 
@@ -40,10 +40,14 @@ def spent(job: Job, picks: pa.Table, stays: np.ndarray, groups: pa.Table | None 
     return strata.columns(picks, ID).filter(is_last & (~stays | took_all[number]))
 
 
+def to_earn(job: Job, points: pa.Table, weights: np.ndarray | None, covered: Cover) -> np.ndarray:
+    return (1 - group_objectives.scores(job.request, points, covered)) * (1 if weights is None else weights)
+
+
 def of_share(
-    job: Job, inputs: Inputs, chosen: pa.Table, covered: Cover, ended: pa.Table | None, passed_over: int
+    job: Job, inputs: Inputs, chosen: pa.Table, unearned: np.ndarray, ended: pa.Table | None, passed_over: int
 ) -> pa.Table:
-    """Sums for `is_cut`. `covered` is of the rows that count, by the `chosen`. `ended` is the part SPENT."""
+    """Sums for `is_cut`. `unearned` is what the `chosen` leave `to_earn`. `ended` is the part SPENT."""
     share, request = inputs.share, job.request
     assert share is not None and request.min_gain
     counted = eligible.counted(job, inputs)
@@ -53,18 +57,17 @@ def of_share(
             pc.is_in(share[GROUP], each[GROUP].combine_chunks()).to_numpy() for each in (chosen, ended)
         )
         is_open = ~has_ended & (has_picks | bool(passed_over))
-    weights, left = eligible.weights(job, share, counted), np.zeros(len(share))
-    scores = group_objectives.scores(request, strata.columns(share, ID).filter(counted), covered)
-    left[counted] = (1 - scores) * (1 if weights is None else weights)
+    left = np.zeros(len(share))
+    left[counted] = unearned
     is_spare = eligible.allowed(job, inputs) & ~eligible.given(inputs) & ~eligible.has_id(share, chosen[ID])
-    is_sure = request.objective == "coverage" and not request.avoid
+    is_plain = request.objective == "coverage" and not request.avoid
     rows = pa.table(
         {
             GROUP: share[GROUP] if allotted_by(request) else np.zeros(len(share), bool),
             **dict.fromkeys(_SUMS, np.zeros(len(share))),
             "left": left * is_open,
             "spare": 1.0 * is_spare,
-            "enough_alone": 1.0 * (is_spare & (left >= request.min_gain) & is_sure),
+            "enough_alone": 1.0 * (is_spare & (left >= request.min_gain) & is_plain),
         }
     )
     matters = is_spare | (left > 0)
@@ -112,28 +115,14 @@ def merged(sums: pa.Table) -> pa.Table:
 
 
 def is_cut(job: Job, sums: pa.Table) -> bool:
-    left, barred, spare, bordering, enough_alone = (sums[name].to_numpy() for name in _SUMS)
-    return bool(enough_alone.any() or spare[left + barred * (bordering > 0) >= job.request.min_gain].any())
+    return is_sure(sums) or bool(len(open_groups(job, sums)))
 
 
-def may_gain_enough(job: Job, rows: pa.Table, candidates: pa.Table, chosen: pa.Table, threads: int) -> bool:
-    """Whether a candidate would, after the `chosen`. The rows are all that count, with their "weight"."""
-    assert job.request.min_gain
-    values = pa.chunked_array([rows[GROUP].unique()]) if allotted_by(job.request) else None
-    objectives, places = group_objectives.listed(job.request), group_objectives.places(job.request, rows)
-    vectors, centres, weight = to_matrix(rows[VECTOR]), to_matrix(chosen[VECTOR]), rows["weight"].to_numpy()
-    members = (
-        [np.arange(len(each))]
-        if values is None
-        else strata.members(strata.numbers(each, values), len(values))
-        for each in (rows, candidates, chosen)
-    )
-    for own, offered, picks in zip(*members, strict=True):
-        objective, points = objectives[places[own[0]]], vectors[own]
-        base = cover(objective, points, centres[picks], None, threads)
-        for some in np.split(to_matrix(candidates[VECTOR].take(offered)), [_FIRST_CHECKS]):
-            if (
-                gains_over(objective, base, points, some, weight[own], threads) >= job.request.min_gain
-            ).any():
-                return True
-    return False
+def is_sure(sums: pa.Table) -> bool:
+    return bool(sums["enough_alone"].to_numpy().any())
+
+
+def open_groups(job: Job, sums: pa.Table) -> pa.ChunkedArray:
+    """Those with a spare candidate, and the least gain still to be earned."""
+    left, barred, spare, bordering, _ = (sums[name].to_numpy() for name in _SUMS)
+    return sums[GROUP].filter((spare > 0) & (left + barred * (bordering > 0) >= job.request.min_gain))

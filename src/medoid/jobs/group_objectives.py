@@ -1,5 +1,7 @@
 """The objective of each group. `group_parameters` gives some groups a gamma or threshold of their own."""
 
+from collections.abc import Iterator
+
 import msgspec
 import numpy as np
 import pyarrow as pa
@@ -42,20 +44,43 @@ def cover(
     if len(objectives) == 1:
         return strata.cover(objectives[0], points, picks, weights, threads)
     vectors, centres = to_matrix(points[VECTOR]), to_matrix(picks[VECTOR])
-    values = pa.chunked_array([picks[strata.GROUP].unique()])
-    of_points, of_picks = strata.numbers(points, values), strata.numbers(picks, values)
     nothing = exact.sums_of(np.zeros(len(picks)))
     whole = Cover(nothing, np.full(len(points), -1, np.int32), *np.zeros((2, len(points))))
+    for objective, rows, own, groups in _by_objective(request, objectives, points, picks):
+        part = None if weights is None else weights[rows]
+        found = exact.cover(objective, vectors[rows], centres[own], part, threads, groups)
+        whole.sums[own], whole.nearest[rows] = found.sums, np.append(own, -1)[found.nearest]
+        whole.similarity[rows], whole.closeness[rows] = found.similarity, found.closeness
+    return whole
+
+
+def gains_over(
+    request: Request, closeness: np.ndarray, points: pa.Table, candidates: pa.Table, threads: int
+) -> np.ndarray:
+    """What each candidate, alone, would add to a `cover` with that closeness. The points have a "weight"."""
+    vectors, offered = to_matrix(points[VECTOR]), to_matrix(candidates[VECTOR])
+    gains, weight = np.zeros(len(candidates)), points["weight"].to_numpy()
+    for objective, rows, own, groups in _by_objective(request, listed(request), points, candidates):
+        if len(own):
+            gains[own] = exact.gains_above(
+                objective, closeness[rows], vectors[rows], offered[own], weight[rows], threads, groups
+            )
+    return gains
+
+
+def _by_objective(
+    request: Request, objectives: list[Objective], points: pa.Table, picks: pa.Table
+) -> Iterator[tuple[Objective, np.ndarray, np.ndarray, exact.Groups | None]]:
+    """Each that has points: their places, those of its picks, and the groups of both if it has several."""
     members = (strata.members(places(request, each), len(objectives)) for each in (points, picks))
     for objective, rows, own in zip(objectives, *members, strict=True):
+        groups = None
+        # Every objective but the last is that of one group.
+        if objective is objectives[-1] and strata.GROUP in points.column_names:
+            values = pa.chunked_array([picks[strata.GROUP].unique()])
+            groups = strata.numbers(points, values)[rows], strata.numbers(picks, values)[own]
         if len(rows):
-            part = None if weights is None else weights[rows]
-            # Every objective but the last is that of one group.
-            groups = (of_points[rows], of_picks[own]) if objective is objectives[-1] else None
-            found = exact.cover(objective, vectors[rows], centres[own], part, threads, groups)
-            whole.sums[own], whole.nearest[rows] = found.sums, np.append(own, -1)[found.nearest]
-            whole.similarity[rows], whole.closeness[rows] = found.similarity, found.closeness
-    return whole
+            yield objective, rows, own, groups
 
 
 def scores(request: Request, points: pa.Table, found: Cover) -> np.ndarray:

@@ -71,10 +71,18 @@ def run_task(
         return usual(job, stage_name, task, inputs)
     powers = inputs.table(OUTPUT.name)["power"].to_numpy()
     frame = {"frame": inputs.table(_FRAME.name)} if _FRAME.name in inputs.pulled else {}
-    if (share := inputs.share) is not None:
-        labelled = strata.labelled(job.request, inputs).share if job.request.group_parameters else share
-        share = _scaled(share, VECTOR, powers[group_objectives.places(job.request, labelled)])
-    inputs = replace(inputs, share=share, attachments={**inputs.attachments, **frame})
+
+    def scaled(share: pa.Table) -> pa.Table:
+        labelled = (
+            strata.labelled(job.request, replace(inputs, share=share)).share
+            if job.request.group_parameters
+            else share
+        )
+        return _scaled(share, VECTOR, powers[group_objectives.places(job.request, labelled)])
+
+    share, read = None if inputs.share is None else scaled(inputs.share), inputs.shares
+    shares = None if read is None else lambda partition: scaled(read(partition))
+    inputs = replace(inputs, share=share, shares=shares, attachments={**inputs.attachments, **frame})
     if stage_name.partition(".")[0] in framing.STAGES:
         return framing.run_task(job, stage_name, task, inputs)
     *own, gamma = map(math.ldexp, _gammas(job), (-2 * powers).tolist())

@@ -25,6 +25,7 @@ from medoid.jobs import (
     lookup,
     parameter,
     rescaling,
+    spare_gain,
     strata,
     totals,
 )
@@ -131,6 +132,9 @@ def _next_stage(
         memory=_memory(job, sample, centres, others) + FAN_IN * 40 * centres * round.finalists + left,
         seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
     )
+    if job.request.min_gain and not _is_small(round) and spare_gain.can_read(job):
+        memory = last_task.memory + spare_gain.memory(job, centres)
+        last_task = msgspec.structs.replace(last_task, borrows=True, attachments=lists, memory=memory)
     return sweep.next_stage(job, reports, round.number, scan_task, last_task)
 
 
@@ -190,8 +194,11 @@ def _tries_default(job: Job, round: Round) -> bool:
 
 def _sends_candidates(job: Job, round: Round) -> bool:
     """For `cut_short`. Without a target they are the rows of the sample."""
-    is_small = max(round.points, round.candidates) <= 2 * estimates.PROBES
-    return bool(job.request.min_gain) and has_target(job.request) and is_small
+    return bool(job.request.min_gain) and has_target(job.request) and _is_small(round)
+
+
+def _is_small(round: Round) -> bool:
+    return max(round.points, round.candidates) <= 2 * estimates.PROBES
 
 
 def _scans_together(job: Job, task: Task) -> bool:
@@ -225,7 +232,9 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         reply[f"sums.{name}"] = _sums(whole, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
         if job.request.min_gain:
-            left = cut_short.of_share(job, inputs, picks, whole, spent, round.passed_over)
+            unearned = cut_short.to_earn(job, points, weights, whole)
+            left = cut_short.of_share(job, inputs, picks, unearned, spent, round.passed_over)
+            reply[f"most_left.{name}"] = pa.table({"row": [float(unearned.max(initial=0))]})
             reply[f"left.{name}"] = cut_short.rounded(job, left)
         if job.request.min_gain and not round.thinned:
             reply[f"missed.{name}"] = least_gain.missed(job, points, weights, whole)
@@ -323,10 +332,7 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     labels = {c: table[c] if c in request.columns else picks[strata.GROUP] for c in _grouped(job)}
     shown = replies[f"examples.{winner}"]
     copies = replies.get(f"sums.$copies.{winner}")
-    is_cut = bool(request.min_gain) and cut_short.is_cut(job, replies[f"left.{winner}"])
-    pool = replies.get("candidates" if has_target(request) else "sample")
-    if is_cut and pool is not None and len(drawn.vectors) == drawn.candidates <= 2 * estimates.PROBES:
-        is_cut = cut_short.may_gain_enough(job, replies["sample"], pool, _after(given, picks), inputs.threads)
+    is_cut = bool(request.min_gain) and _is_cut(job, inputs, replies, drawn, winner, _after(given, picks))
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
@@ -351,6 +357,24 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         },
     )
     return Output(table.combine_chunks(), msgspec.msgpack.encode(summary))
+
+
+def _is_cut(
+    job: Job, inputs: Inputs, replies: Parts, drawn: estimates.Sample, winner: str, chosen: pa.Table
+) -> bool:
+    if cut_short.is_sure(sums := replies[f"left.{winner}"]):
+        return True
+    if not len(still_open := cut_short.open_groups(job, sums)):
+        return False
+    candidates = replies.get("candidates" if has_target(job.request) else "sample")
+    if candidates is not None and len(drawn.vectors) == drawn.candidates <= 2 * estimates.PROBES:
+        pool = spare_gain.Pool.held(candidates, replies["sample"])
+    elif inputs.shares:
+        pool = spare_gain.Pool.stored(job, inputs, still_open)
+    else:
+        return True
+    most_left = float(replies[f"most_left.{winner}"]["row"].to_numpy().max())
+    return spare_gain.may_be_enough(job, inputs, pool, chosen, still_open, most_left)
 
 
 _REDUCERS: dict[str, Reducer] = {

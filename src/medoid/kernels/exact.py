@@ -78,7 +78,22 @@ def gains_over(
     threads: int = 1,
 ) -> np.ndarray:
     """What each candidate, alone, would add to `base`, which is a cover of the same points."""
-    return _pass(objective, points, candidates, weights, base.closeness.copy(), False, threads).gains
+    return gains_above(objective, base.closeness, points, candidates, weights, threads)
+
+
+def gains_above(
+    objective: Objective,
+    closeness: np.ndarray,
+    points: np.ndarray,
+    candidates: np.ndarray,
+    weights: np.ndarray | None,
+    threads: int = 1,
+    groups: Groups | None = None,
+) -> np.ndarray:
+    """The same, from the `closeness` of such a cover."""
+    floor = np.nextafter(objective.threshold, -np.inf) if isinstance(objective, Coverage) else -np.inf
+    closeness = np.maximum(closeness, floor)  # so that only pairs that gain are measured exactly
+    return _pass(objective, points, candidates, weights, closeness, False, threads, groups).gains
 
 
 def has_neighbour(points: np.ndarray, others: np.ndarray, cosine: float, threads: int = 1) -> np.ndarray:

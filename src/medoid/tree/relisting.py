@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 
 from medoid.kernels.codes import total
 from medoid.kernels.exact import cover, gains_over
-from medoid.kernels.objectives import Coverage
+from medoid.kernels.objectives import Objective
 from medoid.tree import root, target
 from medoid.tree.coreset import Candidates, distinct, joined
 from medoid.tree.finalists import filled, ranked
@@ -68,9 +68,6 @@ class _Whole:
         given = candidates.vectors[:0] if problem.given is None else problem.given
         for rows in self.rows():
             base = cover(objective, rows.vectors, given, None, problem.threads)
-            if isinstance(objective, Coverage):  # so that only pairs that gain are measured exactly
-                just_below = np.nextafter(objective.threshold, -np.inf)
-                base = replace(base, closeness=np.maximum(base.closeness, just_below))
             gains += gains_over(
                 objective, base, rows.vectors, candidates.vectors, rows.weight, problem.threads
             )
@@ -258,14 +255,19 @@ def _grown(
     return head, gains, tried
 
 
+def most_pairs(objective: Objective, dim: int, picks: int) -> float:
+    """Of a candidate and a row, for which one task sums exact gains after so many picks."""
+    return _EXACT_WORK / (max(dim, 64) * (1 + objective.smooth * _DEAR_PAIR / (picks + 1)))
+
+
 def _affordable(
     problem: Problem, head: Candidates, first: Candidates, pool: Candidates, whole: _Whole
 ) -> _Whole:
     """With only the likeliest candidates, if all pairs are too many to compare."""
     picked = len(head) + (0 if problem.given is None else len(problem.given))
-    pair = max(head.vectors.shape[1], 64) * (1 + problem.objective.smooth * _DEAR_PAIR / (picked + 1))
+    pairs = most_pairs(problem.objective, head.vectors.shape[1], picked)
     (count, rows), leads = whole.sizes, first if whole.leads is None else joined(first, whole.leads)
-    if (most := int(_EXACT_WORK / pair / max(rows, 1))) >= count:
+    if (most := int(pairs / max(rows, 1))) >= count:
         return whole
     likeliest = distinct(joined(leads, pool[problem.shuffled(len(pool))[:most]]))
     likeliest = likeliest[np.arange(min(max(most, _LEADS_PER_PICK * len(first)), len(likeliest)))]
