@@ -5,8 +5,8 @@ import contextlib
 import json
 import secrets
 import threading
-from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
+from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
 from unittest.mock import AsyncMock
 
 import numpy as np
@@ -18,8 +18,10 @@ from medoid.api import headers
 from medoid.api.collections import BeginImport, Write
 from medoid.api.jobs import ARROW
 from medoid.catalog import etcd
-from medoid.coordinator.data.overtaking import Obstacle
+from medoid.catalog.data import BATCHES
 from medoid.errors import Stale, Unavailable
+from medoid.rows.batches import from_json_rows
+from medoid.rows.checks import check_rows
 from medoid.rows.ipc import encode_table
 from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import coordinator
@@ -75,15 +77,21 @@ def test_first_copies_of_inserts_that_come_together_bring_no_row_back(cluster, p
     assert versions(cluster, points) == {1: 0, 2: 0, 3: 0, 4: 1}
 
 
-def test_a_write_that_is_asked_anew_ends_however_often_it_is_overtaken(cluster, points):
-    statuses = []
-    for version in 2, 3:
-        send = held_back(cluster, points, "rows", rows(1, version=1), "same")
-        points.insert([1], np.ones((1, 2)), version=version)
-        statuses += [send(), send()]
-    assert statuses == [412, 412, 200, 200]
-    assert held_back(cluster, points, "rows", rows(1, version=1), "same")() == 200
+def test_a_write_that_is_asked_anew_takes_effect_once(cluster, points):
+    late = held_back(cluster, points, "rows", rows(1, version=1), "same")
+    points.insert([1], np.ones((1, 2)), version=2)
+    assert [late(), late()] == [412, 412]
+    anew = held_back(cluster, points, "rows", rows(1, version=1), "same")
+    assert (anew(), versions(cluster, points)[1]) == (200, 1)
+    points.insert([1], np.ones((1, 2)), version=3)
+    assert [late(), anew(), held_back(cluster, points, "rows", rows(1, version=1), "same")()] == [200] * 3
     assert versions(cluster, points) == {1: 3, 2: 0, 3: 0}
+
+
+def test_a_write_may_be_asked_anew_under_another_request_id(cluster, points):
+    late = held_back(cluster, points, "deletes", {"ids": [1, 2]})
+    points.insert([1], np.ones((1, 2)), version=1)
+    assert [late(), held_back(cluster, points, "deletes", {"ids": [1, 2]})()] == [412, 200]
 
 
 def test_many_clients_may_write_one_id_at_once(cluster, points):
@@ -142,18 +150,23 @@ def test_a_late_delete_spares_the_rows_of_a_later_import(cluster, client, points
 @pytest.mark.parametrize(
     ("path", "message", "left"),
     [
-        ("deletes", {"ids": [1], "purge": True}, {2: 0, 3: 0}),
-        ("rows", rows(1, version=7, label=1), {1: 7, 2: 0, 3: 0}),
-        ("rows", rows(1, 2, version=7), {1: 7, 2: 7, 3: 0}),
+        ("deletes", {"ids": [1, 2], "purge": True}, {}),
+        ("rows", rows(1, 2, version=7, label=1), {2: 7}),
+        ("rows", rows(1, 2, version=7), {2: 7}),
     ],
 )
-def test_a_write_that_cannot_yield_lands_though_each_copy_is_overtaken(cluster, points, path, message, left):
-    statuses = []
-    while 200 not in statuses and len(statuses) < 10:
-        send = held_back(cluster, points, path, message, "same")
-        points.insert([1], np.ones((1, 2)), version=1)
-        statuses.append(send())
-    assert (statuses[:2], statuses[-1], versions(cluster, points)) == ([412, 412], 200, left)
+def test_a_write_lands_though_another_of_its_ids_sets_out_before_each_copy(
+    cluster, points, path, message, left
+):
+    statuses, rivals = [], []
+    with ThreadPoolExecutor(10) as pool:
+        while 200 not in statuses and len(statuses) < 10:
+            send = held_back(cluster, points, path, message, "same")
+            rivals.append(pool.submit(points.insert, [1], np.ones((1, 2)), version=1))
+            wait(rivals, timeout=1 if statuses else None)  # it lands by then, unless it is made to wait
+            statuses.append(send())
+    assert [each.result() for each in rivals] == [1] * len(rivals)
+    assert (statuses[0], statuses[-1], versions(cluster, points)) == (412, 200, {1: 1, 3: 0} | left)
 
 
 def test_many_clients_may_write_ids_that_overlap_in_part(cluster, points):
@@ -170,9 +183,6 @@ def test_many_clients_may_write_ids_that_overlap_in_part(cluster, points):
     assert versions(cluster, points) == {2: 0, 3: 0} | dict.fromkeys([1, *range(10, 18)], 9)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a prompt third copy is trusted to have a sender"
-)
 async def test_a_third_copy_that_is_given_up_at_once_spares_the_next_write(cluster, points):
     async with coordinator(cluster) as data:
         stored, write = (
@@ -191,80 +201,109 @@ async def test_a_third_copy_that_is_given_up_at_once_spares_the_next_write(clust
             assert await send([1, 2], write, seen) is None
 
 
-async def stop_clock(data):
-    """Lateness is then judged by this mock's `return_value`, however slow the box."""
-    now = AsyncMock(return_value=await data.clock.now())
-    data.intake.overtaking._clock = SimpleNamespace(
-        now=now, refresh=AsyncMock(), window_lease=data.clock.window_lease
-    )
-    return now
+def deleting(data, stored):
+    """Sends a delete through that coordinator, and gives its count, or None for a 412."""
+
+    async def send(ids, seen, request_id=None):
+        write = Write(request_id=request_id, ticket=ticket)
+        with contextlib.suppress(Stale):
+            return await data.intake.write(stored, write, IdsToDelete(pa.array(ids)), 0, "", seen=seen)
+
+    ticket = int(data.clock.time.now)
+    return send
 
 
-@pytest.mark.parametrize(("size", "third"), [(3_600_000, 2), (100, None)])
-async def test_only_its_upload_excuses_a_slow_third_copy(cluster, points, size, third):
+async def test_a_commit_that_is_held_up_on_its_way_to_etcd_spares_a_later_write(cluster, client, name):
+    points = client.create_collection(name, 2, attributes={"version": "int64"})
     async with coordinator(cluster) as data:
-        stored, now = await data.collections.get(points.name), await stop_clock(data)
-        write, answers = Write(request_id="same", ticket=now.return_value), []
+        store, is_held, may_go = data.context.etcd, asyncio.Event(), asyncio.Event()
+        await data.clock.refresh()
+        send, txn = deleting(data, await data.collections.get(name)), store.txn
+        data.clock.now = AsyncMock(return_value=await data.clock.now() + 30)  # all is "at the same moment"
 
-        async def send(ids, write, size, seen):
+        async def held_if_it_would_land(when, then, otherwise=()):
+            is_commit = any(key.startswith(BATCHES.prefix) for key, _ in etcd.changes_in(then))
+            if is_commit and (await txn(when, ())).succeeded:
+                is_held.set()
+                await may_go.wait()
+            return await txn(when, then, otherwise)
+
+        seen = store.revision
+        assert await send([9], seen) == 1
+        store.txn = held_if_it_would_land
+        late = asyncio.ensure_future(send([1, 2], seen))
+        await is_held.wait()
+        await asyncio.to_thread(points.insert, [1], np.ones((1, 2)), version=1)
+        may_go.set()
+        assert (await late, versions(cluster, points)) == (None, {1: 1})
+
+
+async def test_a_late_insert_that_comes_together_with_a_later_one_spares_it(cluster, points):
+    async with coordinator(cluster) as data:
+        stored = await data.collections.get(points.name)
+        seen, group = data.context.etcd.revision, data.intake._together
+        write_together, have_come = group.write, []
+
+        async def when_all_have_come(*arguments):
+            have_come.append(own := asyncio.Event())
+            for each in have_come if len(have_come) == 2 else ():
+                each.set()
+            await asyncio.ensure_future(own.wait())
+            return await write_together(*arguments)
+
+        async def send(*ids, version):
+            check = partial(check_rows, from_json_rows(rows(*ids, version=version)["rows"], True))
             with contextlib.suppress(Stale):
-                return await data.intake.write(stored, write, IdsToDelete(pa.array(ids)), size, "", seen=seen)
+                return await data.intake.write(stored, Write(), check, 0, "", seen=seen)
 
-        for _ in range(3):
-            seen = data.context.etcd.revision
-            now.return_value += 36
-            assert await send([1], Write(), 0, seen) == 1
-            answers.append(await send([1, 2], write, size, seen))
-        assert answers == [None, None, third]
+        group.write = when_all_have_come
+        data.intake._small_writes[stored.record.uid] += 1
+        assert set(await asyncio.gather(send(1, 2, version=1), send(1, 3, version=2))) == {2, None}
+
+
+async def test_a_write_of_other_ids_is_committed_in_one_transaction_however_slow_that_is(
+    cluster, client, name
+):
+    client.create_collection(name, 2)
+    async with coordinator(cluster) as data:
+        store, tries = data.context.etcd, []
+        await data.clock.refresh()
+        send, txn = deleting(data, await data.collections.get(name)), store.txn
+        now = data.clock.now = AsyncMock(return_value=await data.clock.now())
+
+        async def after_another_write(when, then, otherwise=()):
+            if any(key.endswith("/slow") for key, _ in etcd.changes_in(then)):
+                tries.append(then)
+                now.return_value += 5
+                assert await send([100 + len(tries)], store.revision) == 1
+            return await txn(when, then, otherwise)
+
+        store.txn = after_another_write
+        assert (await send([1, 2], store.revision, "slow"), len(tries)) == (2, 1)
 
 
 async def test_overtaken_writes_that_come_together_still_share_their_batches(cluster, points):
     own_ids = range(10, 30)
     points.insert(own_ids, np.ones((20, 2)), version=0)
     async with coordinator(cluster) as data:
-        stored, ticket = await data.collections.get(points.name), (await stop_clock(data)).return_value
+        await data.clock.refresh()
+        send = deleting(data, await data.collections.get(points.name))
         batches = data.replicas.write_batch = AsyncMock(wraps=data.replicas.write_batch)
+        seen = data.context.etcd.revision
+        assert await send([1], seen) == 1
 
-        async def send(ids, request_id, seen):
-            write = Write(request_id=request_id, ticket=ticket)
-            with contextlib.suppress(Stale):
-                return await data.intake.write(stored, write, IdsToDelete(pa.array(ids)), 0, "", seen=seen)
+        async def copies_needed(one):
+            count = 1
+            while not await send([1, one], seen if count == 1 else data.context.etcd.revision, f"r{one}"):
+                count += 1
+            return count
 
-        for answer in None, None, 2:
-            seen = data.context.etcd.revision
-            assert await send([1], None, seen) == 1
-            assert (
-                await asyncio.gather(*(send([1, one], f"r{one}", seen) for one in own_ids)) == [answer] * 20
-            )
-        assert batches.await_count < 40  # for 60 copies
+        copies = await asyncio.gather(*map(copies_needed, own_ids))
+        assert min(copies) > 1 and batches.await_count < 2 / 3 * sum(copies)
     assert versions(cluster, points) == {2: 0, 3: 0}
 
 
-async def test_third_copies_that_are_late_together_are_all_refused(cluster, points):
-    async with coordinator(cluster) as data:
-        stored, now = await data.collections.get(points.name), await stop_clock(data)
-        overtaking, deadline = data.intake.overtaking, now.return_value + 1
-        commit = overtaking.commit = AsyncMock(wraps=overtaking.commit)
-        now.return_value += 100
-        await data.intake.write(
-            stored, Write(), IdsToDelete(pa.array([1])), 0, "", seen=data.context.etcd.revision
-        )
-        uid, (other,), *_ = commit.call_args.args
-        own = {
-            "seen": data.context.etcd.revision,
-            "prompt_until": deadline,
-            "read_receipt": etcd.read("none"),
-        }
-        outcome, obstacles = await commit(
-            uid, [other._replace(hashes=other.hashes * n, **own) for n in (2, 3)], [], []
-        )
-        assert (outcome.succeeded, obstacles) == (False, [Obstacle.SOME_IDS] * 2)
-
-
-_UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import's parts leave no mark")
-
-
-@pytest.mark.parametrize("has_ended", [True, pytest.param(False, marks=_UNMARKED)])
+@pytest.mark.parametrize("has_ended", [True, False])
 def test_a_late_delete_spares_the_rows_of_an_import_that_had_begun(cluster, points, has_ended):
     path = f"/v1/collections/{points.name}"
     import_id = points.begin_import(BeginImport(fingerprint="new")).import_id

@@ -1,13 +1,15 @@
 """Small writes that reach one collection together share a batch and a transaction.
 
-The transaction requires all that each of them would, and leaves each its own receipt. None has been
-acknowledged, so their order in the batch is as good as any. This is only a short cut: a write that it does
+The transaction requires all that each of them would, and leaves each its own receipt. Their arbiter
+lets them share an ID only if their order is as good as any. This is only a short cut: a write that it does
 not commit goes on alone, and that finds out why.
 """
 
 import asyncio
+import enum
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
+from itertools import compress
 from typing import NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
@@ -19,7 +21,8 @@ from medoid.catalog.data import BATCHES, COLLECTIONS, Batch, Collection, File
 from medoid.catalog.etcd import MAX_OPS, Compare, Op
 from medoid.catalog.losses import BLOCKED, CONTENTS, Contents
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.overtaking import UNSAID, Mark, Obstacle, Overtaking, overtaken
+from medoid.coordinator.data.arbiter import Mark
+from medoid.coordinator.data.overtaking import Overtaking
 from medoid.coordinator.data.replicas import Replicas
 from medoid.net.grouping import Groups
 from medoid.rows.origins import joined
@@ -43,6 +46,12 @@ class Joiner(NamedTuple):
     mark: Mark
 
 
+class _End(enum.Enum):
+    COMMITTED = enum.auto()
+    HINDERED = enum.auto()
+    UNKNOWN = enum.auto()
+
+
 def listing(
     uid: str, file: File, prepared: Prepared, stamp: int, origin: int, prints: bytes | File | None
 ) -> list[Op]:
@@ -63,7 +72,7 @@ class GroupCommit:
         self._overtaking = overtaking
         self._clock = clock
         self._replicas = replicas
-        self._groups = WeakValueDictionary[Hashable, Groups[Joiner, bool | Obstacle]]()
+        self._groups = WeakValueDictionary[Hashable, Groups[Joiner, _End]]()
         self._turns = asyncio.Lock()
 
     async def in_turn(self, check: Callable[[], T]) -> T:
@@ -75,25 +84,17 @@ class GroupCommit:
     async def write(self, stored: Stored[Collection], shape: Shape, deletes: bool, joiner: Joiner) -> bool:
         """False if that is not known to have committed it.
 
-        One that is overtaken is judged here. With a commit for each, they would swamp the catalog.
+        One that is hindered waits here. With a commit for each, they would swamp the catalog.
         """
-        ended, mark = await self._join(stored, shape, deletes, joiner), joiner.mark
-        if ended in (Obstacle.SOME_IDS, Obstacle.SAME_IDS):
-            write = f"{joiner.receipt}/{mark.body}"
-            its = await self._overtaking.note_refusal(stored.record.uid, write, mark.seen)
-            if ended is Obstacle.SAME_IDS and its.was_asked_anew:
-                return False  # it may be able to yield
-            if not its.prompt_until:
-                raise overtaken()
-            renewed = joiner._replace(mark=mark._replace(seen=UNSAID, prompt_until=its.prompt_until))
-            ended = await self._join(stored, shape, deletes, renewed)
-        return ended is True
+        join = partial(self._join, stored, shape, deletes, joiner)
+        ended = await join()
+        if ended is _End.HINDERED and await self._overtaking.await_turn(stored.record.uid, joiner.mark):
+            ended = await join()
+        return ended is _End.COMMITTED
 
-    async def _join(
-        self, stored: Stored[Collection], shape: Shape, deletes: bool, joiner: Joiner
-    ) -> bool | Obstacle:
-        rows, is_prompt = joiner.rows, bool(joiner.mark.prompt_until)
-        alike = stored.record.uid, stored.revision, deletes, is_prompt, *rows.schema.names, *rows.schema.types
+    async def _join(self, stored: Stored[Collection], shape: Shape, deletes: bool, joiner: Joiner) -> _End:
+        rows = joiner.rows
+        alike = stored.record.uid, stored.revision, deletes, *rows.schema.names, *rows.schema.types
         if (groups := self._groups.get(alike)) is None:
             run = partial(self._run, stored, shape, deletes)
             groups = self._groups[alike] = Groups(
@@ -103,38 +104,35 @@ class GroupCommit:
 
     async def _run(
         self, stored: Stored[Collection], shape: Shape, deletes: bool, joiners: list[Joiner]
-    ) -> list[bool | Obstacle]:
+    ) -> list[_End]:
         firsts = {each.receipt: each for each in reversed(joiners)}  # a request's copy may be here too
-        by_ids = {each.mark.digest: each for each in reversed(joiners)}  # any of these may be the late one
-        parts = _within_limits(
-            [each for each in joiners if firsts[each.receipt] is each is by_ids[each.mark.digest]]
-        )
+        parts = _within_limits([each for each in joiners if firsts[each.receipt] is each])
         done = await asyncio.gather(*(self._commit(stored, shape, deletes, part) for part in parts))
         ends = {joiner: end for part in done for joiner, end in part.items()}
-        return [ends.get(id(each), False) for each in joiners]
+        return [ends.get(id(each), _End.UNKNOWN) for each in joiners]
 
     async def _commit(
         self, stored: Stored[Collection], shape: Shape, deletes: bool, joiners: list[Joiner]
-    ) -> dict[int, bool | Obstacle]:
-        """By the `id` of a joiner: True if it is committed, or what stood in its way, if that is known."""
+    ) -> dict[int, _End]:
+        """By the `id` of a joiner, if that is known."""
         uid, rows = stored.record.uid, joined(each.rows for each in joiners).combine_chunks()
         prepared, packed = prepare(IdsToDelete(rows[ID]) if deletes else lambda _: rows, shape)
         assert packed
         async with self._clock.stamp() as stamp:
             file = await self._replicas.write_batch(uid, packed, stamp, deletes)
             common = floor_allows(stamp), COLLECTIONS.unchanged(stored), BLOCKED.absent(uid + "/")
-            outcome, obstacles = await self._overtaking.commit(
+            verdict = await self._overtaking.commit(
                 uid,
                 [each.mark for each in joiners],
                 [*common, *_conditions(joiners).values()],
                 [op for each in joiners for op in each.then]
                 + listing(uid, file, prepared, stamp, 0, prepared.fingerprints),
             )
-        if outcome.succeeded:
-            return dict.fromkeys(map(id, joiners), True)
-        new = [each for each, obstacle in zip(joiners, obstacles, strict=True) if not obstacle]
-        ends = await self._commit(stored, shape, deletes, new) if 0 < len(new) < len(joiners) else {}
-        return ends | {id(each): end for each, end in zip(joiners, obstacles, strict=True) if end}
+        if verdict.is_committed:
+            return dict.fromkeys(map(id, joiners), _End.COMMITTED)
+        ends = dict.fromkeys(map(id, compress(joiners, verdict.hindered)), _End.HINDERED)
+        rest = [each for each in joiners if id(each) not in ends]
+        return ends | await self._commit(stored, shape, deletes, rest) if ends and rest else ends
 
 
 def _conditions(joiners: list[Joiner]) -> dict[bytes, Compare]:
@@ -142,10 +140,10 @@ def _conditions(joiners: list[Joiner]) -> dict[bytes, Compare]:
 
 
 def _within_limits(joiners: list[Joiner]) -> Iterator[list[Joiner]]:
-    """Each receipt and mark has a compare of its own, so it is those that fill a transaction."""
+    """Each receipt has a compare of its own, so it is those that fill a transaction."""
     part, seen = list[Joiner](), set[bytes]()
     for each in joiners:
-        own = {*_conditions([each]), each.mark.digest.encode()}
+        own = _conditions([each]).keys()
         if len(seen) + len(own - seen) > _MOST_OPS:
             yield part
             part, seen = [], set()

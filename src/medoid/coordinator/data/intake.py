@@ -9,6 +9,7 @@ from functools import partial
 from typing import NamedTuple, TypeGuard
 
 import msgspec
+from xxhash import xxh3_128_hexdigest
 
 from medoid.api.collections import Write
 from medoid.catalog.clock import Clock, floor_allows, horizon_allows, sortable
@@ -28,11 +29,12 @@ from medoid.catalog.etcd import Compare, Op, conditions_of_this_task
 from medoid.catalog.losses import BEFORE_A_LOSS, BLOCKED, PRINTS_KIND, ROWS_GONE
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.arbiter import UNSAID, Mark
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.group_commit import MOST_BYTES, GroupCommit, Joiner, listing
 from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
-from medoid.coordinator.data.overtaking import UNSAID, Mark, Obstacle, Overtaking, overtaken
+from medoid.coordinator.data.overtaking import Hindered, Overtaking
 from medoid.coordinator.data.purges import CheckOutdated, let_purges_start
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas import Replicas
@@ -75,7 +77,8 @@ class _Once(NamedTuple):
     seen: int = UNSAID
     size: int = 0
     """Of the request's body."""
-    prompt_until: int = 0
+    upload: float = 0.0
+    request_id: str | None = None
     is_admitted: bool = False
     claimed: int = 0
     """The bytes of rows that it counts as."""
@@ -91,8 +94,10 @@ class _Once(NamedTuple):
         return [self.key, self.by_name] if self.by_name else [self.key]
 
     def mark(self, id_set: bytes, body: str) -> Mark:
-        seen = UNSAID if self.prompt_until else self.seen
-        return Mark(id_set, seen, self.table.read(self.key), body, self.prompt_until)
+        """A write that is asked anew may have another key, as it has if its sender gives it no ID."""
+        asked_as = self.key if self.seen == UNSAID else self.request_id
+        name = f"{asked_as}/{body}/{xxh3_128_hexdigest(id_set)}"
+        return Mark(name, id_set, self.seen, self.table.prefix + self.key, self.size, self.upload)
 
 
 class ByNode(NamedTuple):
@@ -121,7 +126,7 @@ class Intake:
         self._clock = clock
         self._replicas = replicas
         self._backlog = backlog
-        self.overtaking = Overtaking(context, clock)
+        self.overtaking = Overtaking(context)
         self._together = GroupCommit(self.overtaking, clock, replicas)
         self._small_writes = Counter[str]()
 
@@ -137,20 +142,22 @@ class Intake:
         unfolded: int = 0,
         during: str | None = None,
         seen: int = UNSAID,
+        upload: float = 0.0,
     ) -> int:
         """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes.
 
         `by_name` is for a request that has not said which collection of this name it means.
         `along` is more for the transaction that commits the write. `unfolded` is the rows' size, if larger.
         `during` names an import that the write is no part of, but must not outlast. It keeps the receipt.
-        `seen` is the last revision that its sender had seen.
+        `seen` is the last revision that its sender had seen, and `upload` the seconds that it took to arrive.
         """
         uid = stored.record.uid
         await self._backlog.wait_for_room(stored.record, size, is_part=write.part is not None)
         if during:
             running = await still_writing(self._etcd, stored.record, during)
             along = [*along[0], IMPORTS.unchanged(running)], along[1]
-        once = (await self._once(stored.record, write, by_name))._replace(along=along, seen=seen, size=size)
+        once = await self._once(stored.record, write, by_name)
+        once = once._replace(along=along, size=size, upload=upload, request_id=write.request_id)
         if during and running.record.plan and not once.origin:
             once = once._replace(origin=origin_of_deletes(running.record.number))
         if during and once.table is UNTIMED_RECEIPTS:
@@ -158,12 +165,14 @@ class Intake:
             if await is_finished(self._context):
                 key = f"{uid}/{during}/{write.request_id}"
                 once = once._replace(table=IMPORT_DELETES, key=key, by_name=None)
+        if once.table not in _OF_IMPORTS:  # those are wanted for as long as their import is unfinished
+            once = once._replace(seen=seen)
         alone = partial(self._write_alone, stored, write, check, size, body, unfolded, during)
         if once.table is PARTS or any(along) or size > _SMALL or unfolded > 4 * MOST_BYTES:
             return await alone(once)
         self._small_writes[uid] += 1
         try:
-            if self._small_writes[uid] > 1 and callable(check) and not _follows_import(stored, once):
+            if self._small_writes[uid] > 1 and callable(check):
                 once, rows = await self._write_together(stored, write, check, body, once)
                 if rows:
                     return rows
@@ -215,14 +224,12 @@ class Intake:
         during: str | None,
         once: _Once,
     ) -> int:
-        uid, along = stored.record.uid, once.along
+        uid, along, turns = stored.record.uid, once.along, 0
         name = NAMED + write.request_id if write.import_id and write.request_id else body
         for attempt in range(_ATTEMPTS):
             collection = stored.record
             shape = await self._shape(collection, size)
-            shape = msgspec.structs.replace(
-                shape, all_fingerprints=once.needs_fingerprints, with_id_set=once.table not in _OF_IMPORTS
-            )
+            shape = msgspec.structs.replace(shape, all_fingerprints=once.needs_fingerprints, with_id_set=True)
             async with contextlib.AsyncExitStack() as stamping:
                 taken, stamp = None, await stamping.enter_async_context(self._clock.stamp())
                 if isinstance(check, ByNode):
@@ -245,9 +252,18 @@ class Intake:
                         uid, packed, stamp, only_deletes=not added
                     )
                 receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=name)
+                has_waited = False
                 while True:
                     await self._admit_attributes(stored.record, prepared)
-                    earlier, now = await self._commit(stored, once, receipt, prepared, file, stamp)
+                    try:
+                        earlier, now = await self._commit(stored, once, receipt, prepared, file, stamp)
+                    except Hindered as hindered:
+                        if (turns := turns + 1) > _ATTEMPTS:
+                            raise Unavailable("the write was not made: it keeps missing its turn") from None
+                        await stamping.aclose()  # the floor must not wait with it
+                        await self.overtaking.await_turn(uid, hindered.mark)
+                        has_waited = True
+                        continue
                     if earlier and earlier.body not in (body, name):
                         if write.import_id is not None:
                             raise other_rows(write.import_id, write.part)
@@ -265,7 +281,7 @@ class Intake:
                 await still_writing(self._etcd, stored.record, during)
             if along[0] and not (await self._etcd.txn(along[0], ())).succeeded:
                 raise CheckOutdated("the write was not made: what it was checked against has changed")
-            if write.ticket is None and write.import_id is None and not moved:
+            if write.ticket is None and write.import_id is None and not (moved or has_waited):
                 break
         raise Unavailable(f"the write was not made: {self._mismatch(expected, stored, stamp)}")
 
@@ -356,24 +372,8 @@ class Intake:
         collection = stored.record
         keys = once.keys
         (when, also), under = once.along, collection.uid + "/"
-
-        async def unless_late(can_yield: bool) -> tuple[Receipt | None, Stored[Collection] | None]:
-            write = f"{once.key}/{receipt.body}"
-            its = await self.overtaking.note_refusal(collection.uid, write, once.seen, once.size)
-            if can_yield and its.was_asked_anew:  # it counts as made just before the one that replaced it
-                return await self._commit(stored, once, receipt, prepared, None, stamp)
-            if not its.prompt_until:
-                raise overtaken()
-            renewed = once._replace(prompt_until=its.prompt_until)
-            return await self._commit(stored, renewed, receipt, prepared, file, stamp)
-
         if once.table is PARTS:
             await let_purges_start(self._etcd, collection.uid)
-        marks, only_rows = list[Mark](), not also
-        if file and once.table not in _OF_IMPORTS:
-            if _follows_import(stored, once) and not await once.table.get_many(self._etcd, keys):
-                return await unless_late(can_yield=False)
-            marks.append(once.mark(prepared.id_set, receipt.body))
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
             prints = await self._fingerprints(collection, once, prepared, stamp)
@@ -381,13 +381,12 @@ class Intake:
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
             schema = after_write(collection.schema, attributes, prepared.origins)
             if schema != collection.schema:
-                only_rows = False
                 ops.append(
                     COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema))
                 )
-        outcome, obstacles = await self.overtaking.commit(
+        reads = await self.overtaking.commit_alone(
             collection.uid,
-            marks,
+            once.mark(prepared.id_set, receipt.body) if file else None,
             [
                 *map(once.table.absent, keys),
                 once.guard,
@@ -404,9 +403,9 @@ class Intake:
                 *map(once.table.read, keys),
             ],
         )
-        if outcome.succeeded:
+        if reads is None:
             return receipt, stored
-        blocked, rows_gone, now, own, *by_name = outcome.reads
+        blocked, rows_gone, now, own, *by_name = reads
         why = cause.record.why if (cause := BLOCKED.one(blocked)) else ""
         earlier = once.table.one(own)
         # An import learns of a loss when it ends.
@@ -421,9 +420,6 @@ class Intake:
             )
         if why:
             raise Conflict(f"the write was not made, as it could never be sealed. {why}")
-        if any(obstacles) and not (own or any(by_name)):
-            can_yield = only_rows and once.table is RECEIPTS and Obstacle.SAME_IDS in obstacles
-            return await unless_late(can_yield)
         if any(by_name) and not own:
             raise Conflict(
                 f"this request ID was used on an earlier collection named {collection.name!r}, so this may "
@@ -474,11 +470,6 @@ class Intake:
                 f"the write's ticket is over {self._window:g} s old or from before a restore, so it is no "
                 "longer known whether an earlier attempt took effect; this one did not"
             )
-
-
-def _follows_import(stored: Stored[Collection], once: _Once) -> bool:
-    """Whether one may have begun since the write was sent. Nobody remembers the IDs of its parts."""
-    return bool(stored.record.imports) and stored.revision > once.seen and not once.prompt_until
 
 
 def _sealed_size(prepared: Prepared, size: int) -> int:

@@ -2,17 +2,19 @@
 
 import asyncio
 import contextlib
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator
 
 from aiohttp import web
 
-from medoid.coordinator.data.overtaking import SLOWEST_UPLOAD
+from medoid.coordinator.data.arbiter import SLOWEST_UPLOAD
 from medoid.coordinator.http.allowance import Allowance
 from medoid.coordinator.http.metrics import RECEIVED
 from medoid.errors import BadRequest, TooLarge
 from medoid.net.wire import read_exactly
 
+UPLOAD_SECONDS = web.RequestKey("upload seconds", float)
 MAX_BODY = 256 << 20
 MAX_HELD_FOR_TEAM = 1 << 30
 MAX_HELD = 3 << 30
@@ -41,10 +43,12 @@ class Bodies:
         if "part" in request.query:
             await self._wait_for_room(team, size)
         with self._allowance.hold(team, size):
+            began = time.monotonic()
             try:
                 body = await asyncio.wait_for(read_exactly(request.content, size), 60 + size / SLOWEST_UPLOAD)
             except (TimeoutError, ConnectionError):
                 raise BadRequest("the body did not arrive in full") from None
+            request[UPLOAD_SECONDS] = time.monotonic() - began
             RECEIVED.labels(team).inc(size)
             yield body
 

@@ -29,14 +29,15 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.tables import Stored
 from medoid.coordinator import members
+from medoid.coordinator.data.arbiter import UNSAID
 from medoid.coordinator.data.dropped import stand_ins
 from medoid.coordinator.data.half_saved import refuse_half_saved
 from medoid.coordinator.data.intake import is_handed_over
-from medoid.coordinator.data.overtaking import UNSAID
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import Along, CheckOutdated, purge_id
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.http.allowance import UNFOLDING
+from medoid.coordinator.http.bodies import UPLOAD_SECONDS
 from medoid.coordinator.http.meaning import collection_to_change, is_untimed
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
@@ -210,6 +211,7 @@ class _Handlers:
                     by_name=not call.uid,
                     unfolded=unfolded,
                     seen=_seen(call),
+                    upload=call.request[UPLOAD_SECONDS],
                 )
             return api.Written(rows=rows, ticket=await self._data.clock.now())
 
@@ -241,7 +243,11 @@ class _Handlers:
                 return 0
             asked = found, call.query, IdsToDelete(ids), len(body), digest, not call.uid
             return await self._data.intake.write(
-                *asked, along or ([], []), during=call.body.during, seen=_seen(call)
+                *asked,
+                along or ([], []),
+                during=call.body.during,
+                seen=_seen(call),
+                upload=call.request[UPLOAD_SECONDS],
             )
 
         never = call.body.purge and not await purges.is_repeat(collection, ids)

@@ -12,8 +12,8 @@ from medoid.api.operations import ALGORITHM_HEADER, Status, StatusQuery
 from medoid.api.usage import TeamUsage, UsageQuery
 from medoid.catalog import coordinators
 from medoid.catalog.member import roster
+from medoid.coordinator.data.overtaking import ARBITRATE
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.recent_writes import WRITTEN_SINCE
 from medoid.coordinator.data.usage import RECORD_USAGE
 from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access, StopWork
@@ -60,7 +60,7 @@ class PublicApi:
         )
         self._usage = data.usage
         serve(app, RECORD_USAGE, data.usage.record)
-        serve(app, WRITTEN_SINCE, data.intake.overtaking.recent.answer)
+        serve(app, ARBITRATE, data.intake.overtaking.arbitrate)
         self._router.add(
             *routes,
             *access.routes,
