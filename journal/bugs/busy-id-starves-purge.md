@@ -10,3 +10,5 @@
   and a copy that was given up would hold its place.
 - **Cost.** Such a write is sent three times. And here safety does rest on time: if that third copy is held back, and its caller gives up and writes the IDs again before the deadline, the copy lands on top.
   For a small write, the deadline is at most half of a client's default patience.
+
+[An arbiter](given-up-write-lands-within-a-grace.md) has since replaced the marks and graces that this describes, and the tests of those.

@@ -6,5 +6,4 @@
 - **Fix.** A write's commit also requires that no import of the collection has ended since its sender last heard. The catalog already had that record.
 - **Test.** `test_a_late_delete_spares_the_rows_of_an_import_that_had_begun` in tests/data/test_overtaking.py.
 - **Cost.** One more compare in each commit, and one 412 for a write that is under way as an import ends.
-- **Still open.** A copy that is both sent and delivered while one import is unfinished lands on the parts written in between. The test's second case shows it, and is expected to fail.
-  A mark for each part would close it, but nearly every write during an import would then be sent three times. The parts' IDs would have to be remembered, and that was not tried.
+- **Since then.** This left out an import that stays unfinished. [An arbiter](given-up-write-lands-within-a-grace.md) now remembers the IDs of parts, and has replaced this rule.

@@ -46,3 +46,5 @@ On an idle box of 32 cores, `python -m bench.inserts --callers 32,400 --rows 20 
 |---|---|---|
 | 32 | 332, 383, 291 | 331, 448, 466 |
 | 400 | 602, 705, 934 | 498, 987, 926 |
+
+[An arbiter](given-up-write-lands-within-a-grace.md) has since replaced the marks and graces that this describes, and the tests of those.

@@ -7,3 +7,5 @@
 - **Test.** `test_overtaken_writes_that_come_together_still_share_their_batches` in tests/data/test_overtaking.py counts the batches.
 - **What remains.** Such a write is still sent three times ([slow-write-never-lands.md](slow-write-never-lands.md) says why), and each refusal is noted in a transaction of its own. Writes of the very same IDs in one group still go alone.
 - **Measured.** One run each, on a shared box whose load fell by about two thirds in between, so they prove little. Before, 125 of 128 inserts failed. After, none of 155 did, and the longest waited 17 s.
+
+[An arbiter](given-up-write-lands-within-a-grace.md) has since replaced the marks and graces that this describes, and the tests of those.

@@ -26,3 +26,5 @@ A call that gives up also closes its connections (client/hanging_up.py). That is
 For the request window the catalog has a digest of each write's IDs, purged ones too, as it has of the body in the receipt.
 
 **What it does not do.** A late copy still landed if no write to just that set of IDs had followed: see [late-write-undoes-other-writes.md](late-write-undoes-other-writes.md). Coordinators of 0.5.0 leave and check no marks, and for a large write that a node of 0.5.0 checks, the mark is by the body.
+
+[An arbiter](given-up-write-lands-within-a-grace.md) has since replaced the marks and graces that this describes, and the tests of those.

@@ -8,3 +8,5 @@
 - **Dropped on paper.** Letting the second copy through would save an upload. But one refusal, which any restart of a coordinator causes, would then open the gap of
   [busy-id-starves-purge.md](busy-id-starves-purge.md), in which a copy that was given up lands on a later write. Having no limit would widen that gap for small writes too.
 - **Cost.** Such a write is still sent three times, and for a large one that gap lasts as long as the longer grace. A body that is slower still, and arrives only because its first minute is free, can still starve.
+
+[An arbiter](given-up-write-lands-within-a-grace.md) has since replaced the marks and graces that this describes, and the tests of those.

@@ -11,9 +11,10 @@ import pyarrow as pa
 from medoid.api.jobs import ARROW
 from medoid.catalog.lease import Lease
 from medoid.coordinator.context import Context, CoordinatorConfig
+from medoid.coordinator.data.overtaking import ARBITRATE
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.members import Members
-from medoid.net.peers import Peers
+from medoid.net.peers import Peers, Unreachable
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import from_matrix, to_matrix
 from medoid.storage.location import Location
@@ -92,6 +93,15 @@ class Tracked:
         return asyncio.run(read())
 
 
+class _WithoutArbiters(Peers):
+    """It reaches none, so it commits for itself, and a test can hold those commits back."""
+
+    async def call(self, url, rpc, *arguments, **options):
+        if rpc is ARBITRATE:
+            raise Unreachable(url)
+        return await super().call(url, rpc, *arguments, **options)
+
+
 @contextlib.asynccontextmanager
 async def coordinator(cluster, **settings):
     """One more coordinator's data plane, in this process, with no lease and nothing in the background."""
@@ -99,7 +109,7 @@ async def coordinator(cluster, **settings):
     config = CoordinatorConfig(
         name="test", machine="test", url="", etcd=(), security=cluster.security, **settings
     )
-    async with cluster.etcd() as store, Peers(cluster.security) as peers:
+    async with cluster.etcd() as store, _WithoutArbiters(cluster.security) as peers:
         members = Members(store, peers)
         await members.refresh()
         yield Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members))

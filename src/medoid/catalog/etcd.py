@@ -173,8 +173,12 @@ def permitted_by(*permits: Entry | None) -> Iterator[None]:
 def conditions_of_this_task() -> list[Compare]:
     """Those of its fence and its permit, for another task that writes on its behalf."""
     fence, permits = _of_this_task(_FENCE), _of_this_task(_PERMIT)
-    assert not (fence and fence.also), "only a write with its own receipt can be left to another task"
     return [*(fence.conditions() if fence else ()), *map(unchanged, permits or ())]
+
+
+def traces_of_this_task() -> list[Op]:
+    """What its fence adds to each write, for the same purpose."""
+    return fence.also if (fence := _of_this_task(_FENCE)) else []
 
 
 def _of_this_task(variable: ContextVar[tuple[object, T | None]]) -> T | None:

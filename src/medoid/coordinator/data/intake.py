@@ -25,7 +25,7 @@ from medoid.catalog.data import (
     File,
     Receipt,
 )
-from medoid.catalog.etcd import Compare, Op, conditions_of_this_task
+from medoid.catalog.etcd import Compare, Op, conditions_of_this_task, traces_of_this_task
 from medoid.catalog.losses import BEFORE_A_LOSS, BLOCKED, PRINTS_KIND, ROWS_GONE
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
@@ -196,7 +196,7 @@ class Intake:
             rows,
             once.key,
             [*map(once.table.absent, once.keys), once.guard, *conditions_of_this_task()],
-            [once.table.put(key, receipt, once.lease) for key in once.keys],
+            [*(once.table.put(key, receipt, once.lease) for key in once.keys), *traces_of_this_task()],
             once.mark(id_set_of(hash_ids(rows[ID], stored.record.placement_key)), body),
         )
         is_written = await self._together.write(stored, await self._shape(stored.record, 0), deletes, joiner)

@@ -15,7 +15,7 @@ import msgspec
 from medoid.api import headers
 from medoid.catalog import etcd
 from medoid.catalog.data import HEADS
-from medoid.catalog.etcd import Compare, Entry, Op, conditions_of_this_task
+from medoid.catalog.etcd import Compare, Entry, Op, conditions_of_this_task, traces_of_this_task
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.arbiter import ARBITERS, LAST_WRITES, Arbiter, Commit, Mark, Term, Verdict, Wait
@@ -66,7 +66,9 @@ class Overtaking:
         if mark is None:
             outcome = await self._etcd.txn(when, then, otherwise)
             return None if outcome.succeeded else outcome.reads
-        verdict = await self.commit(uid, [mark], [*when, *conditions_of_this_task()], then)
+        verdict = await self.commit(
+            uid, [mark], [*when, *conditions_of_this_task()], [*then, *traces_of_this_task()]
+        )
         if verdict.is_committed:
             return None
         outcome = await self._etcd.txn(when, [_NO_CHANGE], otherwise)
