@@ -183,24 +183,6 @@ def test_many_clients_may_write_ids_that_overlap_in_part(cluster, points):
     assert versions(cluster, points) == {2: 0, 3: 0} | dict.fromkeys([1, *range(10, 18)], 9)
 
 
-async def test_a_third_copy_that_is_given_up_at_once_spares_the_next_write(cluster, points):
-    async with coordinator(cluster) as data:
-        stored, write = (
-            await data.collections.get(points.name),
-            Write(request_id="same", ticket=await data.clock.now()),
-        )
-        data.clock.refresh = AsyncMock()  # so that no time passes, however slow the box
-
-        async def send(ids, write, seen):
-            with contextlib.suppress(Stale):
-                return await data.intake.write(stored, write, IdsToDelete(pa.array(ids)), 0, "", seen=seen)
-
-        for _ in range(3):
-            seen = data.context.etcd.revision
-            await send([1], Write(), seen)
-            assert await send([1, 2], write, seen) is None
-
-
 def deleting(data, stored):
     """Sends a delete through that coordinator, and gives its count, or None for a 412."""
 
@@ -211,6 +193,15 @@ def deleting(data, stored):
 
     ticket = int(data.clock.time.now)
     return send
+
+
+async def test_a_third_copy_that_is_given_up_at_once_spares_the_next_write(cluster, points):
+    async with coordinator(cluster) as data:
+        await data.clock.refresh()
+        send = deleting(data, await data.collections.get(points.name))
+        for _ in range(3):
+            seen = data.context.etcd.revision
+            assert [await send([1], seen), await send([1, 2], seen, "same")] == [1, None]
 
 
 async def test_a_commit_that_is_held_up_on_its_way_to_etcd_spares_a_later_write(cluster, client, name):
@@ -269,7 +260,7 @@ async def test_a_write_of_other_ids_is_committed_in_one_transaction_however_slow
         store, tries = data.context.etcd, []
         await data.clock.refresh()
         send, txn = deleting(data, await data.collections.get(name)), store.txn
-        now = data.clock.now = AsyncMock(return_value=await data.clock.now())
+        now = data.clock.now = AsyncMock(return_value=await data.clock.now() + 60)  # well above the floor
 
         async def after_another_write(when, then, otherwise=()):
             if any(key.endswith("/slow") for key, _ in etcd.changes_in(then)):
