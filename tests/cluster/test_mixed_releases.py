@@ -5,6 +5,7 @@ import json
 from unittest import mock
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
@@ -12,13 +13,17 @@ from msgspec.structs import replace
 from medoid.api.jobs import JobInfo
 from medoid.api.operations import NodeState
 from medoid.catalog import etcd, records
-from medoid.catalog.data import BLOBS
-from medoid.catalog.jobs import JobCatalog, job_blob
+from medoid.catalog.data import BLOBS, IMPORTS, Import
+from medoid.catalog.jobs import ROWS, JobCatalog, job_blob
+from medoid.catalog.layout import digest_of
 from medoid.cli import admin
+from medoid.coordinator.data.imports import import_id_of
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.errors import Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.protocol.nodes import NodeInfo
+from medoid.rows.ipc import encode_table
+from medoid.rows.schema import ID
 from tests.data.helpers import Tracked, coordinator
 
 VECTORS = np.random.default_rng(0).normal(size=(300, 4)).astype("float32")
@@ -93,6 +98,44 @@ def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
     assert (result.algorithm, result.ids) == (ALGORITHM_VERSION, expected.ids)
     # Or a coordinator of that release would give this result for its own.
     assert not in_catalog(cluster, lambda store: JobCatalog(store).answered("earlier"))
+
+
+def leave_saving(cluster, result, stale, job):
+    """The last release has stored and saved the answer of `stale`, as its own to the request of `result`."""
+
+    async def accept():
+        async with coordinator(cluster) as data:
+            catalog = JobCatalog(store := data.context.etcd)
+            done, other = await catalog.get(result.job), await catalog.get(stale.job)
+            info = replace(done.info, job=job, state="running", save_as=job)
+            files = {
+                job_blob(info, each.key.split("/")[-1]): await data.blobs.read(each.key)
+                for each in await BLOBS.scan(store, job_blob(other.info, ROWS))
+            } or {job_blob(info, "picks"): encode_table(pa.table({ID: stale.ids}))}
+            name, parent = digest_of(job, info.submitted), (await data.collections.get("days")).record
+            begun = Import(number=1, fingerprint=name, source=f"job {job}", started=0, tag=name[:6])
+            columns = {"similarity": "float64", "kept": "bool", "representative": "int64"}
+            new = await data.collections.draft_annotation(job, parent, info.team, name, columns, None)
+            importing = IMPORTS.put(f"{new.uid}/{import_id_of(new, begun)}", begun)
+            await data.collections.add(replace(new, imports=1), [importing])
+            record = replace(done, info=info, algorithm=ALGORITHM_VERSION - 1, digest="earlier")
+            async with data.blobs.staged(files) as naming:
+                assert await catalog.create(record, *naming)
+            return new.uid
+
+    return asyncio.run(accept()), cluster.client().job(job)
+
+
+@pytest.mark.parametrize(("kind", "asked", "other"), [("select", 5, 9), ("dedup", 0.9, 0.6)])
+def test_an_adopted_job_keeps_nothing_that_the_last_release_had_stored(cluster, days, kind, asked, other):
+    def saved(name):
+        return cluster.client().collection(name).snapshot().digest
+
+    expected, stale = getattr(days, kind)(asked, save_as=f"{kind}-expected"), getattr(days, kind)(other)
+    half_saved, job = leave_saving(cluster, expected, stale, name := f"{kind}-adopted")
+    assert job.wait().to_arrow().to_pylist() == expected.to_arrow().to_pylist()
+    assert saved(name) == saved(f"{kind}-expected")
+    assert cluster.client().collection(name).info.uid != half_saved, "whose parts would count as stored"
 
 
 def test_a_split_is_stored_in_the_format_that_the_first_release_refuses(cluster):

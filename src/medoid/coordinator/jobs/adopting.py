@@ -1,6 +1,7 @@
 """A job that the last release accepted, as one of this release."""
 
 import itertools
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -9,12 +10,15 @@ from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from medoid.api.jobs import Submit
-from medoid.catalog.jobs import JobRecord
+from medoid.catalog.data import BLOBS
+from medoid.catalog.etcd import Etcd
+from medoid.catalog.jobs import JOBS, JobRecord, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.jobs.driver import Stuck
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import AUTO, PARAMETERS, Request
 
+_ADOPTED = "adopted."  # starts its digest
 _LEFT_OUT_OR_NULL = ("min_gain", "candidates", "represent", "balance", "stratify")
 
 
@@ -22,8 +26,23 @@ def under_this_algorithm(record: JobRecord) -> JobRecord:
     """It gets a digest that no output of the other version has, nor a job that was submitted otherwise."""
     if record.algorithm == ALGORITHM_VERSION:
         return record
-    digest = digest_of(ALGORITHM_VERSION, record.digest, record.submission)
+    digest = _ADOPTED + digest_of(ALGORITHM_VERSION, record.digest, record.submission)
     return replace(record, algorithm=ALGORITHM_VERSION, digest=digest)
+
+
+def is_adopted(record: JobRecord) -> bool:
+    return record.digest.startswith(_ADOPTED)
+
+
+async def start_over(store: Etcd, record: JobRecord, answers: Sequence[str]) -> None:
+    """Once: record the new version, and delete the other's files whose names start like `answers`."""
+    info = record.info
+    while is_adopted(record) and (stored := await JOBS.get(store, info.job)):
+        now = stored.record
+        if now.work != record.work or now.info.state != "running" or now.algorithm == record.algorithm:
+            return
+        useless = [BLOBS.delete_under(job_blob(info, start)) for start in answers]
+        await store.txn([JOBS.unchanged(stored)], [JOBS.put(info.job, record), *useless])
 
 
 def may_hide_auto(record: JobRecord) -> bool:

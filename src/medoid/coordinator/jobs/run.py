@@ -163,6 +163,9 @@ class Run:
         limit = record.timeout and record.timeout - age(record, self._data.clock.time.now, self._sealing)
         try:
             async with asyncio.timeout(limit), running(self._watch_token()):
+                if record.info.options or record.info.save_as:
+                    store = self._data.context.etcd
+                    await self._patiently(partial(adopting.start_over, store, record, [ROWS, _PICKS]))
                 result = encode_table(await self._answer())
                 await self._patiently(lambda: self._data.quota.reserve(record.info.team, jobs=len(result)))
                 await self._patiently(lambda: self._end(result))
@@ -202,7 +205,7 @@ class Run:
         with permitted_by(await permit_of(data.context.etcd, record.token, record.work)):
             if not record.info.save_as:
                 return await end_job(self._catalog, data, record, result)
-            await end_job(self._catalog, data, record, result, *await last_step(data, record.info))
+            await end_job(self._catalog, data, record, result, *await last_step(data, record))
         if (await data.context.etcd.txn(still_running(record.info), ())).succeeded:
             raise Unavailable("its annotation changed while the job ended")
 

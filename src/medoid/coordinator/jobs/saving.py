@@ -9,7 +9,6 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from medoid.api.collections import AUTOMATIC, Write
-from medoid.api.jobs import JobInfo
 from medoid.catalog.data import COLLECTIONS, IMPORTS, SNAPSHOTS, Collection, Import, Relative
 from medoid.catalog.etcd import Compare, Op, permitted_by
 from medoid.catalog.jobs import JOBS, JobRecord, snapshot_keys, still_running
@@ -20,6 +19,7 @@ from medoid.coordinator.data.half_saved import unfinished_save
 from medoid.coordinator.data.imports import import_id_of
 from medoid.coordinator.data.intake import ByNode
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.jobs.adopting import is_adopted
 from medoid.coordinator.jobs.execution import Execution
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.protocol.files import Taken
@@ -45,7 +45,7 @@ async def left_over(data: Data, name: str, team: str) -> Collection | None:
         job = await JOBS.get(store, begun.source.removeprefix(_SOURCE))
         if job is None or job.record.info.state in ("refused", "cancelled"):
             return known.record
-        if _import_of(job.record.info).fingerprint != begun.fingerprint:  # a later job has its ID
+        if _import_of(job.record).fingerprint != begun.fingerprint:  # it is a later job, or has started over
             return known.record
     raise Conflict(f"collection {name!r} exists already: drop it, or give --save-as another name")
 
@@ -63,7 +63,7 @@ async def save(
     """
     with permitted_by(permit := await permit_of(data.context.etcd, record.token, record.work)):
         stored = await _annotation(data, record, nearest)
-    import_id = import_id_of(stored.record, _import_of(record.info))
+    import_id = import_id_of(stored.record, _import_of(record))
     # A purge searches the annotations once it has retired the snapshots, so nothing may come after that.
     unpurged = [*still_running(record.info), *map(SNAPSHOTS.exists, snapshot_keys(record))], ()
 
@@ -88,10 +88,10 @@ async def save(
     await execution.hand_over(write)
 
 
-async def last_step(data: Data, info: JobInfo) -> tuple[list[Compare], list[Op]]:
+async def last_step(data: Data, record: JobRecord) -> tuple[list[Compare], list[Op]]:
     """What finishes the import. It must end the job too, or one that then fails would keep the name."""
-    annotation = (await data.collections.get(info.save_as or "")).record
-    import_id = import_id_of(annotation, _import_of(info))
+    annotation = (await data.collections.get(record.info.save_as or "")).record
+    import_id = import_id_of(annotation, _import_of(record))
     if step := await data.imports.prepare_finish(annotation, import_id):
         return step
     await data.imports.finish(annotation, import_id)  # which passes only if another has finished it
@@ -99,7 +99,7 @@ async def last_step(data: Data, info: JobInfo) -> tuple[list[Compare], list[Op]]
 
 
 async def _annotation(data: Data, record: JobRecord, nearest: IdType | None) -> Stored[Collection]:
-    info, name, begun = record.info, record.info.save_as or "", _import_of(record.info)
+    info, name, begun = record.info, record.info.save_as or "", _import_of(record)
     known = await COLLECTIONS.get(data.context.etcd, name)
     if known and known.record.request_id == begun.fingerprint:
         return known
@@ -121,6 +121,8 @@ async def _annotation(data: Data, record: JobRecord, nearest: IdType | None) -> 
     )
 
 
-def _import_of(info: JobInfo) -> Import:
-    name = digest_of(info.job, info.submitted)
+def _import_of(record: JobRecord) -> Import:
+    """An adopted job does not resume the import that has the other version's parts."""
+    info = record.info
+    name = digest_of(info.job, info.submitted, *[record.digest] * is_adopted(record))
     return Import(number=1, fingerprint=name, source=_SOURCE + info.job, started=time.time(), tag=name[:6])
