@@ -105,18 +105,7 @@ def test_a_result_that_outlived_its_rows_loses_the_groups_that_only_its_paramete
     assert not cluster.client().job(job.id).wait().request.group_parameters
 
 
-_KEPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no purge edits a kept job's request")
-_LOGGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the submission's reply is recorded")
-
-
-@pytest.mark.parametrize(
-    "is_kept, disks",
-    [
-        (False, NODES),
-        pytest.param(True, NODES, marks=_KEPT),
-        pytest.param(False, "data/etcd-*/", marks=_LOGGED),
-    ],
-)
+@pytest.mark.parametrize("is_kept, disks", [(False, NODES), (True, NODES), (False, "data/etcd-*/")])
 def test_a_request_loses_the_names_of_its_groups(cluster, steward, is_kept, disks):
     crowd = Crowd(cluster, partitions=1)
     crowd.points.insert(["jane"], [[1] * 16], person=[name := f"Jane of {crowd.name}"])

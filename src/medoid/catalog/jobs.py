@@ -238,9 +238,13 @@ def erased(job: JobRecord, failure: Failure = ERASED) -> JobRecord:
     """The record of a job that has lost its result, by default to a purge."""
     seconds = max(0, time.time() - job.info.submitted)  # so that its reason stays for a while
     info = msgspec.structs.replace(job.info, state="refused", failure=failure, kept=False, seconds=seconds)
-    if info.request.group_parameters:  # release 0.5.0 kept the groups' names in the record
-        info.request = msgspec.structs.replace(info.request, group_parameters=msgspec.UNSET)
-    return msgspec.structs.replace(job, info=info, request_in_file=False)
+    return msgspec.structs.replace(job, info=_without_groups(info), request_in_file=False)
+
+
+def _without_groups(info: JobInfo) -> JobInfo:
+    """Release 0.5.0 kept their names in the record."""
+    request = msgspec.structs.replace(info.request, group_parameters=msgspec.UNSET)
+    return msgspec.structs.replace(info, request=request)
 
 
 def refusing(old: JobRecord, failure: Failure) -> list[Op]:
@@ -259,7 +263,7 @@ def refusing(old: JobRecord, failure: Failure) -> list[Op]:
 def unrepeatable(job: JobRecord) -> JobRecord:
     """The record of a kept job that has lost its snapshot and its lists to a purge."""
     info = msgspec.structs.replace(job.info, repeatable=False)
-    return msgspec.structs.replace(job, info=info, attachments={})
+    return msgspec.structs.replace(job, info=_without_groups(info), attachments={})
 
 
 async def read_kept(store: Etcd, revision: int) -> list[JobRecord]:

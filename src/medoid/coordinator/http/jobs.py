@@ -23,6 +23,7 @@ from medoid.coordinator.http.tables import Guard, send_bytes, send_result, strea
 from medoid.coordinator.http.verdicts import VerdictRoutes
 from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
+from medoid.coordinator.jobs.requests import for_the_record
 from medoid.coordinator.jobs.service import Jobs
 from medoid.errors import BadRequest, Forbidden
 from medoid.jobs.tasks import Output
@@ -118,13 +119,13 @@ class JobRoutes:
         against = asked.against if isinstance(asked, SubmitMatch) else None
         may_be_fresh = not asked.snapshot or asked.with_ or (against and "@" not in against)
         call.request[NOTHING_TO_LOSE] = not (may_be_fresh or asked.save_as)
-        return await self._jobs.submit(asked, call.caller.team, uid, call.caller.digest)
+        return for_the_record(await self._jobs.submit(asked, call.caller.team, uid, call.caller.digest))
 
     async def _as_committed(self, record: JobRecord) -> JobInfo:
         """NotFound for a new job whose request is in a file, which nothing lists yet."""
         if record.info.state == "running":
             await self._jobs.requests.whole(record)
-        return await self._jobs.shown(record)
+        return for_the_record(await self._jobs.shown(record))
 
     async def _list(self, call: Call) -> list[JobInfo]:
         """List the team's jobs, newest first. An admin sees every team's."""
@@ -144,13 +145,13 @@ class JobRoutes:
         call.request[NOTHING_TO_LOSE] = True
         call.means(OUTLINES.prefix + call.path["job"])
         call.concludes_on(JOBS, call.path["job"], self._as_committed)
-        return await _told(call, await self._jobs.cancel(await self._own(call)))
+        return await _told(call, for_the_record(await self._jobs.cancel(await self._own(call))))
 
     async def _keep(self, call: Call) -> JobInfo:
         """Keep a finished job's result and its snapshot, in backups too, until the job is deleted."""
         call.means(OUTLINES.prefix + call.path["job"])
         call.concludes_on(JOBS, call.path["job"], self._as_committed)
-        return await self._jobs.keep(await self._own(call))
+        return for_the_record(await self._jobs.keep(await self._own(call)))
 
     async def _delete(self, call: Call) -> None:
         """Delete a job that has ended, kept or not, with its result."""

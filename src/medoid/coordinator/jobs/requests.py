@@ -45,6 +45,13 @@ def set_given_aside(info: JobInfo, given_where: str) -> tuple[JobInfo, dict[str,
     return replace(info, given_where=_stand_in(given_where)), {job_blob(info, _GIVEN): given_where.encode()}
 
 
+def for_the_record(info: JobInfo) -> JobInfo:
+    """As the reply to a change, which is recorded in etcd, and so must name no group."""
+    if not (named := info.request.group_parameters):
+        return info
+    return replace(info, request=replace(info.request, group_parameters=_stand_in(named)))
+
+
 def _stand_in(value: str | tuple) -> Any:
     """Of the same type, or the record could not be read. It is no filter and no column."""
     if isinstance(value, str):
@@ -61,7 +68,12 @@ class Requests:
     async def whole(self, record: JobRecord) -> Request:
         if not record.request_in_file:
             return record.info.request
-        return msgspec.json.decode(await self._read(job_blob(record.info, REQUEST)), type=Request)
+        name = job_blob(record.info, REQUEST)
+        if record.info.request.group_parameters:  # not from the cache, since a purge takes them out
+            return msgspec.json.decode(await self._blobs.read(name), type=Request)
+        # After a restore, the record loses them before the file does.
+        request = msgspec.json.decode(await self._read(name), type=Request)
+        return replace(request, group_parameters=msgspec.UNSET)
 
     async def given_where(self, info: JobInfo) -> str | msgspec.UnsetType:
         if info.given_where and info.given_where.startswith("$("):

@@ -86,6 +86,9 @@ class Erasure:
         """Each compares with what was searched: a job that has been kept since waits for the next step."""
         jobs, reach = JobCatalog(self._etcd), self.reach
         await jobs.erase({job: reach.gone[job] for job in reach.results + reach.refusals}, kept=False)
+        for blob, content in reach.lists:  # first, since a backup's request is found through its result
+            async with self._data.blobs.staged({blob.key: content}) as (in_time, named):
+                await self._etcd.txn([BLOBS.unchanged(blob), *in_time], named)
         for job, (result, rest) in reach.kept.items():
             if rest is None:
                 await jobs.erase({job: reach.gone[job]}, kept=True, when=[BLOBS.unchanged(result)])
@@ -94,9 +97,6 @@ class Erasure:
                     await jobs.mark_unrepeatable(
                         job, [BLOBS.unchanged(result), SNAPSHOTS.absent(reach.gone[job]), *in_time], named
                     )
-        for blob, content in reach.lists:
-            async with self._data.blobs.staged({blob.key: content}) as (in_time, named):
-                await self._etcd.txn([BLOBS.unchanged(blob), *in_time], named)
 
     async def _note(self, **facts: object) -> None:
         await note_together(self._etcd, {self: replace(self.stored.record, **facts)})

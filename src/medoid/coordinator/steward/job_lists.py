@@ -1,4 +1,4 @@
-"""Taking IDs out of the files of a job whose snapshot has none of those rows, and so stays."""
+"""Taking IDs and the names of groups out of the files of a job that outlasts a purge."""
 
 import secrets
 
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from medoid.api.jobs import Failure
 from medoid.jobs.lookup import NOT_THERE
+from medoid.jobs.request import Request
 from medoid.rows.ipc import encode_table
 
 _QUOTED = 90  # characters of an ID that give it away, if a reason is cut short
@@ -24,6 +25,16 @@ def list_without(table: pa.Table, ids: pa.ChunkedArray) -> pa.Buffer | None:
     return encode_table(
         pa.table([pc.if_else(purged, pa.scalar(nobody, listed.type), listed)], schema=table.schema)
     )
+
+
+def groups_in(request: bytes) -> set[str | None]:
+    return {name for name, _ in msgspec.json.decode(request, type=Request).group_parameters or ()}
+
+
+def without_groups(request: bytes) -> bytes:
+    """Any of their names may be the value of a purged row."""
+    whole = msgspec.json.decode(request, type=Request)
+    return msgspec.json.encode(replace(whole, group_parameters=msgspec.UNSET))
 
 
 def reason_without(content: bytes, ids: pa.ChunkedArray) -> bytes | None:

@@ -17,6 +17,7 @@ from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.lineage import Aim, Lineage
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.steward.job_lists import groups_in, without_groups
 from medoid.coordinator.steward.reach import Reach
 from medoid.coordinator.steward.stock import Stock
 from medoid.jobs.match.against import AGAINST
@@ -50,13 +51,17 @@ async def add_orphans(
                     columns.setdefault(stored.key, set()).add(source.column)
     async for blob in breathing(stock.blobs if columns else []):
         job, part = job_of_blob(blob.key) or "", blob.key.rpartition("/")[2]
-        if job not in columns or job in reach.gone or part.startswith(REQUEST):
+        if job not in columns or job in reach.gone or part.startswith(f"{REQUEST}-"):
             continue
         if (searched := f"{blob.record.name} {sorted(columns[job])}") in clean:
             continue
         with reach.searching(job):
-            table = decode_table(await data.replicas.read(blob.record))
-            if await asyncio.to_thread(_has_any, table, part, columns[job], ids):
+            content = await data.replicas.read(blob.record)
+            if part == REQUEST and ID in columns[job] and groups_in(bytes(content)):
+                reach.lists.append((blob, without_groups(bytes(content))))
+            elif part == REQUEST:
+                clean.add(searched)
+            elif await asyncio.to_thread(_has_any, table := decode_table(content), part, columns[job], ids):
                 reach.results.append(job)
                 reach.gone[job] = gone[job]
             elif ID in columns[job] and _has_groups(table):

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from medoid.api.collections import AUTOMATIC
 from medoid.api.jobs import RESULT_KEY, Result
 from medoid.api.purges import MOST_NAMED, PurgeInfo
-from medoid.api.results import picks_alone
+from medoid.api.results import outline_of, picks_alone
 from medoid.catalog.backups import Saved
 from medoid.catalog.data import COLLECTIONS, Collection, File, SnapshotRecord
 from medoid.catalog.holds import UNKNOWN, Since
@@ -33,7 +33,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.search import Findings, live_at
 from medoid.coordinator.data.whereabouts import Whereabouts, identify, whereabouts
 from medoid.coordinator.steward.held import Held
-from medoid.coordinator.steward.job_lists import list_without, reason_without
+from medoid.coordinator.steward.job_lists import groups_in, list_without, reason_without, without_groups
 from medoid.coordinator.steward.stock import Stock, Stocktaker
 from medoid.errors import Error, Unavailable
 from medoid.jobs.match.against import AGAINST
@@ -207,6 +207,10 @@ class Look:
         self._reach = Reach(np.zeros(len(wanted), bool))
         self._staying: dict[str, str] = {}
         """The digest of each snapshot that stays."""
+        self._requests: dict[str, bytes] = {}
+        """By its file, each of the backups' requests that names groups."""
+        self._lost_groups: set[str | None] = set()
+        """Those that kept results lose. A hold does not say whose a request is, but it names the same."""
 
     async def take(self, stocktaker: Stocktaker, kept: Kept) -> Reach:
         """Call it once the delete is sealed: a snapshot that is made later holds none of the rows."""
@@ -299,6 +303,8 @@ class Look:
                 with reach.searching(job):
                     for rest in (await self._in_blob(result.record, is_own=is_own)).values():
                         reach.kept[job] = result, rest
+                    if request := blobs.get(job_blob(info, REQUEST)):
+                        await self._in_list(request, REQUEST)
             else:  # it has ended since the blobs were read
                 reach.unsearched_jobs.add(job)
         async for key, blob in breathing(blobs.items()):
@@ -317,7 +323,9 @@ class Look:
         if blob.record.name in self._clean:
             return
         content, ids = await self._data.replicas.read(blob.record), self._wanted[ID]
-        if part == REASON:
+        if part == REQUEST:
+            rest = without_groups(bytes(content)) if groups_in(bytes(content)) else None
+        elif part == REASON:
             rest = await asyncio.to_thread(reason_without, bytes(content), ids)
         else:
             rest = await asyncio.to_thread(list_without, decode_table(content), ids)
@@ -340,6 +348,9 @@ class Look:
         retires = bool(found.files) or not (self._purge.part_of and is_own)
         for name in (name for name in names if "-blob-" in name):
             blobs |= await self._in_blob(await identify(context, name, places.get(name, ())), retires, is_own)
+        for name in self._requests.keys() & names:
+            if groups_in(self._requests[name]) & self._lost_groups:
+                blobs[name] = pa.py_buffer(without_groups(self._requests[name]))
         return InBackup(held, layout, found, blobs)
 
     async def _in_blob(
@@ -352,7 +363,11 @@ class Look:
         if file.name in self._clean:
             return {}
         content = await self._data.replicas.read(file)
-        if bytes(content[:1]) != b"{":  # which is a request, and has only its user's words
+        if bytes(content[:1]) == b"{":  # a request, which has only its user's words, but for its groups
+            if groups_in(bytes(content)):
+                self._requests[file.name] = bytes(content)
+                return {}
+        else:
             table = decode_table(content)
             stored = (table.schema.metadata or {}).get(RESULT_KEY)
             result = stored and msgspec.json.decode(stored, type=Result)
@@ -360,11 +375,14 @@ class Look:
                 if is_own and (rest := list_without(table, self._wanted[ID])) is not None:
                     return {file.name: rest}
             elif not self._keeps_its_snapshot(result, is_own):
+                groups = dict(outline_of(table).request.group_parameters or ())
                 named = pc.is_in(self._wanted[ID], table.column(0).combine_chunks()).to_numpy()
                 if named.any() and is_own:
                     self._reach.matched |= named
+                    self._lost_groups.update(groups)
                     return {file.name: None}
                 if retires and result.repeatable:
+                    self._lost_groups.update(groups)
                     return {file.name: encode_table(picks_alone(table))}
         self._clean.add(file.name)
         return {}
