@@ -75,6 +75,8 @@ def test_each_list_that_could_not_be_tried_must_name_a_row_before_it_counts_as_p
             return points.delete(path, purge=True)
 
     monkeypatch.setattr(points, "_await_purge", finish)
+    with pytest.raises(BadRequest, match=r"'nobody' names no row.*the other lists name have been purged"):
+        purge_untried(tmp_path)
     for path in tmp_path, tmp_path / "b.txt":
         for purge in purge_untried, partial(points.delete, purge=True):
             with pytest.raises(BadRequest, match="begins with 'nobody' names no row"):

@@ -254,7 +254,8 @@ class Collection:
             lists = [joined]
         missed = set.intersection(*(set(each.unmatched_lists) for each in done.purges))
         if missed or (len(lists) == 1 and done.never_purged and not _count_matches(done)):
-            raise self._miss(file, lists[min(missed, default=0)], "it purged nothing")
+            others = ", but the rows that the other lists name have been purged" * bool(_count_matches(done))
+            raise self._miss(file, lists[min(missed, default=0)], f"that list purged nothing{others}")
         return done
 
     def _delete(

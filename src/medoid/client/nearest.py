@@ -71,7 +71,9 @@ def _agreeing(transport: Transport, source: Source, parent: str) -> frozenset[Li
                 given[links].update(own if len(its) == _COMPARED else both)  # the others may come later
                 exact.update([links] * (its == own.keys()))
     fitting = exact or {links for links, rows in given.items() if len(rows) == len(own)}
-    return fitting.pop() if len(fitting) == 1 else frozenset()
+    # The purge of a collection also reaches its dropped namesakes, so the latest match stands for all.
+    is_one_name = len({link.to for links in fitting for link in links}) == 1
+    return next(filter(fitting.__contains__, given)) if is_one_name or len(fitting) == 1 else frozenset()
 
 
 def _pairs(tables: Iterable[pa.Table], ids: str) -> Iterator[tuple[str, str]]:

@@ -48,7 +48,7 @@ from medoid.coordinator.data.locating import locate
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.sealer import Sealer
-from medoid.coordinator.upgrade import is_known_finished
+from medoid.coordinator.upgrade import is_known_finished, require_finished
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.protocol.files import PartitionRef
@@ -59,7 +59,6 @@ from medoid.rows.schema import ID, Schema
 
 MAX_JOINED = 8
 _REMEMBERED = 1000
-_MOST_TAKERS = 16  # in one record
 _WIDE = 512  # bytes of a schema that is not repeated in each snapshot's record
 _RETIRED_SINCE = {
     RETIRED_BY_PURGE: "held purged rows, and was retired",
@@ -340,6 +339,7 @@ class Snapshots:
 
     async def let_go(self, collection: Collection, name: str, team: str) -> None:
         """The team no longer pays for an automatic snapshot that it took. It stays for others that did."""
+        await require_finished(self._context, "letting go of a snapshot")  # till then no others are recorded
         while stored := await SNAPSHOTS.get(self._etcd, f"{collection.uid}/{name}"):
             if stored.record.deleted:
                 return
@@ -428,7 +428,7 @@ class Snapshots:
         now, record = await self._clock.now(), stored.record
         takers = [team] if record.deleted else _takers(record)
         if team and team not in takers and is_known_finished(self._context):
-            takers = [*takers, team][:_MOST_TAKERS]
+            takers = [*takers, team]
         renewed = _taken_by(record, takers)
         if now - record.used <= self._renew_after and renewed == record:
             return record
