@@ -37,6 +37,9 @@ def test_on_many_machines_a_purge_is_known_with_the_rolls_holders_away(cluster, 
         path.write_bytes(content)
 
     lose_catalog_without(cluster, *roll.record.holders)
+    said = refusal(cluster, file)  # a sixteenth is away
+    assert "that have been purged since" in said and "a purge cannot be ruled out" not in said
+    cluster.kill(min({slot.name for slot in cluster.slots("node")}.difference(roll.record.holders)))
     said = refusal(cluster, file)
     assert "that have been purged since" in said and "a purge cannot be ruled out" in said
     cluster.run("catalog", "restore", file, "--skip-lost", "--stopped")

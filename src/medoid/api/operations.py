@@ -114,6 +114,11 @@ class NodeNames(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """Nodes, or machines for all their nodes."""
 
 
+class Removal(NodeNames, kw_only=True, forbid_unknown_fields=True):
+    not_restored: bool = False
+    """This catalog has not been restored or abandoned elsewhere, though too few machines can say so."""
+
+
 class NodeState(msgspec.Struct, kw_only=True):
     name: str
     machine: str

@@ -54,6 +54,8 @@ class Roll(msgspec.Struct, frozen=True, kw_only=True):
     """The keys of `PURGED_LISTS`, oldest first."""
     rights: Rights | None = None
     """Release 0.5.0 did not say."""
+    may_be_away: int = 0
+    """So many of its machines cannot hide the next roll on the nodes, even if one more has an old disk."""
     moved_to: str = ""
     """In a roll on the nodes, the recovery location that has it and the later ones."""
 

@@ -122,7 +122,13 @@ def undrain(names: tuple[str, ...]) -> None:
 
 @nodes.command()
 @_NAMES
-def remove(names: tuple[str, ...]) -> None:
+@click.option(
+    "--not-restored",
+    is_flag=True,
+    help="You are sure that the catalog has not been restored or abandoned on the silent machines. This is "
+    "needed if neither a recovery location nor enough machines can say so.",
+)
+def remove(names: tuple[str, ...], not_restored: bool) -> None:
     """Forget nodes that are drained or dead, and dead coordinators.
 
     Stop a removed node, or it joins again at its next start. In a local cluster this command does that, and
@@ -136,7 +142,8 @@ def remove(names: tuple[str, ...]) -> None:
     removable += spares
     if unknown := set(names) - {each.name for each in removable} - {each.machine for each in removable}:
         raise NotFound(f"there is no node, coordinator or machine {min(unknown)!r}")
-    removed = cluster.call("POST", "/v1/nodes/remove", list[str], {"names": names})
+    message = {"names": names, **({"not_restored": True} if not_restored else {})}
+    removed = cluster.call("POST", "/v1/nodes/remove", list[str], message)
     # If it had to be asked anew, the first try may have removed some.
     still = {each.name for each in cluster.call("GET", "/v1/status", Status, query={"brief": True}).processes}
     meant = [each.name for each in removable if {each.name, each.machine} & set(names) and not each.spare]

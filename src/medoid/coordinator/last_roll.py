@@ -1,7 +1,7 @@
 """Which roll a restore follows, and why that may not be the last one.
 
 One in the recovery location is the last, unless a node shows a later one. One on the nodes is the last only
-if every disk that it names is there, since the next went to one of those.
+if nearly every disk that it names is there, since the next went to some of those.
 """
 
 import asyncio
@@ -162,7 +162,7 @@ class LastRoll:
 
     def _of_nodes(self, missing: list[NodeInfo]) -> Iterator[str]:
         start = "start every node and try again"
-        if missing:
+        if len({node.machine for node in missing}) > self.roll.may_be_away:
             names = some_of([node.name for node in missing])
             yield f"there was no recovery location, and the disks of {names} are out of reach: {start}"
         if self.unread:

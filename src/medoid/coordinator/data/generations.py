@@ -7,7 +7,7 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import ClassVar, NamedTuple
 
 import msgspec
@@ -203,6 +203,14 @@ def vouching(machines: int, has_location: bool) -> int:
     return max(QUORUM, min(-(-machines // 2), _FEW_VOUCH), machines // 16 + 1)
 
 
+async def unseat(context: Context, nodes: Container[str]) -> None:
+    """On the admin's word that there was no restore, the machines that stay without these nodes can vouch."""
+    staying = {node.machine for node in context.members.nodes.values() if node.name not in nodes}
+    while (stored := await ELECTORATE.get(context.etcd, "")) and stored.record.machines - staying:
+        smaller = replace(stored.record, machines=stored.record.machines & staying)
+        await context.etcd.txn([ELECTORATE.unchanged(stored)], [ELECTORATE.put("", smaller)])
+
+
 async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch: bool = False) -> bool | None:
     """By the word of two machines, or of enough to `vouch` for it. None if too few agree."""
     members, has_location = context.members.nodes.values(), bool(context.config.recovery)
@@ -210,7 +218,8 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch:
     needed = vouching(len(machines), has_location) if vouch else QUORUM
     stored = await ELECTORATE.get(context.etcd, "") if vouch else None
     electorate = stored.record if stored else Electorate.of([], has_location)
-    seats = len(electorate.machines & machines)  # `nodes remove` takes a seat away
+    # A restore from the location knows of no removal since the last roll there.
+    seats = len(electorate.machines if electorate.has_location else electorate.machines & machines)
     votes = min(seats, vouching(seats, has_location or electorate.has_location))
     agreeing, refusing, enough = list[NodeInfo](), list[NodeInfo](), asyncio.Event()
 

@@ -16,7 +16,7 @@ from medoid.coordinator.data.targets import Chooser
 from medoid.coordinator.safety import Domains
 from medoid.errors import Error, Unavailable
 from medoid.net.hedging import Hedges
-from medoid.protocol.copies import COPIES, copies_of, send_copy
+from medoid.protocol.copies import COPIES, QUORUM, copies_of, send_copy
 from medoid.protocol.fetching import deadline, fetch, patience
 from medoid.protocol.files import (
     ANY_STAMP,
@@ -128,11 +128,16 @@ class Replicas(Chooser):
             send = partial(self._copy_to, Copy(self.ref(file), stamp))
             await self._copier.write(send, file.size, targets, machines)
 
-    async def copy_to_any(self, file: File, stamp: int, targets: Sequence[Target]) -> bool:
-        """Whether one of them has a new file afterwards. That copy is not listed either."""
+    async def copy_to_some(self, file: File, stamp: int, targets: Sequence[Target], machines: int) -> bool:
+        """Whether so many of their machines have a new file afterwards. Nor are those copies listed."""
+        if sum(target.name in file.holders for target in targets) >= machines:
+            return True
         send = partial(self._copy_to, Copy(self.ref(file), stamp))
-        has_it = any(target.name in file.holders for target in targets)
-        return has_it or bool(await self._copier.add(send, file.size, targets))
+        if machines < QUORUM:
+            return bool(await self._copier.add(send, file.size, targets))
+        with contextlib.suppress(Unavailable):
+            return len(await self._copier.write(send, file.size, targets, machines)) >= machines
+        return False
 
     async def _copy_to(self, order: Copy, target: Target) -> None:
         await self._peers.call(target.url, COPY, order, (), 2 * deadline(order.file.size))

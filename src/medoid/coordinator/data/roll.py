@@ -11,7 +11,7 @@ from medoid.api.operations import some_of
 from medoid.catalog import etcd, records
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import TIME, Clock, floor_allows
-from medoid.catalog.data import BLOBS, File
+from medoid.catalog.data import BLOBS, COLLECTIONS, File
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, LEDGER
 from medoid.catalog.layout import digest_of
@@ -38,6 +38,7 @@ from medoid.coordinator.data.recovery import own_folder
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.errors import Unavailable
+from medoid.protocol.copies import QUORUM
 from medoid.protocol.files import Target
 from medoid.storage.container import Container, Damaged, pack
 from medoid.storage.location import Location
@@ -67,6 +68,8 @@ class _Draft(NamedTuple):
     """The revision at which the latest unfinished purge began, or the rights changed."""
     is_seated: bool
     """It is committed with its electorate. Release 0.5.0 would not keep that up to date."""
+    electorate: Electorate | None
+    """That of the last roll, if that lies only on the nodes."""
 
 
 async def latest_roll(location: Location) -> tuple[str, Roll] | None:
@@ -167,6 +170,9 @@ class Rolls:
         if (draft := await self._draft()) is None or (draft.on_nodes and _is_on(draft, draft.on_nodes)):
             return True
         roll = await self._completed(draft.roll)
+        # Only then does the next roll go to its machines, whether or not this one is committed.
+        if draft.electorate == Electorate.of(roll.nodes, False):
+            roll = replace(roll, may_be_away=_may_be_away(draft.electorate))
         # If the location has been chosen meanwhile, this roll must not follow the one that says so.
         return await self._put_on_nodes(draft, roll, [PUBLISHED.absent("")], _seating(draft, roll, False))
 
@@ -224,8 +230,8 @@ class Rolls:
         await self._clock.refresh()
         async with self._clock.stamp() as stamp:
             file = await self._replicas.write(ROLL_KIND, records.encode(roll), stamp)
-            if not draft.published:
-                await self._hand_down(file, stamp)
+            if draft.electorate:
+                await self._hand_down(file, stamp, draft.electorate)
             await self._replicas.scatter(
                 file, stamp, machines if roll.moved_to else vouching(machines, False)
             )
@@ -233,15 +239,22 @@ class Rolls:
             named = [BLOBS.put(key, file), *([BLOBS.delete(old.key)] if old and old.key != key else [])]
             return (await self._etcd.txn([same, *when, floor_allows(stamp)], [*ops, *named])).succeeded
 
-    async def _hand_down(self, file: File, stamp: int) -> None:
-        """A restore that finds the roll before this one looks only at the disks which that names."""
-        await self._context.members.refresh()
-        before, members = await ELECTORATE.get(self._etcd, ""), self._context.members
-        named = [node for node in members.nodes.values() if before and node in before.record]
+    async def _hand_down(self, file: File, stamp: int, before: Electorate) -> None:
+        """A restore that finds the roll before this one looks at, and fences, only the disks that it names.
+
+        So as many of those as can vouch must take it. Or a lost catalog could seat new machines of its own.
+        """
+        await (members := self._context.members).refresh()
+        named = [node for node in members.nodes.values() if node in before]
+        seats = len({node.machine for node in named})
+        needed = min(seats, vouching(seats, False))
         targets = [Target(node.name, node.machine, node.url) for node in named if members.is_up(node.name)]
-        if named and not await self._replicas.copy_to_any(file, stamp, targets):
+        if not await self._replicas.copy_to_some(file, stamp, targets, needed):
             which = some_of([node.name for node in named])
-            raise Unavailable(f"a restore would look for purges only on {which}: start one, or remove them")
+            raise Unavailable(
+                f"a restore would look for purges only on {which}: start {needed} of their machines, or "
+                "remove those that are gone"
+            )
 
     async def _draft(self) -> _Draft | None:
         """None while there is nothing to tell, or the catalog is half restored."""
@@ -257,7 +270,7 @@ class Rolls:
             return {each.key: each.record for each in await table.scan(self._etcd, under, found.revision)}
 
         blobs, mends = await scan(BLOBS, HOLDS) | await scan(BLOBS, ids_name("")), await scan(BLOBS, MENDS)
-        if not (blobs or on_nodes):
+        if not (blobs or on_nodes or await self._could_outlive_abandon()):
             return None
         purges = await PURGES.scan(self._etcd, revision=found.revision)
         is_seated = await upgrade.is_finished(self._context)
@@ -273,15 +286,33 @@ class Rolls:
             gaps=[each for entry in gaps for each in GAPS.decode(entry).record],
             ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
         )
-        digest = digest_of(
-            replace(roll, at=(0, 0)), [entry.revision for entry in changed + rights], is_seated
-        )
+        electorate = None if published else (await scan(ELECTORATE)).get("")
+        # After a change of members, a second roll says again that some may be away.
+        disks = sorted(electorate.disks) if electorate and _may_be_away(electorate) else []
+        revisions = [entry.revision for entry in changed + rights]
+        digest = digest_of(replace(roll, at=(0, 0)), revisions, is_seated, *disks)
         last_news = max([0, *(each.created for each in purges), *(each.revision for each in rights)])
         last = BLOBS.one(on_nodes)
         is_lost = bool(last and last.record.name == self._lost)
         return _Draft(
-            roll, digest, blobs | mends, PUBLISHED.one(published), last, is_lost, last_news, is_seated
+            roll,
+            digest,
+            blobs | mends,
+            PUBLISHED.one(published),
+            last,
+            is_lost,
+            last_news,
+            is_seated,
+            electorate,
         )
+
+    async def _could_outlive_abandon(self) -> bool:
+        """Whether its machines could form two sides. With no location, only a roll tells one of the other."""
+        context = self._context
+        machines = {node.machine for node in context.members.nodes.values()}
+        if context.config.recovery or len(machines) < 2 * QUORUM or not await upgrade.is_finished(context):
+            return False
+        return any((await self._etcd.txn((), [COLLECTIONS.read_under("", limit=1)])).reads)
 
     async def _completed(self, roll: Roll) -> Roll:
         nodes = await NODES.scan(self._etcd, revision=roll.at[1])
@@ -292,6 +323,12 @@ class Rolls:
             purged_lists=[each.key for each in lists],
             rights=await Rights.at(self._etcd, roll.at[1]),
         )
+
+
+def _may_be_away(electorate: Electorate) -> int:
+    """One or a sixteenth, if that leaves two of those to which the next roll is handed down."""
+    machines = len(electorate.machines)
+    return min(max(1, machines // 16), vouching(machines, False) - 2)
 
 
 def _seating(draft: _Draft, roll: Roll, has_location: bool) -> list[etcd.Op]:

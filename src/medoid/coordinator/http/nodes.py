@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 from functools import partial
 
-from medoid.api.operations import NodeNames, NodeState
+from medoid.api.operations import NodeNames, NodeState, Removal
 from medoid.catalog import coordinators
 from medoid.coordinator import members
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.generations import unseat
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.looks import Check
 from medoid.errors import Conflict, NotFound, Unavailable
@@ -31,13 +32,11 @@ class NodeRoutes:
         self._data_health = data_health
 
     def routes(self) -> list[Route]:
-        changes = {"drain": self._drain, "undrain": self._undrain, "remove": self._remove}
         return [
             Route("GET", "/v1/nodes", self._list, "admin", reply=list[NodeState]),
-            *(
-                Route("POST", f"/v1/nodes/{verb}", handler, "admin", body=NodeNames, reply=list[str])
-                for verb, handler in changes.items()
-            ),
+            Route("POST", "/v1/nodes/drain", self._drain, "admin", body=NodeNames, reply=list[str]),
+            Route("POST", "/v1/nodes/undrain", self._undrain, "admin", body=NodeNames, reply=list[str]),
+            Route("POST", "/v1/nodes/remove", self._remove, "admin", body=Removal, reply=list[str]),
         ]
 
     async def _list(self, _: Call | None = None) -> list[NodeState]:
@@ -94,6 +93,11 @@ class NodeRoutes:
                 dead.append(known.name)
             elif known.name in names:
                 raise Conflict(f"{known.name} is up: stop it first")
+        # With fewer machines fewer must vouch, so a lost catalog would otherwise take writes again.
+        if call.body.not_restored:
+            await unseat(self._context, {node.name for node in nodes})
+        elif nodes:
+            await call.confirm()
         gone = [*(node.name for node in nodes), *dead]
         for node in nodes:
             if not await self._members.remove(node.name, as_of, call.concluding(gone) * (node is nodes[-1])):

@@ -44,11 +44,12 @@ NOTHING_TO_LOSE = web.RequestKey("nothing to lose", bool)
 """A handler's word that its answer is right whichever catalog is current."""
 CONFIRM = web.RequestKey[Callable[[], Awaitable[None]]]("confirm")
 """It raises unless the catalog is current."""
-_REMOVE = "/v1/nodes/remove"  # which is how a cluster gets its witnesses back
+_REMOVE = "/v1/nodes/remove"  # which confirms for itself, or takes the admin's word
 _RESTORE = "/v1/catalog/restore"  # which ends as another catalog, and confirms that itself
 _IN_DOUBT = (
     "this coordinator acknowledges no change until it knows that its catalog has not been restored "
-    "elsewhere, and it can ask neither a recovery location nor the nodes of enough machines"
+    "elsewhere, and it can ask neither a recovery location nor the nodes of enough machines. If those are "
+    "gone for good, an admin can run `medoid nodes remove --not-restored NAME`"
 )
 
 
