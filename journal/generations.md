@@ -37,7 +37,7 @@ Next a restore did without a sixteenth, and one machine more had to vouch: 51 of
 The machines that are away must not hide a purge either. Trusting those that the roll knew to be dead is unsound, since they may have come back, taken the next roll, and died again.
 So each roll is copied to one machine more than may be away before it is committed, and garbage collection leaves those copies alone. That costs 51 copies for each change of membership while a backup is kept.
 
-That was half undone. A sixteenth still vouches, but a restore with no location [needs every machine](bugs/restore-trusts-old-witnesses.md) or `--skip-lost`.
+That was half undone. A sixteenth still vouches, but a restore with no location and under five machines [needs them all](bugs/restore-needed-every-machine.md), or `--skip-lost`.
 And both sides now count [the machines of the last roll](bugs/quorums-counted-other-machines.md).
 
 The word is checked when the reply is ready. For a write the question is sent as it arrives, and again once the word is 1 s old, so it runs beside the write. An idle cluster asks no more than before.

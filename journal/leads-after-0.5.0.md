@@ -11,12 +11,10 @@ Seen, and not explained:
 
 From reading:
 
-- A 17th team that takes an automatic snapshot is not recorded. Letting go of one may break another team's running export.
 - Over plain FTP, two coordinators that first meet the recovery location together can overwrite each other's mark.
 - The scrub does not notice a sound file under another's name, and damage in the recovery location is not noticed before a restore.
 - A third copy may go to the writer's own rack if all other racks are a little slow.
 - A job with no time limit would fail to word its error, if a `TimeoutError` reached its driver.
-- Two matches with the same answer leave its CSV file unlinked, with a warning. A folder with one misspelt list says "it purged nothing", though its other lists were purged. Each was seen once.
 - The model of versions does not cover the origins of an import that is an excerpt of another.
 - If a lost list sends `accept-loss` to a fallback, `--keep-outdated` undoes the outage's unnoted writes in every harmed tablet.
 - With a spare layout, a backup's segments no longer stand in for a merged one that is lost. The tests that lose a layout beside purges, splits and restores lose its spare too.

@@ -10,4 +10,4 @@
 
 **Test.** `test_an_automatic_snapshot_goes_once_all_that_took_it_let_go` in tests/operations/test_who_pays.py.
 
-**Cost, and what is left.** A snapshot that several teams took is a record of format 6. Teams past the sixteenth, and those that take it again before the upgrade is finished, are not listed, so they can lose the name.
+**Cost, and what is left.** A snapshot that several teams took is a record of format 6. Teams that take it again before the upgrade is finished are not listed, so they can lose the name afterwards.

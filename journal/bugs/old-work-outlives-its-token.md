@@ -6,3 +6,4 @@
 - **Test.** `test_a_revocation_cancels_the_teams_work_that_has_no_token_on_record`. It was not run beside a real coordinator of 0.5.0.
 - **Cost.** A teammate's work from before the upgrade is cancelled too, since nothing tells it apart. Running it again resumes a transfer.
 - **Left.** A revocation that a coordinator of 0.5.0 serves cancels nothing. Work of the team `admin` is spared, since that of the cluster's secret has no token either.
+  `test_so_does_any_revocation_during_an_upgrade` is expected to fail for both.

@@ -19,7 +19,7 @@ A lost catalog cannot give itself a new electorate either. That takes a roll, wh
 
 ## What is left, and why
 
-Each of these takes an operator's act: `restore --skip-lost` with enough machines untold, `abandon`, `nodes remove` sent to the lost catalog itself, or old images of the disks or the location put back under it.
+Each of these takes an operator's act: `restore --skip-lost` with enough machines untold, `abandon`, `nodes remove --not-restored` sent to the lost catalog itself, or old images of the disks or the location put back under it.
 The first two commands say so, and the restore's reply has `fenced`.
 
 No design can close them. A catalog that is cut off together with those machines receives the same messages whether the others are dead or have been restored.

@@ -1,10 +1,11 @@
-# A job's request kept the name of a purged group (partly open)
+# A job's request kept the name of a purged group
 
 - **Found by** a tester who compared answers with an oracle (a model).
 - **Showed** in `jobs list`, for a job that was given the `group_parameters` which `auto` had chosen.
 - **Cause.** A short request lay in the job's record, which a purge only marks as erased.
 - **Fix.** A request that names groups always lies in a file, which goes with the result. A record of 0.5.0 loses them when its result is erased.
-- **Test.** `test_a_request_loses_the_names_of_its_groups` in `tests/data/test_purge_lineage.py`.
-- **Cost.** One more small file for such a job.
-- **Still open.** A kept job whose result stays also keeps that file, in the backups too. A purge would have to write it again without the names.
-  And the reply to a submission has the whole request, and is recorded in etcd for its repeats. Neither has been tried, and the test's other two cases are expected to fail.
+  If the result stays, because the job is kept or its collection was dropped, the purge writes that file again without the names, in the backups too.
+  The replies to changes, which are recorded in etcd for their repeats, have a count in place of the names.
+- **Tests.** `test_a_request_loses_the_names_of_its_groups` and `test_so_does_one_in_a_backup_unless_its_snapshot_stays` in `tests/data/test_purge_lineage.py`.
+- **Cost.** One more small file for such a job, which is read each time that the job is shown.
+  A backup's list of files does not say whose a request is. So there a request loses its names if it shares one with a result that the purge changes. If its own snapshot stays, its result still has them.

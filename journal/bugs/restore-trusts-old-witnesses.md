@@ -11,7 +11,7 @@
 
 The tests are in `tests/data/test_restore_no_location.py` and `test_restore_locations.py`.
 
-- **Cost.** With no location, a dead machine sends a restore to `--skip-lost`. Release 0.5.0 did without one, or a sixteenth. With a location, each purge writes one small file to each machine.
+- **Cost.** With no location, a dead machine sends a restore to `--skip-lost`. Release 0.5.0 did without one, or a sixteenth, and [from five machines on that is back](restore-needed-every-machine.md). With a location, each purge writes one small file to each machine.
   The roll's list of nodes is left out of that file, since it would be 800 copies of 800 entries.
 - **Not chosen.** Making a release or a purge wait for every machine. That puts the price on every takedown, and a restore is rare.
 

@@ -10,4 +10,4 @@
   The refusal is as safe with a small quorum, and only comes sooner. A majority of 5 to 15 machines was [undone too](half-of-the-machines-took-no-change.md).
 - **Cost.** A script that restores with most machines away needs one more option.
 - **Cannot be fixed.** If `--stopped` is false, the lost catalog sees just what it would see in an outage of the other machines, through which it must go on. The expected failure in tests/data/test_generations.py stays.
-  A catalog that never kept a backup or took a purge left no roll, so `abandon` cannot know its machines.
+  Nor can `abandon` know the machines of a catalog that [left no roll](abandoned-catalog-left-no-roll.md).
