@@ -262,12 +262,7 @@ def test_segments_are_merged_during_an_outage_and_lose_no_copy(start_cluster, is
     older.check()
 
 
-_PARTLY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/second-outage-has-no-base.md"
-)
-
-
-@pytest.mark.parametrize("left", [0, pytest.param(1, marks=_PARTLY)], ids=["wholly", "partly"])
+@pytest.mark.parametrize("left", [0, 1], ids=["wholly", "partly"])
 def test_rows_that_were_repaired_outlive_a_second_outage(start_cluster, left):
     cluster, steward = stepped(start_cluster, 3)
     points = Tracked(cluster, partitions=1, dim=128)

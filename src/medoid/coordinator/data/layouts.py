@@ -102,7 +102,10 @@ class Layouts:
                 await self.lists.add(uid, layout, stamp, before)
             file, ops = await self.staged(uid, old.record, head, layout, stamp)
             added = [file, *_added(before, layout)]
-            when, noting = await self._fallbacks.noting(fallback, old, before, head, added, batches)
+            may_erase = not (batches and is_known_finished(self._context))  # release 0.5.0 notes nothing
+            when, noting = await self._fallbacks.noting(
+                fallback, old, before, head, layout, added, batches, may_erase
+            )
             outcome = await self._etcd.txn(
                 [HEADS.unchanged(old), floor_allows(stamp), unrestored, *when],
                 ops + noting,

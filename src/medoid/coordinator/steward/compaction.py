@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, Collection, File, Head
+from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.jobs import any_running
 from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
 from medoid.catalog.purges import PURGES
@@ -136,6 +137,8 @@ class Compaction:
             self._last_part[uid] = now
         self._last_part = {uid: self._last_part.get(uid, now) for uid in imports}
         self._seals_wait = bool(batches)
+        for fallback in await FALLBACKS.scan(store):
+            imports[fallback.key.rstrip("/")].update(fallback.record.imports)
         return imports
 
     async def _compact(

@@ -69,6 +69,7 @@ class FallbackKeeper:
             for base in stored.record.bases:
                 segments = await self._segments_of(base.layout) if base.layout else {}
                 sizes = {file.name: file.size for epoch, file in batches[uid] if epoch > base.epoch}
+                sizes |= {each.segment.file.name: each.segment.file.size for each in base.later}
                 kept.append(Kept(uid, base, sizes | (segments or {}), segments is None))
         for uid in await self._served(known, kept, listing):
             if (await self._etcd.txn([FALLBACKS.unchanged(known[uid])], releasing(uid))).succeeded:

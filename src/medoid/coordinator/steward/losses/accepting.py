@@ -48,7 +48,7 @@ from medoid.coordinator.steward.losses.precautions import Remains
 from medoid.coordinator.steward.losses.relisting import relist
 from medoid.coordinator.steward.losses.replaying import Replay
 from medoid.coordinator.steward.losses.segments import ListLost, Salvage
-from medoid.coordinator.steward.losses.stand_ins import delete_of, touched
+from medoid.coordinator.steward.losses.stand_ins import delete_of, dropped_by, touched
 from medoid.coordinator.steward.losses.watch import LossWatch
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.coordinator.upgrade import is_finished, require_finished
@@ -119,16 +119,16 @@ class Acceptor:
         if missing.lacks_layout and (spare := await remains.layout(missing.head)):
             await steps.spare_layout(missing.head, spare)
         elif missing.lacks_layout:
-            await steps.layout(missing, self._survey, listing, keep_outdated)
+            await steps.layout(missing, self._survey, listing, remains, keep_outdated)
         elif missing.segments and (replay := await Replay.find(self._data, self._survey, missing)):
-            await steps.fall_back(missing, replay, keep_outdated)
+            await steps.fall_back(missing, replay, remains, keep_outdated)
         elif missing.segments:
             replay = await Replay.find(self._data, self._survey, missing, or_empty=True)
             try:
                 await steps.segments(missing, remains, needs_lists=replay is not None)
             except ListLost:  # one from an outage has no more copies than its segment
                 assert replay
-                await steps.fall_back(missing, replay, keep_outdated)
+                await steps.fall_back(missing, replay, remains, keep_outdated)
         else:
             for blob in missing.purge_lists:
                 await steps.purge_list(blob)
@@ -198,7 +198,9 @@ class _Steps:
         async with self._data.clock.stamp() as stamp:
             await self._publish(head, head.record, spare, lambda _: True, stamp, files=1)
 
-    async def layout(self, missing: Missing, survey: Survey, listing: Listing, keep_outdated: bool) -> None:
+    async def layout(
+        self, missing: Missing, survey: Survey, listing: Listing, remains: Remains, keep_outdated: bool
+    ) -> None:
         data, collection, old = self._data, self._collection, missing.head
         found = await relist(data, survey, listing, collection, old.record)
         snapshots = await data.snapshots.stored(collection.uid)
@@ -207,7 +209,7 @@ class _Steps:
         if found.unproven:
             await asyncio.sleep(_LAYOUT_GRACE)
             if replay := await Replay.find(data, survey, missing, found):
-                return await self.fall_back(missing, replay, keep_outdated)
+                return await self.fall_back(missing, replay, remains, keep_outdated)
         for purge in (purges := await PURGES.scan(self._etcd, self._under)):
             if purge.record.info.state != "erasing":  # it would miss a replaced file that is listed again
                 await self._end_purge(purge.key, [HEADS.unchanged(old)], files=0)
@@ -220,7 +222,9 @@ class _Steps:
                 old, head, layout, whole.__contains__, stamp, files=1, partitions=found.unproven
             )
 
-    async def fall_back(self, missing: Missing, replay: Replay, keep_outdated: bool) -> None:
+    async def fall_back(
+        self, missing: Missing, replay: Replay, remains: Remains, keep_outdated: bool
+    ) -> None:
         """Only the writes that had too few copies go, with the rows that they touched."""
         data, old, head = self._data, missing.head, missing.head.record
         if replay.may_revive and not keep_outdated:
@@ -232,8 +236,9 @@ class _Steps:
             went: dict[str, Any] = {"files": missing.lacks_layout + len(missing.segments)}
             if head.epoch not in whole:
                 salvage = Salvage(data, self._collection, head, stamp)
-                left = await salvage.next_epoch(layout, {at: layout.tablets[at] for at in mended})
-                head, layout, went["partitions"] = left.head, left.layout, left.partitions
+                left = await salvage.replayed(layout, mended, remains, replay.may_revive)
+                head, layout = left.head, left.layout
+                went |= {"partitions": left.partitions, "doubtful": left.doubtful}
             await self._publish(
                 old, head, layout, whole.__contains__, stamp, undone=replay.may_revive, **went
             )
@@ -346,7 +351,11 @@ class _Steps:
         if not ids:
             return await self._commit(when, ops + passed_over, undone=ids is None, files=1, writes=[write])
         async with data.clock.stamp() as stamp:
-            ops.append(BATCHES.put(batch.key, await delete_of(data, collection, head.record, ids, stamp)))
+            delete = await delete_of(data, collection, head.record, ids, batch.record.origin, stamp)
+            if delete.origin:
+                listed = Stored(batch.key, delete, batch.revision, batch.created)
+                write = replace(write, dropped=await dropped_by(data, collection, head.record, listed, stamp))
+            ops.append(BATCHES.put(batch.key, delete))
             await self._commit([*when, floor_allows(stamp)], ops, files=1, writes=[write])
 
     async def _purged_by(self, batch: Stored[Batch]) -> pa.ChunkedArray | None:

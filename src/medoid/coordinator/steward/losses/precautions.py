@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from medoid.catalog import etcd
 from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS, HEADS, File, Head
-from medoid.catalog.layout import Layout, decode_layout
+from medoid.catalog.layout import Layout, Segment, decode_layout
 from medoid.catalog.losses import LISTS, SPARE_FILES, SPARES, ListsByFile, parse_list_name, spare_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.plane import Data
@@ -98,8 +98,10 @@ class Remains:
         content = await self._any_of([blob.record] if blob and blob.record.digest == lost.digest else [])
         return decode_layout(content) if content else None
 
-    async def outdated(self, segment: str, span: Span) -> bytes | None:
-        return await self._any_of(self._lists.covering(segment, span))
+    async def outdated(self, segment: Segment, span: Span) -> bytes | None:
+        if segment.outdated is not None:
+            return segment.outdated
+        return await self._any_of(self._lists.covering(segment.file.name, span))
 
     async def _any_of(self, files: list[File]) -> bytes | None:
         for shown in map(self._survey.as_shown, files):

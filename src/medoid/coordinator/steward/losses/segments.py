@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.catalog.data import Collection, Head, Weights
@@ -13,6 +14,7 @@ from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter, tally_at
+from medoid.coordinator.steward.losses.gaps import Filled
 from medoid.coordinator.steward.losses.precautions import Remains
 from medoid.coordinator.steward.losses.relisting import Relisted
 from medoid.net.loops import all_of
@@ -20,7 +22,7 @@ from medoid.protocol.fetching import lay_out
 from medoid.protocol.files import SEAL_SPAN, Seal, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
-from medoid.rows.schema import HASH
+from medoid.rows.schema import HASH, ID
 from medoid.storage import writes
 from medoid.storage.recounting import fingerprints
 
@@ -95,16 +97,31 @@ class Salvage:
                 if each.file.name not in lost:
                     tablet = replace(tablet, segments=(*tablet.segments, each))
                 elif each.file.name not in harmless and tablet.segments:
-                    if (prints := each.outdated) is None:
-                        prints = await remains.outdated(each.file.name, tablet.span)
+                    prints = await remains.outdated(each, tablet.span)
                     if prints is None and needs_lists:
                         raise ListLost
                     if prints != b"":
-                        tablet = await self._deleting(tablet, each.first_epoch, prints)
+                        tablet = await self._deleting(tablet, each.first_epoch, {each.first_epoch: prints})
             return at, tablet
 
         rest = await self.next_epoch(layout, dict(await all_of(map(mend, harmed))))
         return rest._replace(doubtful=sum(rows - rest.layout.tablets[at].rows for at, rows in found.items()))
+
+    async def replayed(
+        self, layout: Layout, mended: dict[int, Filled], remains: Remains, may_revive: bool
+    ) -> Remainder:
+        """Where a fallback lacked a write, the lost segment's list still says which older rows must go."""
+
+        async def mend(at: int) -> tuple[int, Tablet]:
+            tablet, unsaved, outdated = layout.tablets[at], mended[at].unsaved, {}
+            for each in mended[at].gone if may_revive else unsaved:
+                prints = await remains.outdated(each, tablet.span)
+                if prints or (prints is None and each in unsaved):
+                    outdated[each.first_epoch] = prints
+            return at, await self._deleting(tablet, self._head.epoch + 1, outdated)
+
+        rest = await self.next_epoch(layout, dict(await all_of(map(mend, mended))))
+        return rest._replace(doubtful=sum(each.rows for each in layout.tablets) - rest.head.rows)
 
     async def proven(self, found: Relisted, purging: bool) -> Remainder:
         """Of a layout that was found again, the rows that a checksum vouches for.
@@ -118,7 +135,8 @@ class Salvage:
             if found.grown_from or purging:
                 early = (each for each in tablet.segments if each.first_epoch <= found.grown_from)
                 tablet = replace(tablet, segments=tuple(early))
-            return at, await self._deleting(tablet, self._head.epoch + 1, None, since=found.grown_from + 1)
+            epoch = self._head.epoch + 1
+            return at, await self._deleting(tablet, epoch, {epoch: None}, since=found.grown_from + 1)
 
         return await self.next_epoch(found.layout, dict(await all_of(map(mend, found.unproven))))
 
@@ -149,12 +167,18 @@ class Salvage:
         rest = replace(layout, tablets=tuple(left), tail_from=0).within_room()
         return Remainder(new, rest, list(mended), whole_before)
 
-    async def _deleting(self, tablet: Tablet, epoch: int, prints: bytes | None, since: int = 0) -> Tablet:
-        """With a segment of that epoch, which deletes its rows: all, or those with these fingerprints."""
+    async def _deleting(
+        self, tablet: Tablet, epoch: int, prints: dict[int, bytes | None], since: int = 0
+    ) -> Tablet:
+        """With a segment of that epoch, which deletes its rows from before each epoch of `prints`.
+
+        Those are all such rows, or the ones with these fingerprints.
+        """
+        if not (tablet.segments and prints):
+            return tablet
         async with self._turns:
-            if not tablet.segments or not (
-                ids := await self._recounter.live_ids(tablet, epoch, prints, since)
-            ):
+            found = [await self._recounter.live_ids(tablet, *each, since) for each in prints.items()]
+            if not (ids := await asyncio.to_thread(_united, found)):
                 return tablet
             (deletes,) = writes.label([(ids, 0, 0)])
             table = encode_table(deletes.folded())
@@ -179,9 +203,15 @@ class Salvage:
 
             file, built = await self._builds.run(tablet, SEAL_SPAN, order, len(table), lay_out([table]))
         self._tombstone_bytes += built.tombstone_bytes
-        outdated = prints and fingerprints(ids[HASH].to_numpy())  # those of all rows could fill the memory
+        # Those of all rows could fill the memory.
+        outdated = fingerprints(ids[HASH].to_numpy()) if all(prints.values()) else None
         segment = Segment(file, built.versions, epoch, tombstones=built.tombstones, outdated=outdated)
         return replace(tablet, segments=(*tablet.segments, segment))
+
+
+def _united(tables: Sequence[pa.Table]) -> pa.Table:
+    ids = pa.concat_tables(tables).group_by([ID, HASH], use_threads=False).aggregate([])
+    return ids.sort_by([(HASH, "ascending"), (ID, "ascending")])
 
 
 def _only_added(layout: Layout, lost: set[str], found: dict[int, int]) -> set[str]:

@@ -7,6 +7,8 @@ import pyarrow as pa
 
 from medoid.catalog.data import Batch, Collection, Head
 from medoid.catalog.layout import Layout
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.epochs import Epochs
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter
 from medoid.coordinator.data.search import by_tablet
@@ -30,13 +32,24 @@ async def touched(data: Data, head: Head, layout: Layout, prints: bytes) -> pa.C
     )
 
 
+async def dropped_by(
+    data: Data, collection: Collection, head: Head, delete: Stored[Batch], stamp: int
+) -> int:
+    """The rows that it would take in the next epoch. Only a seal knows which of them outrank it."""
+    layout = await data.layouts.load(collection.uid, head)
+    epochs = Epochs(data.context, data.clock, data.replicas, data.layouts)
+    after = await epochs.seal_aside(collection, head, layout, [delete], stamp)
+    return head.rows - sum(each.rows for each in after.tablets)
+
+
 async def delete_of(
-    data: Data, collection: Collection, head: Head, ids: pa.ChunkedArray, stamp: int
+    data: Data, collection: Collection, head: Head, ids: pa.ChunkedArray, origin: int, stamp: int
 ) -> Batch:
+    """With the lost write's origin, it spares the rows that outranked that."""
     shape = Shape(head.schema, collection.partitions, head.splits, collection.placement_key, True)
     prepared, packed = await asyncio.to_thread(prepare, IdsToDelete(ids), shape)
     assert packed
     file = await data.replicas.write_batch(collection.uid, packed, stamp)
     return Batch(
-        file=file, bulk=prepared.bulk, splits=prepared.splits, origin=0, stamp=stamp, kind=prepared.kind
+        file=file, bulk=prepared.bulk, splits=prepared.splits, origin=origin, stamp=stamp, kind=prepared.kind
     )
