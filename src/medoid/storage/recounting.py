@@ -30,6 +30,11 @@ def united(lists: Sequence[bytes | None], span: Span) -> bytes | None:
     return fingerprints(least[span.among(least)])
 
 
+def among(prints: bytes, hashes: np.ndarray) -> bytes:
+    least = least_hashes(prints)
+    return fingerprints(least[np.isin(least, least_hashes(fingerprints(hashes)))])
+
+
 def _tops(hashes: np.ndarray) -> np.ndarray:
     return (hashes >> np.uint64(32)).astype(_FINGERPRINT)
 

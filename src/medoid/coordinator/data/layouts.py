@@ -11,7 +11,7 @@ from medoid.catalog import records
 from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import FLOOR, floor_allows
 from medoid.catalog.data import BLOBS, HEADS, Batch, Collection, File, Head
-from medoid.catalog.etcd import Op
+from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.layout import Layout, Manifest, decode_layout, empty_layout, encode_layout, manifest_name
 from medoid.catalog.tables import Stored
@@ -84,7 +84,12 @@ class Layouts:
         return file, ops + [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
 
     async def update(
-        self, collection: Collection, change: Change, stamp: int, batches: Sequence[Stored[Batch]] = ()
+        self,
+        collection: Collection,
+        change: Change,
+        stamp: int,
+        batches: Sequence[Stored[Batch]] = (),
+        only_if: Sequence[Compare] = (),
     ) -> bool:
         """Apply `change` to the current layout, again if another writer comes first, unless it gives None.
 
@@ -107,7 +112,7 @@ class Layouts:
                 fallback, old, before, head, layout, added, batches, may_erase
             )
             outcome = await self._etcd.txn(
-                [HEADS.unchanged(old), floor_allows(stamp), unrestored, *when],
+                [HEADS.unchanged(old), floor_allows(stamp), unrestored, *when, *only_if],
                 ops + noting,
                 [HEADS.read(uid), FLOOR.read(""), FALLBACKS.read(uid + "/")],
             )
@@ -120,6 +125,7 @@ class Layouts:
             if now and now.revision == old.revision and FALLBACKS.one(outcome.reads[2]) == fallback:
                 floor = FLOOR.decode(outcome.reads[1][0]).record
                 mismatch = f"the floor at {stamp} or below, and found it at {int(floor)}"
+                mismatch = mismatch if int(floor) > stamp else "no restore and no accepted loss meanwhile"
                 break
             mismatch = f"the head at revision {old.revision}, and found it at {now and now.revision}"
         log.info("a layout of %s was not committed: expected %s", collection.name, mismatch)

@@ -16,6 +16,7 @@ from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, Collection
 from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.jobs import any_running
 from medoid.catalog.layout import Layout, Pruned, Segment, Tablet
+from medoid.catalog.losses import ROWS_GONE
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.builds import Builds
@@ -87,6 +88,8 @@ class Compaction:
         self._unsurveyed: list[tuple[float, File]] = []
         self._last_part: dict[str, float] = {}
         self._seals_wait = False
+        self._as_of = 0
+        """The heads of this round are no older than this revision."""
         self._busy_at = -math.inf
         self._waiting_since: dict[str, float] = {}
 
@@ -98,6 +101,7 @@ class Compaction:
 
     async def _run(self, stamp: int) -> bool:
         store, now, progress = self._context.etcd, time.monotonic(), False
+        self._as_of = store.revision
         heads = {head.key: head.record for head in await HEADS.scan(store)}
         epochs = ((uid, head.epoch) for uid, head in heads.items())
         self._epoch_since = {epoch: self._epoch_since.get(epoch, now) for epoch in epochs}
@@ -276,7 +280,9 @@ class Compaction:
         self._failures.pop(uid, None)
         await in_waves(work, RATE, lanes=1)
         change = partial(_with_merged, merged)
-        return bool(merged) and await self._layouts.update(collection, change, stamp)
+        # `--keep-outdated` may have brought back a version that was dropped here.
+        no_loss = ROWS_GONE.not_written_after(uid + "/", self._as_of)
+        return bool(merged) and await self._layouts.update(collection, change, stamp, only_if=[no_loss])
 
 
 def _groups(layout: Layout, disks: Callable[[], DiskRoom], importing: bool) -> Iterator[list[Tablet]]:

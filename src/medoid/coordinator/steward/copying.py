@@ -27,6 +27,11 @@ class Copying:
         self._slack: dict[str, int] = {}
         """Doubles whenever a node's late copies end well, so that even a very slow disk is heard out."""
 
+    @property
+    def under_way(self) -> set[str]:
+        """The late files, except on nodes whose last late copy came to nothing."""
+        return {file for node, files in self.late.items() if self._slack.get(node) != 1 for file in files}
+
     async def order(self, node: NodeInfo, order: Copy) -> None:
         """Returns once the node has the copy."""
         file, start = order.file, time.monotonic()

@@ -2,6 +2,7 @@
 
 import logging
 from collections import Counter, defaultdict
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from medoid.catalog.data import File
@@ -12,6 +13,7 @@ from medoid.catalog.purges import PURGES
 from medoid.catalog.segment_names import is_anothers_segment, is_segment
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.steward.copying import Copying
 from medoid.coordinator.steward.survey import Listing, Survey
 from medoid.errors import Unavailable
 from medoid.net.loops import breathing
@@ -43,21 +45,38 @@ class Kept(NamedTuple):
         return found
 
 
+@dataclass
+class _Wait:
+    """Of a purge for its collection's fallback, since all nodes answer."""
+
+    backlog: set[str]
+    """The files that have lacked a copy all that time. It only shrinks, so the wait has an end."""
+    setbacks: set[int] = field(default_factory=set)
+    """Each `weakened` that was seen since repair last got on with those."""
+
+    def note(self, weakened: int, sound: set[str], lacking: set[str], under_way: set[str]) -> None:
+        if self.backlog & (sound | under_way):
+            self.setbacks.clear()
+        self.backlog &= lacking
+        self.setbacks.add(weakened)
+
+
 class FallbackKeeper:
-    def __init__(self, store: Etcd, replicas: Replicas, survey: Survey) -> None:
+    def __init__(self, store: Etcd, replicas: Replicas, survey: Survey, copying: Copying) -> None:
+        self._copying = copying
         self._etcd = store
         self._replicas = replicas
         self._survey = survey
         self._steps = Mirror(store, STEPS)
         self._segments: dict[File, dict[str, int]] = {}
-        self._setbacks: dict[str, set[int]] = {}
-        """For those that a purge waits for, each `weakened` that was seen since all nodes answer."""
+        self._waits: dict[str, _Wait] = {}
 
     async def tend(self, listing: Listing) -> list[Kept]:
         """Release those that have served. Any file that the listing lacks and another needs is named."""
         known = {each.key.rstrip("/"): each for each in await FALLBACKS.scan(self._etcd)}
         layouts = {base.layout for each in known.values() for base in each.record.bases}
         self._segments = {file: sizes for file, sizes in self._segments.items() if file in layouts}
+        self._waits = {uid: wait for uid, wait in self._waits.items() if uid in known}
         if not known:
             return []
         batches = defaultdict[str, list[tuple[int, File]]](list)
@@ -88,14 +107,12 @@ class FallbackKeeper:
     async def _served(
         self, known: dict[str, Stored[Fallback]], kept: list[Kept], listing: Listing
     ) -> set[str]:
-        survey, short = self._survey, await self._survey.short(listing)
-        purges = {each.key: each.record for each in await PURGES.scan(self._etcd)}
-        fewest = {}  # copies of a file
+        short, files = await self._survey.short(listing), {}
         for collection, layout in listing.layouts:
             uid, head = collection.uid, listing.heads[collection.uid]
             if uid in known and head.record.layout:
-                files = head.record.layout, *(each.file for each, _ in layout.stored())
-                fewest[uid] = min(short.get(file.name, COPIES) for file in files)
+                files[uid] = [head.record.layout, *(each.file for each, _ in layout.stored())]
+        fewest = {uid: min(short.get(file.name, COPIES) for file in own) for uid, own in files.items()}
         served = {
             uid
             for uid, stored in known.items()
@@ -105,15 +122,12 @@ class FallbackKeeper:
         # Where repair cannot end a fallback, it must not keep a disk full or a purge open for ever.
         sound = {uid for uid, copies in fewest.items() if copies >= QUORUM}
         in_the_way = self._filling([each for each in kept if each.uid in sound], listing, short)
-        full = await survey.full(listing)
-        takers = (name for name in survey.holdings.keys() - full if not survey.nodes[name].draining)
-        is_hopeless = survey.domains.copies(takers) < COPIES
-        awaited = sound & {each.uid for each in purges.values() if each.info.state == "collecting"}
-        self._setbacks = {
-            uid: self._setbacks.get(uid, set()) | {known[uid].record.weakened}
-            for uid in (awaited if all(held.answers for held in survey.holdings.values()) else ())
-        }
-        in_the_way |= {uid for uid, seen in self._setbacks.items() if is_hopeless or len(seen) > _SETBACKS}
+        purges = (each.record for each in await PURGES.scan(self._etcd))
+        awaited = sound & {each.uid for each in purges if each.info.state == "collecting"}
+        self._waits = {uid: wait for uid, wait in self._waits.items() if uid in awaited}
+        for uid in awaited:
+            if await self._is_hopeless(uid, known[uid].record, files[uid], listing):
+                in_the_way.add(uid)
         for uid in in_the_way - served:
             log.warning(
                 "%s gives up replaced files before their successors have three copies",
@@ -121,27 +135,46 @@ class FallbackKeeper:
             )
         return served | in_the_way
 
+    async def _is_hopeless(self, uid: str, fallback: Fallback, files: list[File], listing: Listing) -> bool:
+        """Whether no third machine has room for a collection's files, or keeps up with its writes."""
+        survey, names = self._survey, {each.name for each in files}
+        if all(held.answers for held in survey.holdings.values()):
+            lacking = names & (await survey.short(listing)).keys()
+            wait = self._waits.setdefault(uid, _Wait(lacking))
+            wait.note(fallback.weakened, names - lacking, lacking, self._copying.under_way)
+            if len(wait.setbacks) > _SETBACKS:
+                return True
+        else:
+            self._waits.pop(uid, None)
+        with_room = survey.holdings.keys() - await survey.full(listing, files)
+        return survey.domains.copies(name for name in with_room if not survey.nodes[name].draining) < COPIES
+
     def _filling(self, kept: list[Kept], listing: Listing, short: dict[str, int]) -> set[str]:
-        """The collections whose old files are all that keeps a disk from taking the copies that it lacks."""
+        """The collections whose old files are all that keeps a disk from taking the copies that it lacks.
+
+        Repair first gives it those that fit, since that may end a fallback, and so make room for the rest.
+        """
         survey, found = self._survey, set[str]()
         disks, free = defaultdict[tuple[str, int], list[str]](list), {}
         for name, held in survey.holdings.items():
             if held.answers and held.space:
                 disks[disk := (survey.nodes[name].machine, held.space.device)].append(name)
                 free[disk] = held.space.free - held.space.owed
-        weak = [each for each in listing.files if each.file.name in short]
+        weak = [each for each in listing.files if short.get(each.file.name)]
         most, listed = sum(each.file.size for each in weak), {each.file.name for each in listing.files}
         for disk, nodes in ((disk, nodes) for disk, nodes in disks.items() if free[disk] < most):
             names, sizes = set[str]().union(*(survey.holdings[name].names for name in nodes)), Counter[str]()
-            lacking = sum(
+            lacking = [
                 each.file.size
                 for each in weak
-                if each.file.name not in names and (not each.homes or set(each.homes) & set(nodes))
-            )
+                if each.file.name not in names
+                and disk[0] not in survey.domains.machines(survey.as_shown(each.file).holders)
+                and (not each.homes or set(each.homes) & set(nodes))
+            ]
             names -= listed
             for each in kept:
                 sizes[each.uid] += sum(each.sizes.get(name, 0) for name in each.among(names, disk[0]))
                 names -= each.among(names, disk[0])
-            if free[disk] < lacking <= free[disk] + sizes.total():
+            if lacking and free[disk] < min(lacking) and sum(lacking) <= free[disk] + sizes.total():
                 found.update(+sizes)
         return found

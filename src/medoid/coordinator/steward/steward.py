@@ -74,7 +74,7 @@ class Steward:
         self._health_lock = Turns()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
         self._missed = MissedPurges(data, self._survey)
-        self._fallbacks = FallbackKeeper(context.etcd, replicas, self._survey)
+        self._fallbacks = FallbackKeeper(context.etcd, replicas, self._survey, self._repair.copying)
         self._garbage = Garbage(context, clock, held, self._survey)
         self._compaction = Compaction(context, clock, replicas, layouts, snapshots, self._survey)
         self._expiry = Expiry(context, clock)

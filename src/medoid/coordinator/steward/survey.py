@@ -5,6 +5,7 @@ import contextlib
 import math
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import islice
 
@@ -252,15 +253,15 @@ class Survey:
         total = sum(free.values())
         return min(total, 2 * (total - max(own.values()))) if len(own) > 1 else total
 
-    async def full(self, listing: Listing) -> set[str]:
+    async def full(self, listing: Listing, among: Iterable[File] | None = None) -> set[str]:
         """The nodes that take no file, or not one that needs a copy and finds no room elsewhere."""
+        files = (each.file for each in listing.files) if among is None else among
         heard = {name: held for name, held in self.holdings.items() if held.answers}
         full, short = {name for name, held in heard.items() if held.full}, await self.short(listing)
         leaving = {name for name, node in self.nodes.items() if node.draining}
         takers = sorted(heard.keys() - leaving - full, key=lambda name: heard[name].room, reverse=True)
         least = heard[takers[-1]].room if takers else math.inf
-        async for listed in breathing(listing.files if short or leaving else []):
-            file = listed.file
+        async for file in breathing(files if short or leaving else []):
             if file.size > least and (file.name in short or not leaving.isdisjoint(file.holders)):
                 staying = [name for name in file.holders if name not in leaving and self.has(name, file)]
                 machines = self.domains.machines(staying)

@@ -16,9 +16,13 @@ from medoid.coordinator.steward.disk_room import DiskRoom
 from medoid.coordinator.steward.survey import Survey
 from medoid.errors import Error
 from medoid.net.loops import all_of
+from medoid.protocol.fetching import fetch
 from medoid.protocol.files import THIN, Target, Thin
+from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span
-from medoid.storage.recounting import united
+from medoid.rows.schema import HASH
+from medoid.storage.recounting import among
+from medoid.storage.segment import KEYS_SECTION
 
 log = logging.getLogger(__name__)
 
@@ -127,9 +131,14 @@ class Thinning:
         file, built = await builds.run(tablet, THIN, order, old.own_size, holders=old.file.holders)
         if not old.shared:
             self._replaced.append((old.file, file))
-        outdated = united([old.outdated], tablet.span)
-        new = Segment(file, built.versions, old.first_epoch, tombstones=built.tombstones, outdated=outdated)
-        return (new,) if built.versions else ()
+        if not built.versions:
+            return ()
+        if outdated := old.outdated:  # a purge finds a fingerprint only beside a version of its row
+            (keys,) = await fetch(self._peers, ref(file), (KEYS_SECTION,))
+            outdated = among(outdated, decode_table(keys)[HASH].to_numpy())
+        return (
+            Segment(file, built.versions, old.first_epoch, tombstones=built.tombstones, outdated=outdated),
+        )
 
 
 def _listed_shares(layout: Layout) -> dict[str, float]:

@@ -335,10 +335,12 @@ class _Steps:
         )
         for each in await IMPORTS.scan(self._etcd, self._under):
             if each.record.number == number and not of_deletes(batch.record.origin):
-                ops += [
-                    PARTS.delete(f"{each.key}/{part}"),
-                    IMPORTS.put(each.key, replace(each.record, lost_parts=(*each.record.lost_parts, part))),
-                ]
+                if await self._is_followed(batch):
+                    record = replace(each.record, lost_rows=True, overtaken=True)
+                else:
+                    record = replace(each.record, lost_parts=(*each.record.lost_parts, part))
+                    ops.append(PARTS.delete(f"{each.key}/{part}"))
+                ops.append(IMPORTS.put(each.key, record))
                 write = LostWrite(kind="part", rows=rows, dropped=None)
                 when.append(IMPORTS.unchanged(each))
                 return await self._commit(
@@ -357,6 +359,11 @@ class _Steps:
                 write = replace(write, dropped=await dropped_by(data, collection, head.record, listed, stamp))
             ops.append(BATCHES.put(batch.key, delete))
             await self._commit([*when, floor_allows(stamp)], ops, files=1, writes=[write])
+
+    async def _is_followed(self, part: Stored[Batch]) -> bool:
+        """By another's write, which the part would undo if it were sent again."""
+        later = (each for each in await BATCHES.scan(self._etcd, self._under) if each.created > part.created)
+        return any(import_in(each.record.origin) != import_in(part.record.origin) for each in later)
 
     async def _purged_by(self, batch: Stored[Batch]) -> pa.ChunkedArray | None:
         """The IDs of the purge that was committed with it, unless their list is lost too."""
