@@ -1,6 +1,7 @@
 """Each kind of file is lost in turn. The steward is stepped, so batches stay unsealed."""
 
 import asyncio
+import shutil
 
 import pytest
 import urllib3
@@ -383,6 +384,16 @@ def test_a_lost_part_is_not_sent_again_over_later_writes(cluster, make):
     points.abandon_import(stopped)
     tracked.rows = {2: tracked.rows[2]}
     check(tracked)
+
+
+def test_a_sound_file_under_the_name_of_another_is_replaced(cluster, make, steward):
+    names = [each.segments[0].file.name for each in make().layout().tablets]
+    own, other = ([path for path in copies(cluster) if path.stem == name] for name in names)
+    content = own[0].read_bytes()
+    shutil.copy(other[0], cluster.dir / "other").replace(own[0])
+    steward.run_until(
+        lambda: [e.read_bytes() for e in copies(cluster) if e.stem == names[0]] == [content] * 3
+    )
 
 
 def test_a_lost_layout_that_is_in_memory_is_written_again(make, steward):

@@ -25,6 +25,7 @@ from medoid.coordinator.steward.fallbacks import FallbackKeeper
 from medoid.coordinator.steward.garbage import Garbage
 from medoid.coordinator.steward.health import check_health, publish_blob_count, publish_health
 from medoid.coordinator.steward.held import HeldFiles
+from medoid.coordinator.steward.identities import Identities
 from medoid.coordinator.steward.ledger import Accountant
 from medoid.coordinator.steward.losses.accepting import Acceptor
 from medoid.coordinator.steward.losses.precautions import Precautions
@@ -56,6 +57,7 @@ _DUTY_NAMES = {
     "_forget_dropped": "forgetting dropped collections",
     "_migrate": "migrating",
     "_take_precautions": "keeping spare layouts and lists of outdated rows",
+    "_identify": "checking the digests of copies",
 }
 
 
@@ -73,6 +75,7 @@ class Steward:
         self._first_survey = Lingering[Health](0)
         self._health_lock = Turns()
         self._repair = Repair(context, clock, replicas, layouts, self._survey)
+        self._identities = Identities(context.peers, self._survey)
         self._missed = MissedPurges(data, self._survey)
         self._fallbacks = FallbackKeeper(context.etcd, replicas, self._survey, self._repair.copying)
         self._garbage = Garbage(context, clock, held, self._survey)
@@ -107,6 +110,7 @@ class Steward:
             (60, self._forget_dropped),
             (5, self._migrate),
             (2, self._take_precautions),
+            (20, self._identify),
         ]
 
     async def health(self) -> Health:
@@ -220,6 +224,7 @@ class Steward:
         async def count() -> None:
             await publish_blob_count(self._context.etcd, self._survey, listing, await self._clock.now())
 
+        self._identities.choose(listing)
         await each_by_itself([partial(self._losses.tend, listing), repair, collect, count])
         return busy
 
@@ -256,6 +261,10 @@ class Steward:
         if await self._is_on_duty():
             await self._precautions.tend()
             await asyncio.sleep(_rest_since(start, 0))
+
+    async def _identify(self) -> None:
+        if self.elected:
+            await self._identities.check()
 
     async def _purge(self) -> None:
         start = time.monotonic()
