@@ -66,6 +66,8 @@ SPARES = Table("spare-layouts/", Spare, InBackup.REBUILT, by_uid=True)  # uid/
 CONTENTS = Table("batch-contents/", Contents, InBackup.DROPPED, by_uid=True)  # as its batch
 BLOCKED = Table("blocked/", Blocked, InBackup.REBUILT, by_uid=True)  # uid/
 ACCEPTED = Table("accepted-losses/", Accepted, InBackup.SAVED, by_uid=True)  # uid/
+# name; what has been given up of the dropped collections with that name, and has yet to be reported
+UNREPORTED = Table("unreported-losses/", AcceptedLoss, InBackup.DROPPED)
 ROWS_GONE = Table("rows-gone/", RowsGone, InBackup.DROPPED, by_uid=True)  # uid/
 
 SPARE_FILES, LISTS = "spare-layouts/", "outdated/"  # among the blobs

@@ -17,6 +17,7 @@ from medoid.api.jobs import ARROW
 from medoid.api.losses import AcceptedLoss, AcceptLoss
 from medoid.api.purges import PurgeInfo
 from medoid.api.results import as_json
+from medoid.catalog.answers import Concluding
 from medoid.catalog.data import (
     COLLECTIONS,
     DROPPED,
@@ -63,7 +64,7 @@ _AUTOMATIC_NAMED = 100
 Prepare = Callable[[Snapshot], Awaitable[object]]
 """Does the work that all jobs on a new snapshot share."""
 DryRun = Callable[[Collection, pa.Array], Awaitable[PurgeInfo]]
-Accept = Callable[[Collection | str, bool], Awaitable[AcceptedLoss]]
+Accept = Callable[[Collection | str, bool, Concluding], Awaitable[AcceptedLoss]]
 
 
 def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Accept) -> list[Route]:
@@ -167,10 +168,11 @@ class _Handlers:
         try:
             collection = await self._find(call)
         except NotFound:  # but the results of its jobs outlast it
-            if not call.uid and (went := await self._accept(call.path["collection"], False)).files:
+            name = call.path["collection"]
+            if not call.uid and (went := await self._accept(name, False, call.concluding)).files:
                 return went
             raise
-        return await self._accept(collection, call.query.keep_outdated)
+        return await self._accept(collection, call.query.keep_outdated, call.concluding)
 
     async def insert_rows(self, call: Call) -> api.Written:
         """Insert or replace rows, sent as JSON or as an Arrow stream. They are durable on return."""

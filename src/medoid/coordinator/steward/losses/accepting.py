@@ -16,6 +16,7 @@ from medoid.api.collections import AUTOMATIC
 from medoid.api.losses import AcceptedLoss, LostWrite
 from medoid.api.operations import some_of
 from medoid.catalog import etcd
+from medoid.catalog.answers import Concluding
 from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import (
     BATCHES,
@@ -36,7 +37,7 @@ from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.fallbacks import releasing
 from medoid.catalog.jobs import JOBS, LOST, job_blob, job_of_blob, refusing, unrepeatable
 from medoid.catalog.layout import Layout
-from medoid.catalog.losses import ACCEPTED, CONTENTS, ROWS_GONE, Accepted, RowsGone
+from medoid.catalog.losses import ACCEPTED, CONTENTS, ROWS_GONE, UNREPORTED, Accepted, RowsGone
 from medoid.catalog.purges import PURGES, ids_name
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import KNOWN_FILES
@@ -73,15 +74,17 @@ class Acceptor:
         self._watch = LossWatch(data, survey)
         self._lock = Turns()
 
-    async def accept(self, collection: Collection | str, keep_outdated: bool = False) -> AcceptedLoss:
+    async def accept(
+        self, collection: Collection | str, keep_outdated: bool, concluding: Concluding
+    ) -> AcceptedLoss:
         """It includes the dropped collections of the same name. A bare name means only those."""
         await require_finished(self._data.context, "accepting a loss", to=5)
         async with self._lock:
             for _ in range(_ROUNDS):
                 try:
                     if isinstance(collection, str):
-                        return await self._of_dropped(collection)
-                    if done := await self._round(collection, keep_outdated):
+                        return await self._of_dropped(collection, concluding)
+                    if done := await self._round(collection, keep_outdated, concluding):
                         return done
                 except _Overtaken:
                     await self._data.clock.refresh()
@@ -95,18 +98,33 @@ class Acceptor:
             _refuse_if_any(name, _silent(self._survey))  # release 0.5.0 does not note whom it strikes off
         return own
 
-    async def _of_dropped(self, name: str) -> AcceptedLoss:
-        """No record is left to keep this report in."""
+    async def _of_dropped(self, name: str, concluding: Concluding) -> AcceptedLoss:
         own = await self._missing(await self._survey.take(), name)
-        store, jobs = self._data.context.etcd, list[str]()
+        store = self._data.context.etcd
+
+        async def so_far() -> tuple[AcceptedLoss, Compare]:
+            if known := await UNREPORTED.get(store, name):
+                return known.record, UNREPORTED.unchanged(known)
+            return AcceptedLoss(collection=name, uid=own[0].collection.uid if own else ""), UNREPORTED.absent(
+                name
+            )
+
         for blob in (blob for each in own for blob in each.job_files):
             while step := await _without_job_file(store, blob):
-                if (await store.txn(step.when, step.ops)).succeeded:
-                    jobs.append(step.job)
-        uid = own[0].collection.uid if own else ""
-        return AcceptedLoss(collection=name, uid=uid, files=len(jobs), jobs=sorted(set(jobs))[:_MOST_NAMED])
+                went, same = await so_far()
+                went = replace(went, files=went.files + 1, jobs=sorted({*went.jobs, step.job})[:_MOST_NAMED])
+                await store.txn([same, *step.when], [UNREPORTED.put(name, went), *step.ops])
+        went, same = await so_far()
+        if (
+            went.files
+            and not (await store.txn([same], [UNREPORTED.delete(name), *concluding(went)])).succeeded
+        ):
+            raise _Overtaken
+        return went
 
-    async def _round(self, collection: Collection, keep_outdated: bool) -> AcceptedLoss | None:
+    async def _round(
+        self, collection: Collection, keep_outdated: bool, concluding: Concluding
+    ) -> AcceptedLoss | None:
         known = await ACCEPTED.get(self._data.context.etcd, collection.uid + "/")
         steps, listing = _Steps(self._data, collection, known), await self._survey.take()
         own = await self._missing(listing, collection.name, collection.uid)
@@ -114,7 +132,7 @@ class Acceptor:
         if (missing := next((each for each in own if each.files), None)) is None:
             for each in own:
                 await self._watch.remake(each)
-            return await steps.finish()
+            return await steps.finish(concluding)
         remains = Remains(self._data, self._survey, listing, partial(_refuse_if_any, collection.name))
         if missing.lacks_layout and (spare := await remains.layout(missing.head)):
             await steps.spare_layout(missing.head, spare)
@@ -186,12 +204,13 @@ class _Steps:
         self._under = collection.uid + "/"
         self._known = known
 
-    async def finish(self) -> AcceptedLoss:
+    async def finish(self, concluding: Concluding) -> AcceptedLoss:
         if self._known is None:
             return self._so_far()
         if self._known.record.finished:
             return replace(self._known.record.last, earlier=True)
-        return (await self._write(replace(self._known.record, finished=True), [], [])).last
+        known = self._known.record
+        return (await self._write(replace(known, finished=True), [], concluding(known.last))).last
 
     async def spare_layout(self, head: Stored[Head], spare: Layout) -> None:
         """The next round sees to any of its segments that are lost too."""
