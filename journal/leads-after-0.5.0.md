@@ -12,15 +12,11 @@ Seen, and not explained:
 From reading:
 
 - Over plain FTP, two coordinators that first meet the recovery location together can overwrite each other's mark.
-- The scrub does not notice a sound file under another's name, and damage in the recovery location is not noticed before a restore.
+- Damage in the recovery location is not noticed before a restore.
 - A third copy may go to the writer's own rack if all other racks are a little slow.
 - A job with no time limit would fail to word its error, if a `TimeoutError` reached its driver.
 - The model of versions does not cover the origins of an import that is an excerpt of another.
-- If a lost list sends `accept-loss` to a fallback, `--keep-outdated` undoes the outage's unnoted writes in every harmed tablet.
-- With a spare layout, a backup's segments no longer stand in for a merged one that is lost. The tests that lose a layout beside purges, splits and restores lose its spare too.
-- The stand-in for a lost delete of `--replace` has no rank, so `accept-loss` may delete a later import's rows. Nor does such a delete outrank an earlier import.
-- A fallback's new base forgets its purges, and keeps the steps with their fingerprints. A fallback may be given up while repair still makes progress, or for another collection's large file.
-- Thinning a segment was not raced with `accept-loss`, a purge or a split.
+- With a spare layout, a backup's segments no longer stand in for a merged one that is lost.
+- A delete of `--replace` does not outrank an earlier import.
 - A transfer from a silent store holds up later imports into its collection, and the end of any import refuses the writes that are under way.
-- A change of a large layout fails if its spare cannot be written.
 - A failed export does not wait for its threads. By a second reading that is harmless: each ends with the first answer to the request that it has sent.
