@@ -22,5 +22,8 @@ Passing the answer down through every service would have touched a dozen signatu
 to whichever transaction writes that record. Imports and locations, whose answers are not in one record, are handed `Call.concluding`.
 `test_the_repeat_of_a_cut_change_gets_its_answer_after_it_was_undone` shows each.
 
-**Left.** `accept-loss` takes many commits, so a cut one's repeat reports only what was still to go. Backups and restores keep their own receipts.
+`accept-loss` takes many commits. The repeat of a cut one called its own report an earlier one and, for a dropped collection, reported only what was still to go. Now that report too grows in a record, and the last commit has the answer.
+`test_the_repeat_of_a_cut_acceptance_reports_all_that_went` shows both.
+
+**Left.** Backups and restores keep their own receipts.
 An answer of over 256 KiB, a job whose request lies in a file, and the first snapshot of a very wide schema may be recorded afterwards, as before.
