@@ -18,5 +18,5 @@ From reading:
 - The model of versions does not cover the origins of an import that is an excerpt of another.
 - With a spare layout, a backup's segments no longer stand in for a merged one that is lost.
 - A delete of `--replace` does not outrank an earlier import.
-- A transfer from a silent store holds up later imports into its collection, and the end of any import refuses the writes that are under way.
+- A transfer from a silent store holds up later imports into its collection.
 - A failed export does not wait for its threads. By a second reading that is harmless: each ends with the first answer to the request that it has sent.
