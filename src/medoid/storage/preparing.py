@@ -79,8 +79,8 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def id_set_of(hashes: np.ndarray) -> bytes:
-    """The same for all writes of the same IDs, in whatever order."""
-    return np.unique(hashes).tobytes()
+    """The hashes in order, as an arbiter compares them."""
+    return np.sort(hashes).tobytes()
 
 
 def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
