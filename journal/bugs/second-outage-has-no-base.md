@@ -13,6 +13,8 @@ A base is a whole layout, so at first a seal or merge could still take the repai
 Now a base also lists each segment that another machine had when a later head dropped it, with its epochs. A replay fills a gap with those first, then with the base's own, and seals only the rest again.
 So it no longer needs all of a base, nor its layout: where nothing is left, as on a disk that came back empty, the lost segment's list says which older rows go.
 The tests are the case `partly`, and `tests/data/test_second_outages.py`. It costs about 150 bytes for each such segment, in a record that every seal of the outage writes.
+Its author then found two mistakes by reading. A segment that was listed again kept its old place in the order, so one that a purge had erased whole could come back. And after a purge, a base that was gone could cost a sound segment.
+`tests/coordinator/test_kept_segments.py` shows both, and has the expected failure for the purge below.
 
 ## What is left
 

@@ -118,8 +118,11 @@ class Fallbacks:
             for each in saved:
                 epochs[each.span].append(range(each.start, each.stop))
             later = [e for e in base.later if not any(e.segment.first_epoch in its for its in epochs[e.span])]
-            later += whole if takers is None else saved
-            later = list({(each.span, each.segment.file.name): each for each in later}.values())
+            new = {(each.span, each.segment.file.name): each for each in (whole if takers is None else saved)}
+            later = [
+                *(each for each in later if (each.span, each.segment.file.name) not in new),
+                *new.values(),
+            ]
             by_size = sorted(later, key=lambda each: -each.segment.own_size)
             fitting = set(by_size[: _MOST_LATER // len(record.bases)])
             return replace(base, later=tuple(each for each in later if each in fitting))

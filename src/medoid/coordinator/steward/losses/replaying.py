@@ -72,6 +72,9 @@ class Replay:
         steps, useful = await STEPS.scan(data.context.etcd, uid + "/"), []
         for base in reversed(fallback.bases if gaps else ()):
             await (replay := Replay(data, missing, fallback, harmed, base))._gather(survey, gaps, steps)
+            unsaved = {each.file.name for tablet in replay._tablets for each in tablet.unsaved}
+            if unsaved - missing.segments:  # it has nothing to put in a sound segment's place
+                continue
             if replay._saved or (or_empty and not replay._lacks_segments):
                 useful.append(replay)
         return min(useful, key=lambda it: (it._lacks_segments, it._lacks_batches, -it._saved), default=None)
