@@ -1,5 +1,7 @@
 """Segments against a dictionary: whatever is written, merged and pruned, every snapshot keeps its rows."""
 
+from itertools import permutations
+
 import numpy as np
 import pyarrow as pa
 from hypothesis import given, settings
@@ -131,6 +133,45 @@ def test_a_later_import_of_files_outranks_an_unfinished_one_though_its_row_is_de
     later = stored(written("insert", origin_of(2, 0, is_of_files=True), 1, []))
     pruned = segment.merge_and_prune([later, stored(written("delete", 0, 2, [later]))], [], imports=[1])
     assert not written("insert", origin_of(1, 5, is_of_files=True), 3, [stored(pruned)])
+
+
+def replayed(steps, seals):
+    """Which of these (kind, origin) leaves its row, if an epoch ends, and is pruned, where `seals` say."""
+    segments, pieces = [], []
+    for value, (kind, origin) in enumerate(steps):
+        pieces.append((batch_of(kind, [1], value), value, origin))
+        if seals[value] or value == len(steps) - 1:
+            new, pieces = writes.apply(writes.label(pieces), keys(segments), value).versions, []
+            if new:
+                pruned = segment.merge_and_prune([*segments, stored(new)], [], imports=[1])
+                segments = [stored(pruned)] if pruned else []
+    return to_matrix(share_of(segments, len(steps), SCHEMA)[VECTOR])[:, 0].tolist()
+
+
+STEPS = ["insert", "delete", "excerpt", (1, 0), (1, 1), (2, 0), (3, 1), (4, 0)]
+
+
+@settings(derandomize=True, max_examples=400, deadline=None)
+@given(st.permutations(STEPS), st.integers(2, 8), st.lists(st.booleans(), min_size=8, max_size=8))
+def test_an_excerpt_keeps_earlier_imports_out_only_once_its_row_was_changed(order, count, seals):
+    steps, row, highest, excerpt = [], [], (0, 0), (0, 0)
+    for value, step in enumerate(order[:count]):
+        if step in ("insert", "delete"):
+            steps.append((step, 0))
+            row, highest = [value] * (step == "insert"), max(highest, excerpt)
+        elif step == "excerpt":
+            steps.append(("insert", origin_of(*(excerpt := (3, 0)), is_excerpt=True)))
+            row = [value] if highest < excerpt else row
+        else:
+            steps.append(("insert", origin_of(*step, is_of_files=True)))
+            row, highest = ([value], step) if highest < step else (row, highest)
+    assert replayed(steps, seals) == row
+
+
+def test_an_excerpt_that_replaces_its_own_imports_row_is_corrected_whichever_came_first():
+    for origins in permutations([origin_of(2, 0, is_of_files=True), origin_of(2, 1, is_excerpt=True)]):
+        steps = [("insert", origin) for origin in (*origins, origin_of(1, 1, is_of_files=True))]
+        assert replayed(steps, [False] * 3) == replayed(steps, [True] * 3) == [2]
 
 
 def test_one_clean_segment_is_not_copied():

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from unittest import mock
 
+import numpy as np
 import pytest
 
 import medoid
@@ -255,16 +256,37 @@ def test_the_deletes_of_a_resumed_import_spare_a_later_ones_rows(client, name, s
     assert column(client.collection(name)) == {"p/a/0": 2, "p/a/1": 2, "p/a/3": 3}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with another file it is no excerpt")
-def test_a_file_of_a_stopped_import_loses_to_its_corrections_beside_a_new_file(client, name, shared):
-    load = partial(client.import_files, name, as_given=True, read_by="client")
-    for v, (file, ids) in enumerate({"all/a": [0, 1], "all/b": [1], "new": [2]}.items()):
+def stop_the_import_of_all(client, name, shared, files):
+    """Each file's rows have its place as `v`. The first file of the folder `all` is written."""
+    for v, (file, ids) in enumerate(files.items()):
         write_points(shared / f"{file}.parquet", ids, seed=v, v=[v] * len(ids))
     with left_unfinished(), sending_one_part():
-        load(shared / "all")
-    load([shared / "all/a.parquet", shared / "new.parquet"])
-    load(shared / "all")
-    assert column(client.collection(name)) == {0: 0, 1: 1, 2: 2}
+        client.import_files(name, shared / "all", as_given=True, read_by="client")
+    return client.collection(name)
+
+
+@by_either
+@pytest.mark.parametrize("order", [["all/a", "new"], ["new", "all/a"]])
+def test_a_file_of_a_stopped_import_loses_to_its_corrections_beside_a_new_file(
+    client, name, shared, read_by, order
+):
+    files = {"all/a": [0, 1, 4], "all/b": [1, 3], "new": [2, 3, 4]}
+    collection = stop_the_import_of_all(client, name, shared, files)
+    for paths in [shared / f"{file}.parquet" for file in order], shared / "all":
+        client.import_files(name, paths, as_given=True, read_by=read_by)
+    assert column(collection) == {0: 0, 1: 1, 2: 2, 3: 2, 4: list(files).index(order[-1])}
+
+
+@by_either
+def test_a_stopped_import_undoes_no_write_that_followed_a_copy_of_its_file(client, name, shared, read_by):
+    collection = stop_the_import_of_all(
+        client, name, shared, {"all/a": [0], "all/b": range(1, 6), "all/c": [3, 4, 5]}
+    )
+    client.import_files(name, shared / "all/b.parquet", as_given=True, read_by=read_by)
+    collection.delete([1, 3])
+    collection.insert([2, 4], np.ones((2, collection.info.schema.dim)), v=[9, 9])
+    client.import_files(name, shared / "all", as_given=True, read_by=read_by)
+    assert column(collection) == {0: 0, 2: 9, 4: 9, 5: 2}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets its rank only when it begins")

@@ -39,6 +39,11 @@ def part_bytes_in(fingerprint: str) -> int:
     return int(size) if size.isdecimal() else 0
 
 
+def is_excerpt(excerpts: bytes, place: int) -> bool:
+    """Of a file, or of the feed that starts with it, by the bits in an import's plan."""
+    return place // 8 < len(excerpts) and bool(excerpts[place // 8] & 0x80 >> place % 8)
+
+
 def claim_digest(name: str) -> str:
     """Stands for a prefix or a file's name from which IDs were made."""
     return xxh3_64_hexdigest(name.encode())

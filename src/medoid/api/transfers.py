@@ -7,6 +7,7 @@ GET    /v1/transfers/{transfer}    ?Watch -> TransferInfo
 GET    /v1/transfers/{transfer}/running -> bool, for any team
 DELETE /v1/transfers/{transfer}    -> TransferInfo; it is cancelled, and what it has written stays
 GET    C/known-files               -> KnownFiles
+GET    C/unfinished-files          -> list[KnownFiles], one for each unfinished import
 POST   C/imports/{import_id}/files KnownFiles -> null; they are known once that import is finished
 """
 

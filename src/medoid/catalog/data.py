@@ -214,8 +214,6 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     lost_parts: tuple[int, ...] = ()
     """Unsealed parts that were lost. It is not finished until they have been sent again."""
     plan: ImportPlan | UnsetType = UNSET
-    is_excerpt: bool | UnsetType = UNSET
-    """An earlier, unfinished import had all its files and more, which may correct them."""
 
     @property
     def least_format(self) -> int:

@@ -16,7 +16,7 @@ from medoid.api.importing import (
     makes_ids_of_urls,
     must_begin_again,
 )
-from medoid.api.transfers import MAX_FILES
+from medoid.api.transfers import MAX_FILES, KnownFiles
 from medoid.client.collection import Collection
 from medoid.client.importer import Import, Imported, Part, Progress
 from medoid.client.stored_shards import stored_among
@@ -97,7 +97,8 @@ class FileImport:
             running.note_files(planned.marks, seen if self.skip_known and is_counted else None)
         if in_turn and is_counted:
             running.check_turn(seen)
-        places = feeds_of(source.recipe, [shard.rows for shard in source.files], running.part_bytes)
+        rows = [shard.rows for shard in source.files]
+        places = feeds_of(source.recipe, rows, running.part_bytes, running.excerpts)
         feeds = [partial(_feed, source, own, running.part_bytes) for own in places]
         done = running.run(feeds, source.expected_rows, progress, source)
         done.ignored_columns, done.known_files = source.ignored_columns, planned.known_files
@@ -119,7 +120,12 @@ class FileImport:
         known = self.found.known_files() if self.skip_known or claimed else {}
         seen = ImportsSeen(self.found.info.imports_begun or 0, [each.import_id for each in unfinished])
         plans = [each.plan for each in unfinished if each.plan]
-        return seen, Earlier(into, known, self.skip_known, plans, claimed, partial(stored_among, self.found))
+        path, stored = (
+            path_of("collections", self.name, "unfinished-files"),
+            partial(stored_among, self.found),
+        )
+        marks = [each.marks for each in self.transport.call("GET", path, list[KnownFiles])] if plans else []
+        return seen, Earlier(into, known, self.skip_known, plans, claimed, stored, marks)
 
 
 def _feed(source: Source, places: list[int], part_bytes: int) -> Iterator[Part]:

@@ -115,6 +115,7 @@ class Import:
         self._deleting_since: int | None = None
         self.part_bytes = part_bytes_in(self._info.fingerprint)
         """0, unless the nodes have begun it."""
+        self.excerpts = self._info.plan.excerpts if self._info.plan else b""
         if self._info.in_place_of:
             _log.warning(started_over_note(self._info.in_place_of))
 

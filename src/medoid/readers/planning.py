@@ -6,7 +6,7 @@ Every rule about the input as a whole sees all its files. Only then are the know
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Executor
 from functools import partial
-from itertools import compress
+from itertools import compress, dropwhile
 from typing import NamedTuple
 
 import msgspec
@@ -36,6 +36,8 @@ class Earlier(msgspec.Struct, frozen=True):
     """Digests of the names that have made IDs with this prefix. None if a coordinator of 0.5.0 was asked."""
     stored_among: Callable[[Recipe, list[Shard]], list[Shard]] = lambda recipe, shards: shards
     """Those whose rows it has. Only archives need that, and the nodes read none."""
+    unfinished: Sequence[Known] = ()
+    """The files of each of its unfinished imports, in order."""
 
 
 class Planned(NamedTuple):
@@ -91,7 +93,9 @@ def plan_import(
         raise AllKnown(len(passed))
     if not plan:
         refuse_types_of_bad_rows(source.files, source.recipe, earlier.schema, pool)
-        plan = ImportPlan(name, schema, np.packbits(is_passed).tobytes().rstrip(b"\0"))
+        open_ones = _open_to_correction(earlier.unfinished, {key for own in marks.values() for key in own})
+        are_excerpts = [marks[shard].items() <= open_ones for shard in source.files]
+        plan = ImportPlan(name, schema, _packed(is_passed), _packed(np.array(are_excerpts, bool)))
     # An empty file that makes IDs has had its effect only once it has replaced the rows of its name.
     done = [
         shard
@@ -103,6 +107,17 @@ def plan_import(
     noted = {key: version for shard in done for key, version in marks[shard].items()}
     noted |= {key: version for key, version in adopted.items() if key not in known}
     return Planned(source, plan, made_ids, noted, len(passed))
+
+
+def _packed(bits: np.ndarray) -> bytes:
+    return np.packbits(bits).tobytes().rstrip(b"\0")
+
+
+def _open_to_correction(unfinished: Sequence[Known], own: Collection[str]) -> set[tuple[str, str]]:
+    """The marks that come, in an unfinished import, before that of a file which is not among one's `own`."""
+    return {
+        mark for its in unfinished for mark in dropwhile(lambda last: last[0] in own, [*its.items()][::-1])
+    }
 
 
 def _known(versions: list[tuple[str, str | None]], overlaps: Overlaps | None) -> np.ndarray:

@@ -1,8 +1,8 @@
-"""A row's origin: the import and the part that wrote it, or 0. Within a *series*, a higher origin wins.
+"""A row's origin: the import and the part that wrote it, or 0. Within an import, a higher part wins.
 
-The imports of files are one series, so they take effect in the order in which they began. Any other import
-is a series by itself. So is an *excerpt*, which has just some of the files of an earlier, unfinished import,
-and must not outrank the corrections in the others. It still loses to the imports of files that began later.
+Imports of files also take effect in the order in which they began. The exception is an *excerpt*: the copy of
+a file that an earlier, unfinished import has too, and may yet correct in its other files. An excerpt's row
+keeps no earlier import out, until it has been replaced or deleted by a write that is no import of files.
 """
 
 from typing import TypeVar
@@ -22,12 +22,20 @@ def origin_of(import_number: int, part: int, is_of_files: bool = False, is_excer
 
 
 def origin_of_deletes(import_number: int) -> int:
-    """Of the rows that an import of files has outdated. They rank as an excerpt does."""
+    """Of the rows that an import of files has outdated. They keep no earlier import out."""
     return (import_number | _DELETES) << PART_BITS
 
 
 def of_deletes(origin: int) -> bool:
     return origin >> PART_BITS >= _DELETES
+
+
+def of_files(origins: np.ndarray) -> np.ndarray:
+    return origins >> PART_BITS >= _OF_FILES
+
+
+def of_excerpt(origins: np.ndarray) -> np.ndarray:
+    return (origins >> PART_BITS) & _EXCERPT > 0
 
 
 def import_in(origins: Origins) -> Origins:
@@ -39,14 +47,10 @@ def part_in(origins: Origins) -> Origins:
 
 
 def series_of(origins: np.ndarray) -> np.ndarray:
-    return np.where(turn_in(origins), _OF_FILES, import_in(origins))
+    """The same for those that rank by their parts."""
+    return (origins >> PART_BITS) & ~(_OF_FILES | _EXCERPT)
 
 
 def turn_in(origins: np.ndarray) -> np.ndarray:
-    """The import's number if it outranks the earlier imports of files, or else 0."""
-    return np.where((origins >> PART_BITS) & _OF_FILES, import_in(origins), 0)
-
-
-def yields(origins: np.ndarray) -> np.ndarray:
-    """Whether it loses to the later imports of files, though it is not of their series."""
-    return (origins >> PART_BITS) >= _EXCERPT
+    """The import's number if these are rows of files, or else 0."""
+    return np.where((origins >> PART_BITS) & (_OF_FILES | _EXCERPT), import_in(origins), 0)

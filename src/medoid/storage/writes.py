@@ -13,7 +13,7 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.batch import kind_of
-from medoid.storage.part_origins import import_in, series_of, turn_in, yields
+from medoid.storage.part_origins import import_in, of_excerpt, of_files, part_in, series_of, turn_in
 from medoid.storage.recounting import fingerprints
 from medoid.storage.segment import (
     CHECKSUM,
@@ -82,7 +82,7 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int, 
     origins, deleted = history[ORIGIN].to_numpy()[order], history[DELETED].to_numpy()[order]
     which_id, is_new = np.cumsum(~np.roll(followed, 1)), place >= 0
 
-    outranked, highest = _rank_parts(which_id, origins)
+    outranked, highest = _rank_parts(which_id, origins, deleted, is_new)
     stands = ~(outranked & is_new)
     previous = np.roll(np.maximum.accumulate(np.where(stands, np.arange(len(order)), 0)), 1)
     overwrites = np.roll(followed, 1) & ~deleted[previous]
@@ -129,7 +129,9 @@ def _joined(tables: Sequence[pa.Table], name: str) -> np.ndarray:
     return np.concatenate([np.zeros(0, np.uint64), *parts])
 
 
-def _rank_parts(which_id: np.ndarray, origins: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+def _rank_parts(
+    which_id: np.ndarray, origins: np.ndarray, deleted: np.ndarray, is_new: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
     """For each write: whether its part or a higher one wrote its ID before, and whether it is the highest.
 
     Both are False outside an import. Whatever else wrote the ID in between makes no difference. A part comes
@@ -137,17 +139,27 @@ def _rank_parts(which_id: np.ndarray, origins: np.ndarray) -> tuple[np.ndarray, 
     """
     outranked, highest = np.zeros(len(origins), bool), origins > 0
     rewritten = np.flatnonzero(highest & (np.bincount(which_id)[which_id] > 1))
-    if len(rewritten):
-        rows = rewritten[np.lexsort((series_of(origins[rewritten]), which_id[rewritten]))]
-        starts = (np.diff(which_id[rows], prepend=-1) != 0) | (
-            np.diff(series_of(origins[rows]), prepend=-1) != 0
-        )
-        # These rise from each ID's series to the next, so that one running maximum serves them all.
-        runs = np.cumsum(starts) - 1
-        ranks = runs * len(rows) + np.unique(origins[rows], return_inverse=True)[1]
-        outranked[rows[1:]] = ranks[1:] <= np.maximum.accumulate(ranks)[:-1]
-        highest[rows] = ranks == np.maximum.reduceat(ranks, np.flatnonzero(starts))[runs]
-        of_id, own = which_id[rewritten] << 32, origins[rewritten]
-        latest = np.maximum.accumulate(of_id + turn_in(own)) - of_id
-        outranked[rewritten] |= yields(own) & (latest > import_in(own))
+    if not len(rewritten):
+        return outranked, highest
+    rows = rewritten[np.lexsort((series_of(origins[rewritten]), which_id[rewritten]))]
+    starts = (np.diff(which_id[rows], prepend=-1) != 0) | (np.diff(series_of(origins[rows]), prepend=-1) != 0)
+    # These rise from each ID's series to the next, so that one running maximum serves them all.
+    runs, firsts = np.cumsum(starts) - 1, np.flatnonzero(starts)
+    ranks = runs * len(rows) + np.unique(part_in(origins[rows]), return_inverse=True)[1]
+    outranked[rows[1:]] = ranks[1:] <= np.maximum.accumulate(ranks)[:-1]
+    highest[rows] = ranks == np.maximum.reduceat(ranks, firsts)[runs]
+
+    # An import's highest part speaks for it, so the order in which they arrive makes no difference.
+    in_excerpt = np.zeros(len(origins), bool)
+    in_excerpt[rows] = np.logical_or.reduceat(highest[rows] & of_excerpt(origins[rows]), firsts)[runs]
+
+    def follows_later_import(among: np.ndarray) -> np.ndarray:
+        latest = np.maximum.accumulate((which_id << 32) + turn_in(origins) * among) - (which_id << 32)
+        return of_files(origins) & (latest > import_in(origins))
+
+    outranked |= follows_later_import(~in_excerpt)
+    if in_excerpt.any():
+        corrects = follows_later_import(in_excerpt) & is_new
+        base = np.maximum.accumulate(np.where(corrects | (outranked & is_new), 0, np.arange(len(origins))))
+        outranked |= corrects & (deleted | deleted[base] | ~of_files(origins[base]))
     return outranked, highest

@@ -12,6 +12,7 @@ import msgspec
 from xxhash import xxh3_128_hexdigest
 
 from medoid.api.collections import Write
+from medoid.api.importing import PARTS_A_FEED, is_excerpt
 from medoid.catalog.clock import Clock, floor_allows, horizon_allows, sortable
 from medoid.catalog.data import (
     COLLECTIONS,
@@ -443,8 +444,9 @@ class Intake:
             raise BadRequest("import_id and part go together")
         if write.import_id is not None and write.part is not None:
             running = await still_writing(self._etcd, collection, write.import_id)
-            record = running.record
-            origin = origin_of(record.number, write.part, bool(record.plan), bool(record.is_excerpt))
+            plan, feed = running.record.plan, write.part // PARTS_A_FEED
+            may_be_corrected = is_excerpt(plan.excerpts, feed) if plan else False
+            origin = origin_of(running.record.number, write.part, bool(plan), may_be_corrected)
             return _Once(PARTS, f"{running.key}/{write.part}", IMPORTS.unchanged(running), origin=origin)
         named = f"@{collection.name}/{write.request_id}" if by_name and write.request_id else None
         if write.request_id is not None and write.ticket is None:

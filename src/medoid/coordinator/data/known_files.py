@@ -4,12 +4,9 @@ from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from medoid.api.collections import ImportsSeen
-from medoid.catalog.data import COLLECTIONS, IMPORTS, PARTS, Collection, Import
+from medoid.catalog.data import COLLECTIONS, IMPORTS, Collection
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, RUN_AFTER, Marks
 from medoid.coordinator.data.imports import give_way, import_number, still_writing, why_gone
 from medoid.coordinator.data.quota import Quota
@@ -46,6 +43,14 @@ class KnownFiles:
                     known[place] = again if known[place] in (version, again) else _MIXED
         return known
 
+    async def unfinished(self, collection: Collection) -> list[dict[str, str]]:
+        """Those of each unfinished import that has a plan, in the order of its input."""
+        running = [
+            each.key for each in await IMPORTS.scan(self._etcd, collection.uid + "/") if each.record.plan
+        ]
+        found = await self._by_import(collection) if running else {}
+        return [found[key].marks for key in running if key in found]
+
     async def note(
         self,
         collection: Collection,
@@ -66,27 +71,17 @@ class KnownFiles:
             if noted.marks.keys() <= later:
                 await self._etcd.txn([IMPORTS.absent(key)], [KNOWN_FILES.delete_under(key + "/")])
             later.update(noted.marks if noted.is_finished else ())
-        packed = bytes.fromhex("".join(place + version for place, version in sorted(marks.items())))
+        packed = bytes.fromhex("".join(place + version for place, version in marks.items()))
         await self._quota.reserve(collection.owner, catalog=2 * len(packed))
-        pieces = {str(start): packed[start : start + _A_RECORD] for start in range(0, len(packed), _A_RECORD)}
+        pieces = {
+            f"{start:08}": packed[start : start + _A_RECORD] for start in range(0, len(packed), _A_RECORD)
+        }
         if collection.imports > running.record.number and not running.record.plan:
             pieces[f"{RUN_AFTER}{collection.imports}"] = b""
         for name, piece in pieces.items():
             put = KNOWN_FILES.put(f"{running.key}/{name}", Marks(piece))
             if not (await self._etcd.txn([IMPORTS.exists(running.key)], [put])).succeeded:
                 raise await why_gone(self._etcd, collection, import_id)
-        if running.record.plan and not running.record.is_excerpt and marks:
-            wider = [key for key, noted in found.items() if marks.items() < noted.marks.items()]
-            await self._note_excerpt(running, [key for key in wider if not found[key].is_finished])
-
-    async def _note_excerpt(self, running: Stored[Import], wider: list[str]) -> None:
-        """All its parts must rank alike. An import without parts needs no such care, as it begins again."""
-        for other in await IMPORTS.get_many(self._etcd, wider) if wider else ():
-            if other.record.number < running.record.number and await has_parts(self._etcd, other):
-                is_empty = [IMPORTS.unchanged(running), PARTS.none_under(running.key + "/")]
-                excerpt = replace(running.record, is_excerpt=True)
-                await self._etcd.txn(is_empty, [IMPORTS.put(running.key, excerpt)])
-                return
 
     async def require_turn(self, collection: Collection, import_id: str, seen: ImportsSeen) -> None:
         """Of two imports of files, the one that began later wins. Call it once this one's files are noted."""

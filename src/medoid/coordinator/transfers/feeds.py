@@ -49,11 +49,17 @@ def _size(files: Input, shards: list[ShardHeader]) -> int:
 
 class Feeds:
     def __init__(
-        self, run: Run, stored: Stored[Collection], files: Input, part_bytes: int, reach: Reach
+        self,
+        run: Run,
+        stored: Stored[Collection],
+        files: Input,
+        part_bytes: int,
+        excerpts: bytes,
+        reach: Reach,
     ) -> None:
         self._run, self._data, self._info = run, run.data, run.info
         self._stored, self._files, self._part_bytes, self._reach = stored, files, part_bytes, reach
-        self._most_bytes = part_bytes or files.recipe.batch_bytes
+        self._most_bytes, self._excerpts = part_bytes or files.recipe.batch_bytes, excerpts
         self._pace, self._checked, self._only_reads = Pace(), set[int](), False
         self._commits, self._gate = asyncio.Semaphore(_COMMITS_AT_ONCE), asyncio.Lock()
         self._landed = defaultdict[int, dict[int, Receipt]](dict)
@@ -82,7 +88,9 @@ class Feeds:
         info, shards = self._info, self._files.shards
         info.rows = sum(part.rows for parts in self._landed.values() for part in parts.values())
         info.skipped_rows, info.skipped = 0, []
-        feeds = feeds_of(self._files.recipe, [shard.rows for shard in shards], self._part_bytes)
+        feeds = feeds_of(
+            self._files.recipe, [shard.rows for shard in shards], self._part_bytes, self._excerpts
+        )
         await all_of(self._feed(feed, [shards[at] for at in own]) for feed, own in enumerate(feeds) if own)
         if (read := info.rows + info.skipped_rows) != info.expected_rows:
             raise Error(f"{read:,} rows were read, and not {info.expected_rows:,}")

@@ -47,6 +47,7 @@ class _Plan(msgspec.Struct, frozen=True):
     part_bytes: int
     resumed: int
     outdated: dict[str, int | None]
+    excerpts: bytes = b""
 
 
 async def run_import(run: Run, request: ImportRequest, reach: Reach) -> None:
@@ -117,8 +118,11 @@ class _Import:
             await self._run.check_running()
         done = await imports.finished(collection, plan.import_id)
         if done.rows + info.skipped_rows < info.expected_rows:
-            await Feeds(self._run, stored, files, plan.part_bytes, self._reach).find_bad_rows()
+            await self._feeds(stored, files, plan).find_bad_rows()
         await self._count(collection, done)
+
+    def _feeds(self, stored: Stored[Collection], files: Input, plan: _Plan) -> Feeds:
+        return Feeds(self._run, stored, files, plan.part_bytes, plan.excerpts, self._reach)
 
     async def _count(self, collection: Collection, done: ImportInfo) -> None:
         """It also closes the earlier runs whose rows this one has rewritten."""
@@ -168,6 +172,7 @@ class _Import:
             claimed = await claims.claimed_names(self._etcd, collection.uid, prefix)
         if collection and (asked.skip_known or claimed):
             known = await self._data.known_files.of(collection)
+        marks = await self._data.known_files.unfinished(collection) if collection and unfinished else []
         is_upgraded = await is_finished(self._data.context)
 
         async def examine_on(url: str) -> Examined:
@@ -181,6 +186,7 @@ class _Import:
                 helpers=self._run.places() or {url: 1},
                 skip_known=asked.skip_known,
                 plans=[each.record.plan for each in unfinished if each.record.plan],
+                unfinished=marks,
                 claimed=claimed,
                 is_upgraded=is_upgraded,
             )
@@ -240,7 +246,8 @@ class _Import:
         if begun.in_place_of:
             self._info.notes.append(importing.started_over_note(begun.in_place_of))
         part_bytes = importing.part_bytes_in(begun.fingerprint)
-        return _Plan(collection.uid, begun.import_id, part_bytes, begun.rows, begun.outdated)
+        excerpts = begun.plan.excerpts if begun.plan else b""
+        return _Plan(collection.uid, begun.import_id, part_bytes, begun.rows, begun.outdated, excerpts)
 
     async def _write(self, stored: Stored[Collection], files: Input, plan: _Plan, in_turn: bool) -> None:
         """An earlier driver, or another transfer of the same files, may have finished the import."""
@@ -252,7 +259,7 @@ class _Import:
             await self._data.known_files.note(stored.record, plan.import_id, files.marks, seen)
             if in_turn and self._request.seen:
                 await self._data.known_files.require_turn(stored.record, plan.import_id, self._request.seen)
-            await Feeds(self._run, stored, files, plan.part_bytes, self._reach).write_all(self._submitted)
+            await self._feeds(stored, files, plan).write_all(self._submitted)
             if plan.outdated:
                 await self._delete_outdated(stored, files, plan)
         except NotFound:

@@ -93,7 +93,9 @@ def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[
     pool = _Helpers(ask, confinement := confined(), order.is_upgraded)
     # A coordinator of 0.5.0 sends no claims, and known files only if they are to be passed over.
     skip_known = order.skip_known or (order.claimed is None and bool(order.known))
-    earlier = Earlier(order.into, order.known, skip_known, order.plans, order.claimed)
+    earlier = Earlier(
+        order.into, order.known, skip_known, order.plans, order.claimed, unfinished=order.unfinished
+    )
     try:
         planned = plan_import(order.paths, order.options, order.replace, earlier, pool, confinement)
     except AllKnown as known:
