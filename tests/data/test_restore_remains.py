@@ -11,6 +11,7 @@ from medoid.errors import NotFound
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up, end_the_window, lose_catalog
 from tests.support.bare_http import CHANGES, plain
+from tests.support.importing import column, stop_the_import_of_all
 from tests.support.purging import (
     Crowd,
     await_copies,
@@ -35,6 +36,17 @@ def test_an_import_resumes_after_restores_without_sending_its_purged_rows_again(
         cluster.run("catalog", "restore", file)
         resumed = cluster.client().collection(points.name).begin_import(begin)
         assert (resumed.import_id, resumed.rows, resumed.parts) == (begun.import_id, 5, [0])
+
+
+def test_a_restored_import_is_still_barred_from_purged_ids(cluster, name, tmp_path):
+    client, file = cluster.client(), tmp_path / "backup.json"
+    stop_the_import_of_all(client, name, tmp_path, {"all/a": [0], "all/b": [1, 2]})
+    cluster.transport().call("POST", f"/v1/collections/{name}/deletes", message={"ids": [1], "purge": True})
+    back_up(cluster, file)
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", file)
+    (client := cluster.client()).import_files(name, tmp_path / "all", as_given=True)
+    assert column(client.collection(name)) == {0: 0, 2: 1}
 
 
 def test_an_automatic_snapshots_name_is_not_given_to_other_rows(cluster, tmp_path):

@@ -14,7 +14,7 @@ from medoid.storage import segment, writes
 from medoid.storage.batch import pack_batch, read_piece, sections_for
 from medoid.storage.container import Container
 from medoid.storage.live import Live
-from medoid.storage.part_origins import origin_of
+from medoid.storage.part_origins import origin_of, origin_of_deletes
 from medoid.storage.sorted_rows import SortedRows
 from tests.support.old_segments import pack_as_release_3_did
 
@@ -172,6 +172,12 @@ def test_an_excerpt_that_replaces_its_own_imports_row_is_corrected_whichever_cam
     for origins in permutations([origin_of(2, 0, is_of_files=True), origin_of(2, 1, is_excerpt=True)]):
         steps = [("insert", origin) for origin in (*origins, origin_of(1, 1, is_of_files=True))]
         assert replayed(steps, [False] * 3) == replayed(steps, [True] * 3) == [2]
+
+
+def test_an_imports_delete_keeps_earlier_imports_out_and_no_later_one():
+    for number, row in (1, []), (3, [2]):
+        steps = [("insert", 0), ("delete", origin_of_deletes(2)), ("insert", origin_of(number, 0, True))]
+        assert replayed(steps, [False] * 3) == replayed(steps, [True] * 3) == row
 
 
 def test_one_clean_segment_is_not_copied():

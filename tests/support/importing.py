@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 import medoid
+from tests.support.stores import write_points
 
 READERS = "client", "nodes"
 by_either = pytest.mark.parametrize("read_by", READERS)
@@ -28,3 +29,19 @@ def left_unfinished():
 def abandon_all(collection):
     for each in collection.imports():
         collection.abandon_import(each.import_id)
+
+
+def sending_one_part():
+    def send_first(collection, rows, query, patience, send=medoid.Collection.send_rows):
+        return query["part"] or send(collection, rows, query, patience)
+
+    return mock.patch.object(medoid.Collection, "send_rows", send_first)
+
+
+def stop_the_import_of_all(client, name, shared, files):
+    """Each file's rows have its place as `v`. The first file of the folder `all` is written."""
+    for v, (file, ids) in enumerate(files.items()):
+        write_points(shared / f"{file}.parquet", ids, seed=v, v=[v] * len(ids))
+    with left_unfinished(), sending_one_part():
+        client.import_files(name, shared / "all", as_given=True, read_by="client")
+    return client.collection(name)

@@ -11,7 +11,14 @@ import pytest
 import medoid
 from medoid.client.importer import Import
 from tests.support.cluster import eventually
-from tests.support.importing import abandon_all, by_either, column, left_unfinished
+from tests.support.importing import (
+    abandon_all,
+    by_either,
+    column,
+    left_unfinished,
+    sending_one_part,
+    stop_the_import_of_all,
+)
 from tests.support.stores import write_points
 
 ROWS = 2500
@@ -21,13 +28,6 @@ CORRECTED = {row: 1 + (row < 10) for row in range(ROWS)}
 def write_day(folder, day):
     rows = ROWS if day == 1 else 10
     write_points(folder / f"day{day}.parquet", range(rows), 1024, day, v=[day] * rows)
-
-
-def sending_one_part():
-    def send_first(collection, rows, query, patience, send=medoid.Collection.send_rows):
-        return query["part"] or send(collection, rows, query, patience)
-
-    return mock.patch.object(medoid.Collection, "send_rows", send_first)
 
 
 def test_the_second_transfer_takes_its_turn(client, name, web, tmp_path):
@@ -196,13 +196,11 @@ def test_a_purge_does_not_let_an_earlier_import_write_a_later_ones_row(
     load(shared / "old.parquet")
     with left_unfinished(), sending_one_part():
         load(shared / "one")
-    (stopped,) = load(shared / "two.parquet").others_unfinished
+    load(shared / "two.parquet")
     collection = client.collection(name)
     purge(0, 5)
-    with pytest.raises(medoid.Conflict, match=f"import {stopped} began before"):
-        purge(3)
-    abandon_all(collection) if is_abandoned else load(shared / "one")
     purge(3)
+    abandon_all(collection) if is_abandoned else load(shared / "one")
     assert column(collection) == {1: 1, 4: 3} | ({} if is_abandoned else {2: 2})
 
 
@@ -254,15 +252,6 @@ def test_the_deletes_of_a_resumed_import_spare_a_later_ones_rows(client, name, s
     client.import_files(name, shared / "fix.parquet", read_by="client")
     assert load(attributes=["v"], read_by=read_by).replaced == 2
     assert column(client.collection(name)) == {"p/a/0": 2, "p/a/1": 2, "p/a/3": 3}
-
-
-def stop_the_import_of_all(client, name, shared, files):
-    """Each file's rows have its place as `v`. The first file of the folder `all` is written."""
-    for v, (file, ids) in enumerate(files.items()):
-        write_points(shared / f"{file}.parquet", ids, seed=v, v=[v] * len(ids))
-    with left_unfinished(), sending_one_part():
-        client.import_files(name, shared / "all", as_given=True, read_by="client")
-    return client.collection(name)
 
 
 @by_either

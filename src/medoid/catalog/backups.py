@@ -39,7 +39,7 @@ from medoid.catalog.jobs import JOBS, JobRecord, erased, erasing, job_blob, read
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.losses import BEFORE_A_LOSS, ROWS_GONE
 from medoid.catalog.mends import MENDS, Mend
-from medoid.catalog.purges import PURGES, Moment, Purge, ids_name
+from medoid.catalog.purges import BAR_FILES, PURGES, Moment, Purge, ids_name
 from medoid.catalog.rolls import ASK_AGAIN
 from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.catalog.used_names import add_marks, was_used
@@ -241,8 +241,12 @@ async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
         ]
 
     tables = _saved_tables(by_uid=True)
-    receipts, purges, manifests, *parts = await asyncio.gather(
-        owned(UNTIMED_RECEIPTS), owned(PURGES), owned(BLOBS, _EPOCHS), *map(owned, tables)
+    receipts, purges, manifests, bars, *parts = await asyncio.gather(
+        owned(UNTIMED_RECEIPTS),
+        owned(PURGES),
+        owned(BLOBS, _EPOCHS),
+        owned(BLOBS, BAR_FILES),
+        *map(owned, tables),
     )
     for table, part in zip(tables, parts, strict=True):
         for its, stored in part:
@@ -254,7 +258,7 @@ async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
     for its, stored in purges:
         if stored.record.is_sealed_by(its.head.epoch):
             its.purges[stored.key] = stored.record
-    for its, stored in manifests:
+    for its, stored in manifests + bars:
         its.blobs[stored.key] = stored.record
     for job in await read_kept(store, revision):
         # Its pin keeps its collection, unless a restore by release 0.3.0 lost that to another of its name.
@@ -327,7 +331,7 @@ async def begin_restore(store: Etcd, backup: Backup, catalog: str, plan: str) ->
 def _undoing(backup: Backup) -> Iterator[Op]:
     yield from (table.delete_under("") for table in (COLLECTIONS, HEADS, PURGES, ASK_AGAIN))
     yield from (table.delete_under("") for table in TABLES if table.by_uid)
-    yield from map(BLOBS.delete_under, (_EPOCHS, HOLDS, MENDS, ids_name("")))
+    yield from map(BLOBS.delete_under, (_EPOCHS, BAR_FILES, HOLDS, MENDS, ids_name("")))
     for job in (job for saved in backup.collections for job in saved.jobs):
         yield etcd.only_if([], [JOBS.delete(job.info.job), *erasing(job)])
 

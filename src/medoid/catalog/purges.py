@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from typing import ClassVar
 
 import msgspec
 
@@ -99,6 +100,21 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
         return self.bounded and self.through < epoch
 
 
+class Bar(msgspec.Struct, frozen=True):
+    """Of a purge beside unfinished imports of files, which may not write its IDs."""
+
+    least_format: ClassVar[int] = 6
+
+    last_import: int
+    ids: int
+
+    def binds(self, import_number: int) -> bool:
+        return import_number <= self.last_import
+
+
+# uid/purge, until those imports have ended
+BARS = Table("bars/", Bar, InBackup.SAVED, by_uid=True)
+BAR_FILES = "bars/"  # blobs with the digests of the IDs, followed by the same key
 PURGES = Table("purges/", Purge, InBackup.SAVED_APART)  # uid/purge, while it is unfinished
 # uid/purge; leased for the request window
 FINISHED_PURGES = Table("finished-purges/", Purge, InBackup.DROPPED)

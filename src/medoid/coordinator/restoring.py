@@ -31,6 +31,7 @@ from medoid.catalog.transfers import LOCATIONS
 from medoid.catalog.used_names import add_marks
 from medoid.coordinator import upgrade
 from medoid.coordinator.backups import files_of
+from medoid.coordinator.data.bars import new_bar
 from medoid.coordinator.data.generations import CONFIRMED_FOR, confirm, take_over
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list
@@ -392,10 +393,12 @@ class _Restore:
             bounded = self._bounded(purge)
             record = replace(bounded or purge, at=now, erased=0, cleared=[], followed=[], ids_file="")
             listed = encode_list(record if self._is_redone(purge) else purge, ids)
-            async with self._data.blobs.staged({ids_name(key): listed}) as (in_time, named):
-                along = [guard, PURGES.absent(key), *in_time], [PURGES.put(key, record), *named]
-                is_deleted = bounded or purge.uid not in restored
-                if not is_deleted and (stored := await COLLECTIONS.get(self._etcd, purge.info.collection)):
+            is_deleted = bounded or purge.uid not in restored
+            stored = None if is_deleted else await COLLECTIONS.get(self._etcd, purge.info.collection)
+            bar, barring = await new_bar(self._etcd, stored.record, key, ids[ID]) if stored else ({}, [])
+            async with self._data.blobs.staged({ids_name(key): listed, **bar}) as (in_time, named):
+                along = [guard, PURGES.absent(key), *in_time], [PURGES.put(key, record), *barring, *named]
+                if stored:
                     await self._data.intake.write(stored, Write(), IdsToDelete(ids[ID]), 0, "", along=along)
                 elif not (is_deleted and (await self._etcd.txn(*along)).succeeded):
                     raise _TakenOver

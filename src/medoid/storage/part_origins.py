@@ -22,7 +22,7 @@ def origin_of(import_number: int, part: int, is_of_files: bool = False, is_excer
 
 
 def origin_of_deletes(import_number: int) -> int:
-    """Of the rows that an import of files has outdated. They keep no earlier import out."""
+    """Of the rows that an import of files has outdated."""
     return (import_number | _DELETES) << PART_BITS
 
 
@@ -49,8 +49,3 @@ def part_in(origins: Origins) -> Origins:
 def series_of(origins: np.ndarray) -> np.ndarray:
     """The same for those that rank by their parts."""
     return (origins >> PART_BITS) & ~(_OF_FILES | _EXCERPT)
-
-
-def turn_in(origins: np.ndarray) -> np.ndarray:
-    """The import's number if these are rows of files, or else 0."""
-    return np.where((origins >> PART_BITS) & (_OF_FILES | _EXCERPT), import_in(origins), 0)

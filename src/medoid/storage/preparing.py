@@ -14,6 +14,7 @@ from medoid.rows.checks import check_rows
 from medoid.rows.origins import origins_in
 from medoid.rows.placement import arrange
 from medoid.rows.schema import HASH, ID, VECTOR, AttributeType, Origin, Schema
+from medoid.storage.barred import are_barred
 from medoid.storage.batch import BatchKind, is_bulk, pack_batch, pack_ranged
 from medoid.storage.container import Packed
 from medoid.storage.recounting import fingerprints
@@ -60,6 +61,8 @@ class Shape(msgspec.Struct, frozen=True):
     all_fingerprints: bool = False
     """Otherwise there are none if the catalog could not take them, where release 0.5.0 puts them."""
     with_id_set: bool = False
+    barred: bytes = b""
+    """Digests of the IDs whose rows are counted, but not written."""
 
 
 class Prepared(msgspec.Struct, frozen=True, kw_only=True):
@@ -91,14 +94,17 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         raise Error("rows with no vector cannot be written")
     attributes = attributes_of(rows.schema)
     merge_attributes(shape.schema.attributes, attributes)
+    sent = rows.num_rows
+    if sent and shape.barred:
+        rows = rows.filter(~are_barred(rows[ID], shape.placement_key, shape.barred))
     if not rows.num_rows:
-        return Prepared(), None
+        return Prepared(rows=sent), None
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
     partitions = shape.partitions << shape.splits
     arranged, offsets = arrange(rows.drop_columns(untyped), partitions, shape.placement_key)
     with_prints = shape.all_fingerprints or len(arranged) <= _MOST_PRINTS[kind]
     prepared = Prepared(
-        rows=rows.num_rows,
+        rows=sent,
         repeated=rows.num_rows - arranged.num_rows,
         attributes=attributes,
         origins=origins_in(rows),

@@ -13,7 +13,7 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.batch import kind_of
-from medoid.storage.part_origins import import_in, of_excerpt, of_files, part_in, series_of, turn_in
+from medoid.storage.part_origins import import_in, of_excerpt, of_files, part_in, series_of
 from medoid.storage.recounting import fingerprints
 from medoid.storage.segment import (
     CHECKSUM,
@@ -154,10 +154,10 @@ def _rank_parts(
     in_excerpt[rows] = np.logical_or.reduceat(highest[rows] & of_excerpt(origins[rows]), firsts)[runs]
 
     def follows_later_import(among: np.ndarray) -> np.ndarray:
-        latest = np.maximum.accumulate((which_id << 32) + turn_in(origins) * among) - (which_id << 32)
+        latest = np.maximum.accumulate((which_id << 32) + import_in(origins) * among) - (which_id << 32)
         return of_files(origins) & (latest > import_in(origins))
 
-    outranked |= follows_later_import(~in_excerpt)
+    outranked |= follows_later_import(of_files(origins) & ~in_excerpt)
     if in_excerpt.any():
         corrects = follows_later_import(in_excerpt) & is_new
         base = np.maximum.accumulate(np.where(corrects | (outranked & is_new), 0, np.arange(len(origins))))

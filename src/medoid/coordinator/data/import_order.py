@@ -1,6 +1,7 @@
 """Keeping a purge from undoing the order of an import's parts.
 
 A late part loses to a higher one only because that one's versions are stored, and a purge erases those.
+An import of files needs no such care, since it is barred from the purged IDs.
 """
 
 import asyncio
@@ -9,10 +10,11 @@ import itertools
 import numpy as np
 import pyarrow as pa
 
-from medoid.catalog.data import COLLECTIONS, IMPORTS, PARTS, Collection, File, Import
+from medoid.catalog.data import IMPORTS, PARTS, Collection, File, Import
 from medoid.catalog.purges import EVERY_EPOCH
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.bars import check_room
 from medoid.coordinator.data.imports import import_id_of
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas import Replicas
@@ -22,7 +24,7 @@ from medoid.errors import Conflict
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import decode_table
-from medoid.storage.part_origins import import_in, origin_of, part_in, turn_in
+from medoid.storage.part_origins import import_in, origin_of, part_in
 from medoid.storage.segment import KEYS_SECTION, ORIGIN, to_purge
 
 _FETCHED_AT_ONCE = 4
@@ -39,15 +41,10 @@ class ImportOrder:
         self._search = search
 
     async def check_purge(self, collection: Collection, wanted: pa.Table) -> None:
-        """Refuses if an unfinished import wrote any of the IDs in a part that a missing one comes before.
-
-        So it does if an import of files wrote one, and an earlier import of files is unfinished.
-        """
+        """Refuses if an unfinished import wrote any of the IDs in a part that a missing one comes before."""
+        await check_room(self._context.etcd, collection, len(wanted))
         unfinished = await IMPORTS.scan(self._context.etcd, collection.uid + "/")
-        of_files = [each.record for each in unfinished if each.record.plan]
-        now = await COLLECTIONS.get(self._context.etcd, collection.name) if of_files else None
-        followed = [each for each in of_files if now and each.number < now.record.imports]
-        if not (gaps := await self._first_gaps(collection, unfinished)) and not followed:
+        if not (gaps := await self._first_gaps(collection, [it for it in unfinished if not it.record.plan])):
             return
         head = await self._sealer.seal(collection)
         layout = await self._layouts.load(collection.uid, head.record, collection.partitions)
@@ -64,13 +61,6 @@ class ImportOrder:
                     raise Conflict(
                         f"the unfinished import {name} wrote some of these rows, and may yet bring older "
                         "versions of them: finish or abandon that import, and purge again"
-                    )
-            for earlier in followed:
-                if np.any(turn_in(origins) > earlier.number):
-                    raise Conflict(
-                        f"the unfinished import {import_id_of(collection, earlier)} began before the one "
-                        "that wrote some of these rows, and may yet bring older versions of them: finish or "
-                        "abandon that import, and purge again"
                     )
 
         await all_of(check(segment.file) for segment, _ in layout.stored() if segment.file.name in found)

@@ -24,6 +24,7 @@ from medoid.catalog.data import (
     UNTIMED_RECEIPTS,
     Collection,
     File,
+    Import,
     Receipt,
 )
 from medoid.catalog.etcd import Compare, Op, conditions_of_this_task, traces_of_this_task
@@ -32,6 +33,7 @@ from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.arbiter import UNSAID, Mark
 from medoid.coordinator.data.backlog import Backlog
+from medoid.coordinator.data.bars import Bars
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.group_commit import MOST_BYTES, GroupCommit, Joiner, listing
 from medoid.coordinator.data.imports import NAMED, other_rows, still_writing
@@ -72,6 +74,8 @@ class _Once(NamedTuple):
     guard: Compare
     lease: int = 0
     origin: int = 0
+    of_files: Stored[Import] | None = None
+    """The import, if later purges bar it from their IDs."""
     by_name: str | None = None
     """Where a second receipt goes, which outlives the collection and so guards a later one of its name."""
     along: tuple[Sequence[Compare], Sequence[Op]] = (), ()
@@ -107,6 +111,8 @@ class ByNode(NamedTuple):
     node: str
     ask: Callable[[BatchOrder], Awaitable[tuple[Taken | None, str]]]
     """Gives the batch, unless there are no rows, and a name for the rows."""
+    rows_read: Callable[[], int] = lambda: 0
+    """Those that it had when it was last asked, barred ones included."""
 
 
 class Intake:
@@ -127,6 +133,7 @@ class Intake:
         self._clock = clock
         self._replicas = replicas
         self._backlog = backlog
+        self._bars = Bars(context.etcd, replicas)
         self.overtaking = Overtaking(context)
         self._together = GroupCommit(self.overtaking, clock, replicas)
         self._small_writes = Counter[str]()
@@ -160,7 +167,7 @@ class Intake:
         once = await self._once(stored.record, write, by_name)
         once = once._replace(along=along, size=size, upload=upload, request_id=write.request_id)
         if during and running.record.plan and not once.origin:
-            once = once._replace(origin=origin_of_deletes(running.record.number))
+            once = once._replace(origin=origin_of_deletes(running.record.number), of_files=running)
         if during and once.table is UNTIMED_RECEIPTS:
             body = ""  # a later run may find fewer of the IDs, or some that have been inserted again
             if await is_finished(self._context):
@@ -231,6 +238,8 @@ class Intake:
             collection = stored.record
             shape = await self._shape(collection, size)
             shape = msgspec.structs.replace(shape, all_fingerprints=once.needs_fingerprints, with_id_set=True)
+            if barred := once.of_files and await self._bars.on(collection, once.of_files):
+                shape = msgspec.structs.replace(shape, all_fingerprints=True, barred=barred.digests)
             async with contextlib.AsyncExitStack() as stamping:
                 taken, stamp = None, await stamping.enter_async_context(self._clock.stamp())
                 if isinstance(check, ByNode):
@@ -244,7 +253,7 @@ class Intake:
                     once = await self._admit(collection, write, once, _sealed_size(prepared, taken.size))
                     file: File | None = File(taken.name, taken.size, taken.digest, taken.holders)
                 elif isinstance(check, ByNode):
-                    prepared, file = Prepared(), None
+                    prepared, file = Prepared(rows=check.rows_read()), None
                 else:
                     prepared, packed = await _prepare_here(check, shape, max(size, unfolded // _MOST_GROWTH))
                     added = _sealed_size(prepared, len(packed.data) if packed else 0)
@@ -256,6 +265,8 @@ class Intake:
                 has_waited = False
                 while True:
                     await self._admit_attributes(stored.record, prepared)
+                    if barred:
+                        once = once._replace(along=([*along[0], barred.still_all], along[1]))
                     try:
                         earlier, now = await self._commit(stored, once, receipt, prepared, file, stamp)
                     except Hindered as hindered:
@@ -275,14 +286,21 @@ class Intake:
                         raise NotFound(f"collection {collection.name!r} has been dropped")
                     moved, expected, stored = now.revision != stored.revision, stored, now
                     self._collections.recent[collection.name] = now
-                    if not moved or not _fits(prepared, now.record.schema):
+                    before, barred = barred, once.of_files and await self._bars.on(collection, once.of_files)
+                    if before and barred and barred.still_all != before.still_all:
+                        # Or a stream of purges would starve a part that is slow to read.
+                        if await asyncio.to_thread(barred.may_add, before, prepared.fingerprints or b""):
+                            break
+                    elif not moved:
+                        break
+                    if not _fits(prepared, now.record.schema):
                         break
             await self._check_guard(stored.record, write)
             if during:
                 await still_writing(self._etcd, stored.record, during)
             if along[0] and not (await self._etcd.txn(along[0], ())).succeeded:
                 raise CheckOutdated("the write was not made: what it was checked against has changed")
-            if write.ticket is None and write.import_id is None and not (moved or has_waited):
+            if write.ticket is None and write.import_id is None and not (moved or has_waited or barred):
                 break
         raise Unavailable(f"the write was not made: {self._mismatch(expected, stored, stamp)}")
 
@@ -447,7 +465,8 @@ class Intake:
             plan, feed = running.record.plan, write.part // PARTS_A_FEED
             may_be_corrected = is_excerpt(plan.excerpts, feed) if plan else False
             origin = origin_of(running.record.number, write.part, bool(plan), may_be_corrected)
-            return _Once(PARTS, f"{running.key}/{write.part}", IMPORTS.unchanged(running), origin=origin)
+            key, same = f"{running.key}/{write.part}", IMPORTS.unchanged(running)
+            return _Once(PARTS, key, same, origin=origin, of_files=running if plan else None)
         named = f"@{collection.name}/{write.request_id}" if by_name and write.request_id else None
         if write.request_id is not None and write.ticket is None:
             return _Once(

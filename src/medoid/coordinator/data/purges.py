@@ -36,6 +36,7 @@ from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
+from medoid.coordinator.data.bars import new_bar
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.import_order import ImportOrder
@@ -179,7 +180,8 @@ class Purges:
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
             no_later_part = await self._check_imports(collection, wanted)
             record, formers = await self.widened(record)
-            files, ops = {}, [MISSED.delete(collection.uid)]
+            files, ops = await new_bar(self._etcd, collection, key, wanted[ID])
+            ops.append(MISSED.delete(collection.uid))
             if list_sizes and not await ASK_AGAIN.get(self._etcd, collection.uid):  # then any may be a repeat
                 wanted = await asyncio.to_thread(_with_lists, wanted, ids, list_sizes)
                 record = replace(record, info=replace(record.info, unmatched_lists=[*range(len(list_sizes))]))
@@ -196,10 +198,13 @@ class Purges:
     @contextlib.asynccontextmanager
     async def beside_imports(
         self, annotation: Collection, key: str, wanted: pa.Table
-    ) -> AsyncIterator[list[Compare]]:
-        """For a purge of entries that follows from another: what its transaction must compare."""
+    ) -> AsyncIterator[Along]:
+        """For a purge of entries that follows from another: what its transaction must also do."""
         async with self._place(annotation, key, most=math.inf) as still_claimed:
-            yield [still_claimed, await self._check_imports(annotation, wanted)]
+            no_later_part = await self._check_imports(annotation, wanted)
+            files, ops = await new_bar(self._etcd, annotation, key, wanted[ID])
+            async with self._blobs.staged(files) as (in_time, named):
+                yield [still_claimed, no_later_part, *in_time], [*ops, *named]
 
     async def _check_imports(self, collection: Collection, wanted: pa.Table) -> Compare:
         no_later_part = PARTS.none_under(collection.uid + "/", written_after=self._etcd.revision)

@@ -181,14 +181,17 @@ class Entries:
         if found.through is not None:  # but not in the list: a restore that cannot search again must delete
             part = replace(part, through=found.through, bounded=True)
         async with contextlib.AsyncExitStack() as stack:
-            when = [PURGES.unchanged(stored)]
+            when, ops = (
+                [PURGES.unchanged(stored)],
+                [PURGES.put(stored.key, purge), PURGES.put(part.key, part)],
+            )
             if annotation.stored and part.reaches_live:
                 checked = self._data.purges.beside_imports(annotation.stored.record, part.key, wanted)
-                when += await stack.enter_async_context(checked)
+                still_checked, barring = await stack.enter_async_context(checked)
+                when, ops = when + still_checked, ops + barring
             staged = self._data.blobs.staged({ids_name(part.key): listed})
             in_time, named = await stack.enter_async_context(staged)
-            when += in_time
-            ops = [PURGES.put(stored.key, purge), PURGES.put(part.key, part), *named]
+            when, ops = when + in_time, ops + named
             if annotation.stored and not part.bounded:
                 delete = IdsToDelete(entries)
                 await self._data.intake.write(annotation.stored, Write(), delete, 0, "", along=(when, ops))

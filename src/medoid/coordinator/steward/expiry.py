@@ -7,10 +7,11 @@ from collections.abc import AsyncIterator
 from medoid.api.collections import AUTOMATIC
 from medoid.catalog import etcd, history
 from medoid.catalog.clock import TIME, Clock
-from medoid.catalog.data import BLOBS, DROPPED, LAST_JOBS, PINS, SNAPSHOTS, Dropped
+from medoid.catalog.data import BLOBS, DROPPED, IMPORTS, LAST_JOBS, PINS, SNAPSHOTS, Dropped
 from medoid.catalog.jobs import OUTLINES, erasing, job_of_blob
 from medoid.catalog.layout import FRAMES, frame_name
 from medoid.catalog.losses import LISTS, SPARE_FILES
+from medoid.catalog.purges import BAR_FILES, BARS
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.steward.stock import Stock
@@ -48,6 +49,7 @@ class Expiry:
             self._blobs_of_epochs,
             self._blobs_of_layouts,
             self._blobs_of_jobs,
+            self._bars,
             self._frames,
             self._dropped,
         ):
@@ -110,6 +112,20 @@ class Expiry:
                 since = self._unclaimed_since[blob.key] = before.get(blob.key, now)
                 if now - since > _UNCLAIMED_FOR:
                     yield etcd.only_if([BLOBS.unchanged(blob)], [BLOBS.delete(blob.key)])
+
+    async def _bars(self, stock: Stock) -> AsyncIterator[etcd.Op]:
+        bars, oldest = await BARS.scan(self._etcd), dict[str, int]()
+        for each in await IMPORTS.scan(self._etcd) if bars else ():
+            uid, number = each.key.partition("/")[0], each.record.number
+            oldest[uid] = min(number, oldest.get(uid, number))
+        for bar in bars:
+            if (uid := bar.key.partition("/")[0]) not in oldest or not bar.record.binds(oldest[uid]):
+                ops = [BARS.delete(bar.key), BLOBS.delete(BAR_FILES + bar.key)]
+                yield etcd.only_if([BARS.unchanged(bar)], ops)
+        named = {BAR_FILES + bar.key for bar in bars}
+        async for blob in breathing(stock.blobs):
+            if blob.key.startswith(BAR_FILES) and blob.key not in named:  # its collection was dropped
+                yield etcd.only_if([BLOBS.unchanged(blob)], [BLOBS.delete(blob.key)])
 
     async def _frames(self, stock: Stock) -> AsyncIterator[etcd.Op]:
         """A frame can be made again. So a collection keeps its last used one, and others if cheap."""

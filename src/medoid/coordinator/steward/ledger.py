@@ -21,7 +21,7 @@ from medoid.catalog.data import (
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import job_of_blob
 from medoid.catalog.layout import Segment, frame_name, mean_width
-from medoid.catalog.purges import PURGES
+from medoid.catalog.purges import BARS, PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
 from medoid.catalog.transfers import KNOWN_FILES, TRANSFERS
 from medoid.catalog.usage import LAST_ADMITTED, LEDGER, TALLIES, Kind, Ledger
@@ -44,6 +44,7 @@ _OF_OWNER: tuple[Table, ...] = (
     ID_CLAIMS,
     KNOWN_FILES,
     PURGES,
+    BARS,
 )
 
 _Amounts = tuple[int, int | None]
@@ -101,7 +102,7 @@ class _Count:
                     team = teams.get(job_of_blob(blob.key) or "")
                 case ["epochs" | "frames", uid, epoch, _]:
                     team = self.keepers.get((uid, int(epoch)), (self.owners.get(uid),))[0]
-                case ["purges", uid, _]:
+                case ["purges" | "bars", uid, _]:
                     team = self.owners.get(uid)
                 case ["shared-frames", uid, _]:
                     team = self.framers.get(blob.key)

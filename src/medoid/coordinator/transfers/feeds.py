@@ -150,7 +150,8 @@ class Feeds:
             recent = self._data.collections.recent.get(self._stored.key, self._stored)
             stored = recent if recent.record.uid == self._stored.record.uid else self._stored
             with self._run.fenced():
-                await self._data.intake.write(stored, write, ByNode(self._names.get(url, ""), ask), size, "")
+                rows = ByNode(self._names.get(url, ""), ask, lambda: parts[-1].rows)
+                await self._data.intake.write(stored, write, rows, size, "")
         return parts[-1]
 
     def _count(self, part: Part, is_new: bool) -> None:

@@ -1,0 +1,86 @@
+"""Keeping an import of files from undoing a purge that came after its beginning.
+
+Such a purge leaves a *bar*: digests of its IDs, which that import's writes then leave out.
+"""
+
+import asyncio
+from functools import partial
+from typing import NamedTuple
+
+from medoid.catalog.data import BLOBS, IMPORTS, Collection, Import
+from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.purges import BAR_FILES, BARS, Bar
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.cache import Cache
+from medoid.coordinator.data.imports import import_id_of, still_writing
+from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.reruns import cannot_resume
+from medoid.errors import Conflict
+from medoid.storage.barred import DIGEST_BYTES, Ids, digests_of, may_bar
+
+MAX_BARRED = 4_000_000  # IDs, since each part is checked in memory
+
+
+class Barred(NamedTuple):
+    """What an import may not write, as of some moment."""
+
+    bars: dict[str, bytes]
+    still_all: Compare
+
+    @property
+    def digests(self) -> bytes:
+        return b"".join(self.bars.values())
+
+    def may_add(self, to: "Barred", prints: bytes) -> bool:
+        """Whether it may bar more of the IDs with these fingerprints."""
+        return any(may_bar(digests, prints) for key, digests in self.bars.items() if key not in to.bars)
+
+
+async def check_room(store: Etcd, collection: Collection, ids: int) -> None:
+    if not (unfinished := await _of_files(store, collection)):
+        return
+    held = await BARS.scan(store, collection.uid + "/")
+    if ids + sum(each.record.ids for each in held if each.record.binds(unfinished[0].number)) > MAX_BARRED:
+        name = import_id_of(collection, unfinished[0])
+        raise Conflict(
+            f"at most {MAX_BARRED:,} IDs can be purged while import {name} is unfinished: finish or abandon "
+            "that import, and purge again"
+        )
+
+
+async def new_bar(
+    store: Etcd, collection: Collection, key: str, ids: Ids
+) -> tuple[dict[str, bytes], list[Op]]:
+    """The blob and the record, if any, to commit with the purge that has this key."""
+    if not (unfinished := await _of_files(store, collection)):
+        return {}, []
+    digests = await asyncio.to_thread(digests_of, ids, collection.placement_key)
+    return {BAR_FILES + key: digests}, [BARS.put(key, Bar(unfinished[-1].number, len(ids)))]
+
+
+async def _of_files(store: Etcd, collection: Collection) -> list[Import]:
+    found = [each.record for each in await IMPORTS.scan(store, collection.uid + "/") if each.record.plan]
+    return sorted(found, key=lambda each: each.number)
+
+
+class Bars:
+    def __init__(self, store: Etcd, replicas: Replicas) -> None:
+        self._etcd = store
+        self._replicas = replicas
+        self._digests: Cache[bytes] = Cache(2 * MAX_BARRED * DIGEST_BYTES, lambda its: len(its) + 256)
+
+    async def on(self, collection: Collection, running: Stored[Import]) -> Barred:
+        async def read(key: str) -> bytes:
+            if blob := await BLOBS.get(self._etcd, BAR_FILES + key):
+                return bytes(await self._replicas.read(blob.record))
+            await still_writing(self._etcd, collection, import_id_of(collection, running.record))
+            raise cannot_resume(
+                collection, running, "it is no longer known which of its rows have been purged"
+            )
+
+        found = await BARS.scan(self._etcd, under := collection.uid + "/")
+        keys = [each.key for each in found if each.record.binds(running.record.number)]
+        return Barred(
+            {key: await self._digests.get(key, partial(read, key)) for key in keys},
+            BARS.none_under(under, written_after=max((each.revision for each in found), default=0)),
+        )
