@@ -38,11 +38,20 @@ def test_an_import_resumes_after_restores_without_sending_its_purged_rows_again(
         assert (resumed.import_id, resumed.rows, resumed.parts) == (begun.import_id, 5, [0])
 
 
-def test_a_restored_import_is_still_barred_from_purged_ids(cluster, name, tmp_path):
+def test_a_restored_import_is_barred_from_ids_purged_before_and_after_the_backup(
+    cluster, steward, name, tmp_path
+):
+    def purge(one):
+        asked = {"ids": [one], "purge": True}
+        cluster.transport().call("POST", f"/v1/collections/{name}/deletes", message=asked)
+
     client, file = cluster.client(), tmp_path / "backup.json"
-    stop_the_import_of_all(client, name, tmp_path, {"all/a": [0], "all/b": [1, 2]})
-    cluster.transport().call("POST", f"/v1/collections/{name}/deletes", message={"ids": [1], "purge": True})
+    stop_the_import_of_all(client, name, tmp_path, {"all/a": [0], "all/b": [1, 2, 3], "later": [3]})
+    client.import_files(name, tmp_path / "later.parquet")
+    purge(1)
     back_up(cluster, file)
+    purge(3)
+    steward.until("collecting", "waiting")
     lose_catalog(cluster)
     cluster.run("catalog", "restore", file)
     (client := cluster.client()).import_files(name, tmp_path / "all", as_given=True)

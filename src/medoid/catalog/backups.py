@@ -39,7 +39,7 @@ from medoid.catalog.jobs import JOBS, JobRecord, erased, erasing, job_blob, read
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.losses import BEFORE_A_LOSS, ROWS_GONE
 from medoid.catalog.mends import MENDS, Mend
-from medoid.catalog.purges import BAR_FILES, PURGES, Moment, Purge, ids_name
+from medoid.catalog.purges import BAR_FILES, BARS, PURGES, Bar, Moment, Purge, ids_name
 from medoid.catalog.rolls import ASK_AGAIN
 from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.catalog.used_names import add_marks, was_used
@@ -47,6 +47,7 @@ from medoid.errors import BadRequest, Conflict, Error, Unavailable
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.digest import MODULUS
 from medoid.rows.schema import Schema
+from medoid.storage.barred import DIGEST_BYTES
 
 LEAP = 10**8
 """Seconds by which a restore puts the clock forward: past every file and ticket issued after the backup."""
@@ -117,7 +118,8 @@ class Backup(msgspec.Struct, kw_only=True):
         epochs = {saved.collection.uid: saved.head.epoch for saved in self.collections}
         purges = {key: saved.since(each) for saved in self.collections for key, each in saved.purges.items()}
         identities = {saved.collection.uid: Identity.of(saved.collection) for saved in self.collections}
-        return Label(epochs, purges, collections=identities, begun=self.begun)
+        importing = [it.collection.uid for it in self.collections if any(i.plan for i in it.imports.values())]
+        return Label(epochs, purges, collections=identities, begun=self.begun, importing=importing)
 
 
 class _Sealed(msgspec.Struct):
@@ -300,7 +302,13 @@ def mended(saved: Saved, mend: Mend) -> Saved:
         for key in lists:
             blobs.pop(key, None)
     retired = saved.retired | dict.fromkeys(named, RETIRED_BY_PURGE)
-    return replace(saved, head=head, snapshots=snapshots, retired=retired, blobs=blobs, jobs=jobs)
+    now = replace(saved, head=head, snapshots=snapshots, retired=retired, blobs=blobs, jobs=jobs)
+    now.tables = {prefix: dict(table) for prefix, table in saved.tables.items()}
+    for file in mend.bars.values():
+        key, bar = f"{uid}/{file.name}", Bar(saved.collection.imports, file.size // DIGEST_BYTES)
+        now.blobs[BAR_FILES + key] = file
+        _save(now, BARS, Stored(key, bar, 0, 0))
+    return now
 
 
 async def begin_restore(store: Etcd, backup: Backup, catalog: str, plan: str) -> Stored[Progress]:

@@ -16,6 +16,7 @@ KINDS = (
     FileKind("segment", holds_rows=True),
     FileKind("blob", holds_rows=True),
     FileKind("layout", holds_rows=False),
+    FileKind("bar", holds_rows=False),
     FileKind("manifest", holds_rows=False),
     FileKind("prints", holds_rows=False),
     FileKind("roll", holds_rows=False),

@@ -83,6 +83,8 @@ class Label(msgspec.Struct, frozen=True):
     """By uid. Release 0.3.0 did not say."""
     begun: Moment | None = None
     """Nor this. Unlike a revision, it can be compared across restores."""
+    importing: list[str] = []
+    """The collections, by uid, in which it has an unfinished import of files."""
 
     def namesakes(self, name: str, owner: str, uid: str) -> dict[str, Identity]:
         """The team's other collections of that name."""

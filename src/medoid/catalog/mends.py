@@ -29,10 +29,12 @@ class Mend(msgspec.Struct, frozen=True, kw_only=True):
     """By how much each epoch changed the number of live rows that have been taken out."""
     checksum: int = 0
     """The total of their checksums, for those that were live in the backup."""
+    bars: dict[str, File] = {}
+    """By purge, the digests of the IDs that the backup's unfinished imports may not write."""
 
     def held(self, names: frozenset[str]) -> frozenset[str]:
         """The files that the backup needs now, from those that it names."""
-        new = filter(None, [*self.replaced.values(), self.manifest])
+        new = filter(None, [*self.replaced.values(), self.manifest, *self.bars.values()])
         return names.difference(self.replaced).union(file.name for file in new)
 
     def named(self, needed: frozenset[str]) -> frozenset[str]:

@@ -114,6 +114,7 @@ class Bar(msgspec.Struct, frozen=True):
 
 # uid/purge, until those imports have ended
 BARS = Table("bars/", Bar, InBackup.SAVED, by_uid=True)
+BAR_KIND = "bar"
 BAR_FILES = "bars/"  # blobs with the digests of the IDs, followed by the same key
 PURGES = Table("purges/", Purge, InBackup.SAVED_APART)  # uid/purge, while it is unfinished
 # uid/purge; leased for the request window

@@ -31,7 +31,7 @@ from medoid.catalog.transfers import LOCATIONS
 from medoid.catalog.used_names import add_marks
 from medoid.coordinator import upgrade
 from medoid.coordinator.backups import files_of
-from medoid.coordinator.data.bars import new_bar
+from medoid.coordinator.data.bars import barring
 from medoid.coordinator.data.generations import CONFIRMED_FOR, confirm, take_over
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list
@@ -395,9 +395,14 @@ class _Restore:
             listed = encode_list(record if self._is_redone(purge) else purge, ids)
             is_deleted = bounded or purge.uid not in restored
             stored = None if is_deleted else await COLLECTIONS.get(self._etcd, purge.info.collection)
-            bar, barring = await new_bar(self._etcd, stored.record, key, ids[ID]) if stored else ({}, [])
-            async with self._data.blobs.staged({ids_name(key): listed, **bar}) as (in_time, named):
-                along = [guard, PURGES.absent(key), *in_time], [PURGES.put(key, record), *barring, *named]
+            async with (
+                barring(self._etcd, self._data.blobs, stored.record if stored else None, key, ids[ID]) as (
+                    when,
+                    bar,
+                ),
+                self._data.blobs.staged({ids_name(key): listed}) as (in_time, named),
+            ):
+                along = [guard, PURGES.absent(key), *when, *in_time], [PURGES.put(key, record), *bar, *named]
                 if stored:
                     await self._data.intake.write(stored, Write(), IdsToDelete(ids[ID]), 0, "", along=along)
                 elif not (is_deleted and (await self._etcd.txn(*along)).succeeded):

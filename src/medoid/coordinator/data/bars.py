@@ -4,13 +4,16 @@ Such a purge leaves a *bar*: digests of its IDs, which that import's writes then
 """
 
 import asyncio
+import contextlib
+from collections.abc import AsyncIterator
 from functools import partial
 from typing import NamedTuple
 
 from medoid.catalog.data import BLOBS, IMPORTS, Collection, Import
 from medoid.catalog.etcd import Compare, Etcd, Op
-from medoid.catalog.purges import BAR_FILES, BARS, Bar
+from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, Bar
 from medoid.catalog.tables import Stored
+from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.imports import import_id_of, still_writing
 from medoid.coordinator.data.replicas import Replicas
@@ -48,14 +51,17 @@ async def check_room(store: Etcd, collection: Collection, ids: int) -> None:
         )
 
 
-async def new_bar(
-    store: Etcd, collection: Collection, key: str, ids: Ids
-) -> tuple[dict[str, bytes], list[Op]]:
-    """The blob and the record, if any, to commit with the purge that has this key."""
-    if not (unfinished := await _of_files(store, collection)):
-        return {}, []
+@contextlib.asynccontextmanager
+async def barring(
+    store: Etcd, blobs: Blobs, collection: Collection | None, key: str, ids: Ids
+) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
+    """What the transaction must also do that commits the purge with this key."""
+    if not (collection and (unfinished := await _of_files(store, collection))):
+        yield [], []
+        return
     digests = await asyncio.to_thread(digests_of, ids, collection.placement_key)
-    return {BAR_FILES + key: digests}, [BARS.put(key, Bar(unfinished[-1].number, len(ids)))]
+    async with blobs.staged({BAR_FILES + key: digests}, BAR_KIND) as (in_time, named):
+        yield in_time, [BARS.put(key, Bar(unfinished[-1].number, len(ids))), *named]
 
 
 async def _of_files(store: Etcd, collection: Collection) -> list[Import]:

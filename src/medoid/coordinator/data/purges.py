@@ -36,7 +36,7 @@ from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.bars import new_bar
+from medoid.coordinator.data.bars import barring
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.import_order import ImportOrder
@@ -175,13 +175,12 @@ class Purges:
         """What the transaction that commits the delete must also do."""
         still_allowed = await self.check_allowed()
         key = f"{collection.uid}/{purge}"
-        async with self._place(collection, key) as still_claimed:
+        async with contextlib.AsyncExitStack() as stack:
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
-            no_later_part = await self._check_imports(collection, wanted)
+            still_checked, bar = await stack.enter_async_context(self.beside_imports(collection, key, wanted))
             record, formers = await self.widened(record)
-            files, ops = await new_bar(self._etcd, collection, key, wanted[ID])
-            ops.append(MISSED.delete(collection.uid))
+            files, ops = {}, [MISSED.delete(collection.uid), *bar]
             if list_sizes and not await ASK_AGAIN.get(self._etcd, collection.uid):  # then any may be a repeat
                 wanted = await asyncio.to_thread(_with_lists, wanted, ids, list_sizes)
                 record = replace(record, info=replace(record.info, unmatched_lists=[*range(len(list_sizes))]))
@@ -193,23 +192,18 @@ class Purges:
             await self._quota.reserve(collection.owner, catalog=RECORD_BYTES * len(files))
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
-                yield [*still_allowed, still_claimed, no_later_part, *in_time], [*ops, *named]
+                yield [*still_allowed, *still_checked, *in_time], [*ops, *named]
 
     @contextlib.asynccontextmanager
     async def beside_imports(
-        self, annotation: Collection, key: str, wanted: pa.Table
+        self, collection: Collection, key: str, wanted: pa.Table, is_asked_for: bool = True
     ) -> AsyncIterator[Along]:
-        """For a purge of entries that follows from another: what its transaction must also do."""
-        async with self._place(annotation, key, most=math.inf) as still_claimed:
-            no_later_part = await self._check_imports(annotation, wanted)
-            files, ops = await new_bar(self._etcd, annotation, key, wanted[ID])
-            async with self._blobs.staged(files) as (in_time, named):
-                yield [still_claimed, no_later_part, *in_time], [*ops, *named]
-
-    async def _check_imports(self, collection: Collection, wanted: pa.Table) -> Compare:
-        no_later_part = PARTS.none_under(collection.uid + "/", written_after=self._etcd.revision)
-        await self._order.check_purge(collection, wanted)
-        return no_later_part
+        """What a purge's transaction must do so that no import undoes it."""
+        async with self._place(collection, key, most=0 if is_asked_for else math.inf) as still_claimed:
+            no_later_part = PARTS.none_under(collection.uid + "/", written_after=self._etcd.revision)
+            await self._order.check_purge(collection, wanted)
+            async with barring(self._etcd, self._blobs, collection, key, wanted[ID]) as (in_time, bar):
+                yield [still_claimed, no_later_part, *in_time], bar
 
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
         """A new record with its `formers`. The steward names a backup with one that is missed here."""

@@ -181,12 +181,12 @@ class Entries:
         if found.through is not None:  # but not in the list: a restore that cannot search again must delete
             part = replace(part, through=found.through, bounded=True)
         async with contextlib.AsyncExitStack() as stack:
-            when, ops = (
-                [PURGES.unchanged(stored)],
-                [PURGES.put(stored.key, purge), PURGES.put(part.key, part)],
-            )
+            when = [PURGES.unchanged(stored)]
+            ops = [PURGES.put(stored.key, purge), PURGES.put(part.key, part)]
             if annotation.stored and part.reaches_live:
-                checked = self._data.purges.beside_imports(annotation.stored.record, part.key, wanted)
+                checked = self._data.purges.beside_imports(
+                    annotation.stored.record, part.key, wanted, is_asked_for=False
+                )
                 still_checked, barring = await stack.enter_async_context(checked)
                 when, ops = when + still_checked, ops + barring
             staged = self._data.blobs.staged({ids_name(part.key): listed})

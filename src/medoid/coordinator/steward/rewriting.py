@@ -19,7 +19,7 @@ from medoid.catalog.data import BLOBS, File
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.layout import Layout, Manifest, Segment, Tablet, encode_layout
 from medoid.catalog.mends import mend_kind, mend_name
-from medoid.catalog.purges import Purge
+from medoid.catalog.purges import BAR_KIND, Purge
 from medoid.coordinator.data.builds import Builds
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.search import Findings
@@ -32,7 +32,8 @@ from medoid.protocol.fetching import fetch
 from medoid.protocol.files import ERASE, Erase, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.rows.schema import HASH
+from medoid.rows.schema import HASH, ID
+from medoid.storage.barred import digests_of
 from medoid.storage.disk import is_for_room
 from medoid.storage.recounting import fingerprints, least_hashes
 from medoid.storage.segment import KEYS_SECTION, join_purges
@@ -185,6 +186,12 @@ class Rewriting:
             files[backup.layout] = await write("layout", encode_layout(layout))
             manifest = await write("manifest", records.encode(Manifest.of(layout)))
             mend = replace(mend, manifest=manifest, changes=dict(changes), checksum=checksum)
+            for each in erasures if held.uid in held.label.importing else ():
+                # A backup that has the purge's delete has its bar too.
+                if (key := each.stored.key) not in mend.bars and key not in held.label.purges:
+                    placement_key = held.label.collections[held.uid].placement_key
+                    digests = await asyncio.to_thread(digests_of, each.wanted[ID], placement_key)
+                    mend = replace(mend, bars=mend.bars | {key: await write(BAR_KIND, digests)})
         if not files:
             return False
         mend = replace(mend, number=mend.number + 1, replaced=mend.replacing(files))
