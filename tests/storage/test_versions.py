@@ -14,7 +14,7 @@ from medoid.storage import segment, writes
 from medoid.storage.batch import pack_batch, read_piece, sections_for
 from medoid.storage.container import Container
 from medoid.storage.live import Live
-from medoid.storage.part_origins import origin_of, origin_of_deletes
+from medoid.storage.part_origins import origin_of, origin_of_deletes, origin_of_repeat
 from medoid.storage.sorted_rows import SortedRows
 from tests.support.old_segments import pack_as_release_3_did
 
@@ -178,6 +178,22 @@ def test_an_imports_delete_keeps_earlier_imports_out_and_no_later_one():
     for number, row in (1, []), (3, [2]):
         steps = [("insert", 0), ("delete", origin_of_deletes(2)), ("insert", origin_of(number, 0, True))]
         assert replayed(steps, [False] * 3) == replayed(steps, [True] * 3) == row
+
+
+def test_a_repeat_counts_only_in_place_of_an_excerpts_row():
+    low, high = (origin_of(1, part, is_of_files=True) for part in range(2))
+    excerpt, later = ("insert", origin_of(2, 0, is_excerpt=True)), ("insert", origin_of(3, 0, True))
+    for between, repeated, row in (
+        ([], high, [0]),
+        ([excerpt], high, [2]),
+        ([excerpt], low, [1]),
+        ([("delete", 0)], high, []),
+        ([excerpt, ("delete", 0)], high, []),
+        ([excerpt, ("insert", 0)], high, [2]),
+        ([excerpt, later], high, [2]),
+    ):
+        steps = [("insert", high), *between, ("insert", origin_of_repeat(repeated))]
+        assert replayed(steps, [False] * 4) == replayed(steps, [True] * 4) == row
 
 
 def test_one_clean_segment_is_not_copied():

@@ -278,6 +278,53 @@ def test_a_stopped_import_undoes_no_write_that_followed_a_copy_of_its_file(clien
     assert column(collection) == {0: 0, 2: 9, 4: 9, 5: 2}
 
 
+@by_either
+def test_corrections_that_had_landed_take_effect_again_after_a_copy_of_their_file(
+    client, name, shared, read_by
+):
+    load = partial(client.import_files, name, as_given=True, read_by="client")
+    collection = stop_the_import_of_all(client, name, shared, {"all/a": range(4), "all/b": [1, 2, 4]})
+    with left_unfinished():
+        load(shared / "all")
+    load(shared / "all/a.parquet")
+    collection.delete([2, 3, 4])
+    assert column(collection) == {0: 0, 1: 0}
+    done = load(shared / "all", read_by=read_by)
+    assert (done.rows, done.replaced, column(collection)) == (7, 2, {0: 0, 1: 1})
+
+
+def test_only_an_import_with_the_same_metadata_and_columns_is_a_rerun(client, name, web, tmp_path):
+    write_points(tmp_path / "shared/a.parquet", range(3), v=[1] * 3, w=[2] * 3)
+    url, is_held, go_on = f"{web.url}/shared/a.parquet", threading.Lock(), threading.Event()
+    web.intercept = lambda _: (is_held.acquire(blocking=False) and go_on.wait() and None) or None
+    try:
+        first = client.submit_import(name, url, attributes=["v"])
+        eventually(is_held.locked, 300)
+        second = client.submit_import(name, url, attributes=["w"])
+        eventually(lambda: second.poll(1).state != "running" or first.id in "".join(second.info.notes), 300)
+    finally:
+        go_on.set()
+    assert (first.wait().rows, second.wait().rows) == (3, 3)
+    assert column(client.collection(name), "w") == dict.fromkeys(range(3), 2)
+
+
+def test_a_transfer_that_begins_again_stays_before_a_later_one(client, name, web, tmp_path):
+    for v, (file, ids) in enumerate({"a": [0, 1], "slow": [2], "fix": [1]}.items()):
+        write_points(tmp_path / f"shared/{file}.parquet", ids, seed=v, v=[v] * len(ids))
+    urls = [
+        [f"{web.url}/shared/{file}.parquet" for file in files] for files in (["a", "slow"], ["a"], ["fix"])
+    ]
+    go_on = threading.Event()
+    web.intercept = lambda request: "slow" in request.path and go_on.wait() and None
+    try:
+        first, *later = (client.submit_import(name, each, as_given=True) for each in urls)
+        eventually(lambda: all(first.id in "".join(each.poll().notes) for each in later), 300)
+    finally:
+        go_on.set()
+    assert [each.wait().rows for each in (first, *later)] == [3, 2, 1]
+    assert column(client.collection(name)) == {0: 0, 1: 2, 2: 1}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets its rank only when it begins")
 def test_a_client_that_is_slow_to_examine_its_files_stays_the_earlier(client, name, web, tmp_path):
     write_points(tmp_path / "shared/slow.parquet", range(3), v=[1] * 3)

@@ -233,6 +233,8 @@ class ImportPlan(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A bit for each file, which is set if it is known and so passed over."""
     excerpts: Annotated[bytes, msgspec.Meta(max_length=1 << 17)] = b""
     """A bit for each file that is read, which is set if an earlier, unfinished import may yet correct it."""
+    excerpts_of: Annotated[tuple[RequestId, ...], msgspec.Meta(max_length=100)] = ()
+    """The IDs of those imports."""
 
 
 class ImportsSeen(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -7,10 +7,11 @@ GET    /v1/transfers/{transfer}    ?Watch -> TransferInfo
 GET    /v1/transfers/{transfer}/running -> bool, for any team
 DELETE /v1/transfers/{transfer}    -> TransferInfo; it is cancelled, and what it has written stays
 GET    C/known-files               -> KnownFiles
-GET    C/unfinished-files          -> list[KnownFiles], one for each unfinished import
+GET    C/unfinished-files          -> FilesByImport
 POST   C/imports/{import_id}/files KnownFiles -> null; they are known once that import is finished
 """
 
+from collections.abc import Mapping
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -101,7 +102,9 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     import_id: str | None = None
     """Once the import has begun. If the transfer fails after that, the same request resumes it."""
     paths_digest: str | msgspec.UnsetType = msgspec.UNSET
-    """The same for the imports of the same paths."""
+    """The same for the imports of the same paths, metadata and columns."""
+    may_begin_again: bool = False
+    """Its import has begun, but has yet to be found in turn with the others."""
     folder: str = ""
     """Where an export goes. The next three say what it is of."""
     snapshot: str = ""
@@ -128,16 +131,19 @@ class TransferInfo(msgspec.Struct, kw_only=True):
 
     @property
     def is_examining(self) -> bool:
-        return self.state == "running" and not self.import_id
+        return self.state == "running" and (self.may_begin_again or not self.import_id)
 
-    def begins_before(self, collection: str, paths: list[str]) -> bool:
+    def begins_before(self, collection: str, paths: list[str], options: Mapping[str, Any]) -> bool:
         """Whether an import that is started now must let it begin first. A rerun stands for the same one."""
         is_rival = self.collection == collection and self.is_examining and bool(self.paths_digest)
-        return is_rival and self.paths_digest != digest_of_paths(paths)
+        return is_rival and self.paths_digest != digest_of_paths(paths, options)
 
 
-def digest_of_paths(paths: list[str]) -> str:
-    return xxh3_64_hexdigest(ascii([without_credentials(each).rstrip("/") for each in paths]).encode())
+def digest_of_paths(paths: list[str], options: Mapping[str, Any]) -> str:
+    lists, kept = (paths, options.get("metadata") or ()), options.get("attributes")
+    places = [[without_credentials(each).rstrip("/") for each in some] for some in lists]
+    columns = [options.get(key) for key in ("id_column", "vector_column", "id_from_path")]
+    return xxh3_64_hexdigest(ascii([places, columns, None if kept is None else sorted(kept)]).encode())
 
 
 def waiting_note(earlier: TransferInfo) -> str:
@@ -146,6 +152,10 @@ def waiting_note(earlier: TransferInfo) -> str:
 
 def folder_taken(by: TransferInfo) -> Conflict:
     return Conflict(f"another export is writing to {by.folder}; let transfer {by.transfer} end, or cancel it")
+
+
+FilesByImport = dict[str, dict[str, str]]
+"""By its ID, the marks of each unfinished import's files."""
 
 
 class KnownFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -257,6 +257,8 @@ PINS = Table("pins/", str, InBackup.REBUILT)  # uid/snapshot/job while it runs, 
 LAST_JOBS = Table("last-jobs/", str, InBackup.DROPPED, by_uid=True)
 IMPORTS = Table("imports/", Import, InBackup.SAVED, by_uid=True, field="imports")  # uid/import
 PARTS = Table("parts/", Receipt, InBackup.SAVED, by_uid=True, field="parts")  # uid/import/part
+# uid/import/ names the last part of an excerpt of it. uid/import/that name/part has been repeated since.
+REPEATS = Table("repeated-parts/", Receipt, InBackup.SAVED, by_uid=True)
 # uid/import/request; the deletes that an unfinished import has made
 IMPORT_DELETES = Table("import-deletes/", Receipt, InBackup.SAVED, by_uid=True)
 # uid/import; leased for the request window

@@ -196,7 +196,7 @@ class Client:
                     raise
                 _log.warning(f"this client reads the files itself: {str(refusal).splitlines()[0]}")
                 collection = collection or self._find(name)
-        if let_earlier_ones_begin(self._transport, name, paths):
+        if let_earlier_ones_begin(self._transport, name, paths, given):
             collection = collection or self._find(name)
             if collection:
                 collection.refresh()

@@ -16,7 +16,7 @@ from medoid.api.importing import (
     makes_ids_of_urls,
     must_begin_again,
 )
-from medoid.api.transfers import MAX_FILES, KnownFiles
+from medoid.api.transfers import MAX_FILES, FilesByImport
 from medoid.client.collection import Collection
 from medoid.client.importer import Import, Imported, Part, Progress
 from medoid.client.stored_shards import stored_among
@@ -120,11 +120,9 @@ class FileImport:
         known = self.found.known_files() if self.skip_known or claimed else {}
         seen = ImportsSeen(self.found.info.imports_begun or 0, [each.import_id for each in unfinished])
         plans = [each.plan for each in unfinished if each.plan]
-        path, stored = (
-            path_of("collections", self.name, "unfinished-files"),
-            partial(stored_among, self.found),
-        )
-        marks = [each.marks for each in self.transport.call("GET", path, list[KnownFiles])] if plans else []
+        path = path_of("collections", self.name, "unfinished-files")
+        marks = self.transport.call("GET", path, FilesByImport) if plans else {}
+        stored = partial(stored_among, self.found)
         return seen, Earlier(into, known, self.skip_known, plans, claimed, stored, marks)
 
 

@@ -6,6 +6,7 @@ import os
 import re
 from collections.abc import Callable, Sequence
 
+from medoid.api.importing import Options
 from medoid.api.locations import decoded
 from medoid.api.transfers import TransferInfo, waiting_note
 from medoid.client.transport import Transport, path_of
@@ -79,12 +80,15 @@ class Transfer:
             failure.add_note(f"the {self.info.kind} is unfinished: run it again to complete it")
 
 
-def let_earlier_ones_begin(transport: Transport, collection: str, paths: Sequence[str]) -> bool:
+def let_earlier_ones_begin(
+    transport: Transport, collection: str, paths: Sequence[str], options: Options
+) -> bool:
     """Before a client reads files itself, since the import that begins later wins. True if it has waited."""
     earlier, spelled = list[TransferInfo](), list(map(for_nodes, paths))
+    options = {**options, "metadata": list(map(for_nodes, options.get("metadata", ())))}
     with contextlib.suppress(NotFound):  # as a release without transfers answers
         found = transport.call("GET", "/v1/transfers", list[TransferInfo])
-        earlier = [each for each in found if each.begins_before(collection, spelled)]
+        earlier = [each for each in found if each.begins_before(collection, spelled, options)]
     for each in earlier:
         _log.warning(waiting_note(each))
         with contextlib.suppress(NotFound):

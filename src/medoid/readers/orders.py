@@ -34,7 +34,7 @@ class Examine(msgspec.Struct, frozen=True, kw_only=True):
     """The URLs of the nodes that open the files for it, each with the calls that it takes at once."""
     skip_known: bool = False
     plans: list[ImportPlan] = []
-    unfinished: list[dict[str, str]] = []
+    unfinished: dict[str, dict[str, str]] = {}
     claimed: set[str] | None = None
     is_upgraded: bool = False
     """No process of release 0.5.0 runs, which lacks the `LaterQuestion`s and leaves no rows out."""

@@ -3,7 +3,7 @@
 Every rule about the input as a whole sees all its files. Only then are the known ones passed over.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import Executor
 from functools import partial
 from itertools import compress, dropwhile
@@ -16,7 +16,7 @@ from medoid.api.collections import ImportPlan, MadeIds
 from medoid.readers.earlier_names import adopted_marks, keep_spelling
 from medoid.readers.files import PathLike, UrlToFs
 from medoid.readers.guessed_types import refuse_types_of_bad_rows
-from medoid.readers.known import Known, digest, half_written, marks_of, version_known
+from medoid.readers.known import Known, digest, half_written, marks_of, stopped_over, version_known
 from medoid.readers.overlaps import Overlaps
 from medoid.readers.recipe import Recipe
 from medoid.readers.shard import LeftOut, Shard
@@ -36,8 +36,8 @@ class Earlier(msgspec.Struct, frozen=True):
     """Digests of the names that have made IDs with this prefix. None if a coordinator of 0.5.0 was asked."""
     stored_among: Callable[[Recipe, list[Shard]], list[Shard]] = lambda recipe, shards: shards
     """Those whose rows it has. Only archives need that, and the nodes read none."""
-    unfinished: Sequence[Known] = ()
-    """The files of each of its unfinished imports, in order."""
+    unfinished: Mapping[str, Known] = {}
+    """By its ID, the files of each unfinished import, in order."""
 
 
 class Planned(NamedTuple):
@@ -83,6 +83,9 @@ def plan_import(
         had = {**known, **adopted}
         versions = [version_known(shard.files, marks[shard], had) for shard in shards]
         is_passed = _known(versions, overlaps)
+        if overlaps:
+            for written, older in stopped_over([next(iter(marks[shard])) for shard in shards], known):
+                is_passed[overlaps.rivals(written, older)] = False
     read, passed = np.flatnonzero(~is_passed).tolist(), np.flatnonzero(is_passed).tolist()
     for place, is_lost in list(overlaps.outranked(read, passed)) if overlaps else ():
         shards[place].left_out = LeftOut.of(is_lost)
@@ -93,9 +96,12 @@ def plan_import(
         raise AllKnown(len(passed))
     if not plan:
         refuse_types_of_bad_rows(source.files, source.recipe, earlier.schema, pool)
-        open_ones = _open_to_correction(earlier.unfinished, {key for own in marks.values() for key in own})
-        are_excerpts = [marks[shard].items() <= open_ones for shard in source.files]
-        plan = ImportPlan(name, schema, _packed(is_passed), _packed(np.array(are_excerpts, bool)))
+        keys = {key for own in marks.values() for key in own}
+        own = {mark for shard in source.files for mark in marks[shard].items()}
+        shared = {other: own & _open_to_correction(its, keys) for other, its in earlier.unfinished.items()}
+        copied, of = set().union(*shared.values()), tuple(filter(shared.get, shared))
+        are_excerpts = np.array([marks[shard].items() <= copied for shard in source.files], bool)
+        plan = ImportPlan(name, schema, _packed(is_passed), _packed(are_excerpts), of)
     # An empty file that makes IDs has had its effect only once it has replaced the rows of its name.
     done = [
         shard
@@ -113,11 +119,9 @@ def _packed(bits: np.ndarray) -> bytes:
     return np.packbits(bits).tobytes().rstrip(b"\0")
 
 
-def _open_to_correction(unfinished: Sequence[Known], own: Collection[str]) -> set[tuple[str, str]]:
+def _open_to_correction(unfinished: Known, own: Collection[str]) -> set[tuple[str, str]]:
     """The marks that come, in an unfinished import, before that of a file which is not among one's `own`."""
-    return {
-        mark for its in unfinished for mark in dropwhile(lambda last: last[0] in own, [*its.items()][::-1])
-    }
+    return set(dropwhile(lambda mark: mark[0] in own, reversed([*unfinished.items()])))
 
 
 def _known(versions: list[tuple[str, str | None]], overlaps: Overlaps | None) -> np.ndarray:

@@ -13,7 +13,7 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.batch import kind_of
-from medoid.storage.part_origins import import_in, of_excerpt, of_files, part_in, series_of
+from medoid.storage.part_origins import import_in, of_excerpt, of_files, of_repeat, part_in, series_of
 from medoid.storage.recounting import fingerprints
 from medoid.storage.segment import (
     CHECKSUM,
@@ -86,7 +86,8 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int, 
     stands = ~(outranked & is_new)
     previous = np.roll(np.maximum.accumulate(np.where(stands, np.arange(len(order)), 0)), 1)
     overwrites = np.roll(followed, 1) & ~deleted[previous]
-    imports, counts = np.unique(import_in(origins[overwrites & is_new & ~deleted]), return_counts=True)
+    replaces = overwrites & is_new & ~deleted & ~of_repeat(origins)
+    imports, counts = np.unique(import_in(origins[replaces]), return_counts=True)
 
     taken = np.flatnonzero(stands & is_new)
     firsts = taken[np.diff(which_id[taken], prepend=-1) != 0]
@@ -137,7 +138,7 @@ def _rank_parts(
     Both are False outside an import. Whatever else wrote the ID in between makes no difference. A part comes
     twice after a restore, which forgets its receipt.
     """
-    outranked, highest = np.zeros(len(origins), bool), origins > 0
+    outranked, highest = of_repeat(origins), origins > 0
     rewritten = np.flatnonzero(highest & (np.bincount(which_id)[which_id] > 1))
     if not len(rewritten):
         return outranked, highest
@@ -146,7 +147,7 @@ def _rank_parts(
     # These rise from each ID's series to the next, so that one running maximum serves them all.
     runs, firsts = np.cumsum(starts) - 1, np.flatnonzero(starts)
     ranks = runs * len(rows) + np.unique(part_in(origins[rows]), return_inverse=True)[1]
-    outranked[rows[1:]] = ranks[1:] <= np.maximum.accumulate(ranks)[:-1]
+    outranked[rows[1:]] = (ranks + of_repeat(origins[rows]))[1:] <= np.maximum.accumulate(ranks)[:-1]
     highest[rows] = ranks == np.maximum.reduceat(ranks, firsts)[runs]
 
     # An import's highest part speaks for it, so the order in which they arrive makes no difference.
@@ -158,8 +159,9 @@ def _rank_parts(
         return of_files(origins) & (latest > import_in(origins))
 
     outranked |= follows_later_import(of_files(origins) & ~in_excerpt)
-    if in_excerpt.any():
-        corrects = follows_later_import(in_excerpt) & is_new
+    corrects = follows_later_import(in_excerpt) & is_new
+    outranked |= of_repeat(origins) & ~corrects
+    if corrects.any():
         base = np.maximum.accumulate(np.where(corrects | (outranked & is_new), 0, np.arange(len(origins))))
         outranked |= corrects & (deleted | deleted[base] | ~of_files(origins[base]))
     return outranked, highest

@@ -24,6 +24,7 @@ from medoid.catalog.data import (
     IMPORT_ENDS,
     IMPORTS,
     PARTS,
+    REPEATS,
     SNAPSHOTS,
     Collection,
     Import,
@@ -34,7 +35,7 @@ from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, Abandoned
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
-from medoid.coordinator.data import claims, reruns
+from medoid.coordinator.data import claims, repeats, reruns
 from medoid.coordinator.data.half_saved import refuse_half_saved
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.sealer import Sealer
@@ -207,7 +208,8 @@ class Imports:
                 if (parts := await self._parts_of(known)) is None:
                     continue
                 info = _progress(collection, known.record, parts, with_names=True)
-                return msgspec.structs.replace(info, outdated=outdated)
+                settled = sorted(set(info.parts) - await repeats.due(self._etcd, known.key, parts))
+                return msgspec.structs.replace(info, outdated=outdated, parts=settled)
             if len(unfinished) >= MAX_UNFINISHED and not known:
                 raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
             if number > MAX_IMPORTS:
@@ -395,7 +397,7 @@ def _key(collection: Collection, import_id: str) -> str:
 
 
 def _ending(collection: Collection, key: str) -> list[Op]:
-    under = [table.delete_under(key + "/") for table in (PARTS, IMPORT_DELETES, ID_CLAIMS)]
+    under = [table.delete_under(key + "/") for table in (PARTS, REPEATS, IMPORT_DELETES, ID_CLAIMS)]
     return [IMPORTS.delete(key), *under, IMPORT_ENDS.put(collection.uid + "/", key)]
 
 

@@ -21,6 +21,7 @@ from medoid.catalog.data import (
     IMPORTS,
     PARTS,
     RECEIPTS,
+    REPEATS,
     UNTIMED_RECEIPTS,
     Collection,
     File,
@@ -31,6 +32,7 @@ from medoid.catalog.etcd import Compare, Op, conditions_of_this_task, traces_of_
 from medoid.catalog.losses import BEFORE_A_LOSS, BLOCKED, PRINTS_KIND, ROWS_GONE
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
+from medoid.coordinator.data import repeats
 from medoid.coordinator.data.arbiter import UNSAID, Mark
 from medoid.coordinator.data.backlog import Backlog
 from medoid.coordinator.data.bars import Bars
@@ -51,7 +53,7 @@ from medoid.rows.origins import after_write, origins_in
 from medoid.rows.placement import hash_ids
 from medoid.rows.schema import ID, Schema
 from medoid.storage.container import Packed
-from medoid.storage.part_origins import origin_of, origin_of_deletes
+from medoid.storage.part_origins import origin_of, origin_of_deletes, origin_of_repeat
 from medoid.storage.preparing import ArrowRows, Check, IdsToDelete, Prepared, Shape, id_set_of, prepare
 
 _CHECKED_INLINE = 16 << 10
@@ -63,7 +65,8 @@ _ATTEMPTS = 20
 _HOLDS_FLOOR = 10.0  # seconds, while a node reads a part
 _SEALED_KEY_BYTES = 24  # that a row has more in a segment than in its batch
 _RECEIPT_BYTES = 256  # in the catalog
-_OF_IMPORTS = PARTS, IMPORT_DELETES
+_OF_PARTS = PARTS, REPEATS
+_OF_IMPORTS = *_OF_PARTS, IMPORT_DELETES
 
 
 class _Once(NamedTuple):
@@ -92,7 +95,7 @@ class _Once(NamedTuple):
     @property
     def needs_fingerprints(self) -> bool:
         """An import sends a lost part again. A purge lists its IDs itself, and must leave no other sign."""
-        return not (self.table is PARTS or self.along[1])
+        return not (self.table in _OF_PARTS or self.along[1])
 
     @property
     def keys(self) -> list[str]:
@@ -165,6 +168,7 @@ class Intake:
             running = await still_writing(self._etcd, stored.record, during)
             along = [*along[0], IMPORTS.unchanged(running)], along[1]
         once = await self._once(stored.record, write, by_name)
+        along = along[0], [*along[1], *once.along[1]]
         once = once._replace(along=along, size=size, upload=upload, request_id=write.request_id)
         if during and running.record.plan and not once.origin:
             once = once._replace(origin=origin_of_deletes(running.record.number), of_files=running)
@@ -176,7 +180,7 @@ class Intake:
         if once.table not in _OF_IMPORTS:  # those are wanted for as long as their import is unfinished
             once = once._replace(seen=seen)
         alone = partial(self._write_alone, stored, write, check, size, body, unfolded, during)
-        if once.table is PARTS or any(along) or size > _SMALL or unfolded > 4 * MOST_BYTES:
+        if once.table in _OF_PARTS or any(along) or size > _SMALL or unfolded > 4 * MOST_BYTES:
             return await alone(once)
         self._small_writes[uid] += 1
         try:
@@ -461,12 +465,7 @@ class Intake:
         if (write.import_id is None) != (write.part is None):
             raise BadRequest("import_id and part go together")
         if write.import_id is not None and write.part is not None:
-            running = await still_writing(self._etcd, collection, write.import_id)
-            plan, feed = running.record.plan, write.part // PARTS_A_FEED
-            may_be_corrected = is_excerpt(plan.excerpts, feed) if plan else False
-            origin = origin_of(running.record.number, write.part, bool(plan), may_be_corrected)
-            key, same = f"{running.key}/{write.part}", IMPORTS.unchanged(running)
-            return _Once(PARTS, key, same, origin=origin, of_files=running if plan else None)
+            return await self._once_as_part(collection, write.import_id, write.part, write.request_id)
         named = f"@{collection.name}/{write.request_id}" if by_name and write.request_id else None
         if write.request_id is not None and write.ticket is None:
             return _Once(
@@ -481,6 +480,28 @@ class Intake:
             raise BadRequest(f"ticket {ticket} was not issued by this cluster")
         key = f"{sortable(ticket)}/{uid}/{write.request_id or secrets.token_hex(12)}"
         return _Once(RECEIPTS, key, horizon_allows(ticket), by_name=named and f"{sortable(ticket)}/{named}")
+
+    async def _once_as_part(
+        self, collection: Collection, import_id: str, part: int, name: str | None
+    ) -> _Once:
+        running = await still_writing(self._etcd, collection, import_id)
+        once, number = (
+            _Once(PARTS, f"{running.key}/{part}", IMPORTS.unchanged(running)),
+            running.record.number,
+        )
+        if not (plan := running.record.plan):
+            return once._replace(origin=origin_of(number, part))
+        may_be_corrected = is_excerpt(plan.excerpts, part // PARTS_A_FEED)
+        once = once._replace(origin=origin_of(number, part, True, may_be_corrected), of_files=running)
+        if may_be_corrected:
+            calls = await repeats.calling_for(self._etcd, collection.uid, plan.excerpts_of, once.origin)
+            once = once._replace(along=((), calls))
+        if repeat := await repeats.of_part(self._etcd, running, part):
+            key, first = repeat
+            if name and first.body != NAMED + name:
+                raise other_rows(import_id, part)
+            once = once._replace(table=REPEATS, key=key, origin=origin_of_repeat(once.origin))
+        return once
 
     async def _check_guard(self, collection: Collection, write: Write) -> None:
         await self._clock.refresh()

@@ -45,7 +45,7 @@ class TransferRoutes:
             Route("GET", one + "/running", self.transfer_is_running, "read", reply=bool),
             Route("DELETE", one, self.cancel_transfer, "read", reply=info),
             Route("GET", of + "/known-files", self.list_known_files, "write", reply=api.KnownFiles),
-            Route("GET", of + "/unfinished-files", self.list_unfinished, "write", reply=list[api.KnownFiles]),
+            Route("GET", of + "/unfinished-files", self.list_unfinished, "write", reply=api.FilesByImport),
             Route("GET", of + "/id-claims/{prefix}", self.list_id_claims, "write", reply=list[str]),
             Route("POST", of + "/imports/{import_id}/files", self.note_files, "write", body=api.KnownFiles),
             Route("POST", of + "/imports/{import_id}/turn", self.check_turn, "write", body=ImportsSeen),
@@ -118,10 +118,10 @@ class TransferRoutes:
         await call.confirm()  # a client that knows all its files sends nothing, and says that they are there
         return api.KnownFiles(await self._data.known_files.of(stored.record))
 
-    async def list_unfinished(self, call: Call) -> list[api.KnownFiles]:
+    async def list_unfinished(self, call: Call) -> api.FilesByImport:
         """Give the marks of each unfinished import's files, in the order of its input."""
         stored = owned(await self._data.collections.get(call.path["collection"], call.uid), call)
-        return list(map(api.KnownFiles, await self._data.known_files.unfinished(stored.record)))
+        return await self._data.known_files.unfinished(stored.record)
 
     async def list_id_claims(self, call: Call) -> list[str]:
         """For the digest of a prefix, give those of the files' names from which imports have made IDs."""

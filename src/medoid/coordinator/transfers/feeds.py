@@ -13,6 +13,7 @@ from medoid.api.importing import PARTS_A_FEED, other_files
 from medoid.api.transfers import MAX_LISTED
 from medoid.catalog.data import PARTS, Collection, Receipt
 from medoid.catalog.tables import Stored
+from medoid.coordinator.data import repeats
 from medoid.coordinator.data.imports import NAMED
 from medoid.coordinator.data.intake import ByNode
 from medoid.coordinator.transfers.pace import Pace
@@ -63,6 +64,7 @@ class Feeds:
         self._pace, self._checked, self._only_reads = Pace(), set[int](), False
         self._commits, self._gate = asyncio.Semaphore(_COMMITS_AT_ONCE), asyncio.Lock()
         self._landed = defaultdict[int, dict[int, Receipt]](dict)
+        self._to_repeat = set[int]()
         self._names = {node.url: node.name for node in run.data.context.members.nodes.values()}
         seal = partial(run.data.sealer.seal, stored.record)
         self._waves = Waves(seal, _size(files, files.shards), self._most_bytes, len(self._names))
@@ -70,10 +72,12 @@ class Feeds:
     async def write_all(self, since: int) -> None:
         """The parts from before the revision `since` are compared with what the files hold now."""
         under, earlier = f"{self._stored.record.uid}/{self._info.import_id}/", set[int]()
-        for each in await PARTS.scan(self._data.context.etcd, under):
+        parts = await PARTS.scan(self._data.context.etcd, under)
+        self._to_repeat = await repeats.due(self._data.context.etcd, under.removesuffix("/"), parts)
+        for each in parts:
             feed, number = divmod(int(each.key.removeprefix(under)), PARTS_A_FEED)
             self._landed[feed][number] = each.record
-            if each.created < since:
+            if each.created < since or self._to_repeat:
                 earlier.add(feed)
         self._checked = self._landed.keys() - earlier
         async with running(self._waves.run()):
@@ -130,7 +134,8 @@ class Feeds:
         parts = list[Part]()
         if self._only_reads:
             return await call(order)
-        if landed := self._landed[feed].get(order.number):
+        landed, number = self._landed[feed].get(order.number), feed * PARTS_A_FEED + order.number
+        if landed and number not in self._to_repeat:
             if NAMED + (part := await call(order)).name != landed.body:
                 raise other_files()
             return part
@@ -141,10 +146,12 @@ class Feeds:
                 await asyncio.sleep(0)
             with patiently(len(self._names) >= WIDE):
                 parts.append(part := await call(replace(order, batch=batch)))
+            if landed and NAMED + part.name != landed.body:
+                raise other_files()
             await committing.enter_async_context(self._commits)
             return part.taken, part.name
 
-        write = Write(import_id=self._info.import_id, part=feed * PARTS_A_FEED + order.number)
+        write = Write(import_id=self._info.import_id, part=number)
         size = min(self._most_bytes, _size(self._files, order.shards))
         async with self._waves.part(), contextlib.AsyncExitStack() as committing:
             recent = self._data.collections.recent.get(self._stored.key, self._stored)

@@ -94,6 +94,7 @@ class _Import:
         info.files, info.expected_rows = len(files.shards), files.recipe.rows
         info.notes, info.ignored_columns = list(files.notes), files.ignored_columns
         plan = await self._run.decided(f"plan{attempt}", _Plan, partial(self._begin, files))
+        info.may_begin_again |= info.import_id != plan.import_id
         info.import_id, info.resumed = plan.import_id, plan.resumed
         await self._run.report()
         stored = await self._data.collections.get(info.collection, plan.uid)
@@ -172,7 +173,7 @@ class _Import:
             claimed = await claims.claimed_names(self._etcd, collection.uid, prefix)
         if collection and (asked.skip_known or claimed):
             known = await self._data.known_files.of(collection)
-        marks = await self._data.known_files.unfinished(collection) if collection and unfinished else []
+        marks = await self._data.known_files.unfinished(collection) if collection and unfinished else {}
         is_upgraded = await is_finished(self._data.context)
 
         async def examine_on(url: str) -> Examined:
@@ -259,6 +260,7 @@ class _Import:
             await self._data.known_files.note(stored.record, plan.import_id, files.marks, seen)
             if in_turn and self._request.seen:
                 await self._data.known_files.require_turn(stored.record, plan.import_id, self._request.seen)
+            await self._let_later_ones_begin()
             await self._feeds(stored, files, plan).write_all(self._submitted)
             if plan.outdated:
                 await self._delete_outdated(stored, files, plan)
@@ -286,7 +288,7 @@ class _Import:
         """Or one whose files take longer to examine would count as the later import, and win."""
         own = self._info
         for other in await beside(self._data, own, only_earlier=True):
-            if not other.begins_before(own.collection, self._request.asked.paths):
+            if not other.begins_before(own.collection, self._request.asked.paths, self._options):
                 continue
             own.notes.append(waiting_note(other))
             await self._run.report()
@@ -294,6 +296,11 @@ class _Import:
                 await asyncio.sleep(0.2)
             own.notes.pop()
             self._run.dealer.progressed()
+
+    async def _let_later_ones_begin(self) -> None:
+        if self._info.may_begin_again:
+            self._info.may_begin_again = False
+            await self._run.report()
 
     async def _let_earlier_ones_end(self) -> None:
         """A command that is run again while its transfer goes on must not double the work."""
@@ -303,6 +310,7 @@ class _Import:
             if not (same := [each for each in earlier if each.import_id == own.import_id]):
                 return
             own.rows = own.resumed = same[0].rows
+            await self._let_later_ones_begin()
             await asyncio.sleep(0.5)
 
     async def _what_is_left(self, collection: Collection, import_id: str, error: Error) -> str:

@@ -74,7 +74,7 @@ class Transfers:
         self, name: str, team: str, collection: str, request: ImportRequest
     ) -> TransferInfo:
         info = Transfer(transfer=name, kind="import", collection=collection, team=team, started=time.time())
-        info.paths_digest = digest_of_paths(request.asked.paths)
+        info.paths_digest = digest_of_paths(request.asked.paths, asdict(request.asked))
         seen = ImportsSeen()
         if request.uid:
             begun = (await self._data.collections.get(collection, request.uid)).record.imports
