@@ -15,7 +15,6 @@ From reading:
 - Damage in the recovery location is not noticed before a restore.
 - A third copy may go to the writer's own rack if all other racks are a little slow.
 - A job with no time limit would fail to word its error, if a `TimeoutError` reached its driver.
-- The model of versions does not cover the origins of an import that is an excerpt of another.
 - With a spare layout, a backup's segments no longer stand in for a merged one that is lost.
 - A delete of `--replace` does not outrank an earlier import.
 - A transfer from a silent store holds up later imports into its collection.

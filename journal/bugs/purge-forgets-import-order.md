@@ -3,7 +3,7 @@
 - **Found by** a model testing writes and purges (`purge-forgets-import-order`).
 - **Showed** as a purged ID that was live again, and a later insert that was undone, both by versions that the import itself supersedes.
 - **Cause.** A late part is outranked only by the `$origin` of stored versions. Compaction keeps those while an import is unfinished, but a purge erased them.
-- **Fix.** A purge is refused, with the import's name, if an unfinished import wrote one of its rows in a part above one that has not landed. Other rows are purged as before.
+- **Fix.** A purge is refused, with the import's name, if an unfinished import wrote one of its rows in a part above one that has not landed. Other rows are purged as before. An import of files now [needs no refusal](purge-refused-beside-stopped-import.md).
 - **Not chosen.** Keeping a trace of those versions would keep the purged IDs. Stopping the import would make its rerun write the purged rows again. Waiting would hang beside a stopped importer.
 - **Test.** `tests/data/test_purge_imports.py`.
 - **Cost.** Each file's parts have numbers of their own, so the rows of any file but an import's first cannot be purged until it is finished or abandoned. Beside such an import, a purge first seals and searches.

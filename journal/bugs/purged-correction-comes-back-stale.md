@@ -6,5 +6,4 @@
 - **Fix.** That check now covers the order between imports of files. It refuses, and names the import to finish or abandon. Rows of inserts and of older imports are purged as before.
 - **Set aside.** A trace of the version would keep the purged ID, and the cluster cannot know which IDs a stopped client's files hold.
 - **Test.** `tests/transfers/test_overlapping_runs.py`: `test_a_purge_does_not_let_an_earlier_import_write_a_later_ones_row`.
-- **Cost.** While an import of files is unfinished, the rows of later ones can be deleted but not purged, even if the two share no ID.
-  The tester's script expects its purge to be accepted, so it now stops at that refusal.
+- **It led to** refusals of purges that shared no ID with the stopped import, and [was replaced](purge-refused-beside-stopped-import.md).
