@@ -37,6 +37,16 @@
   Those came from the rough search and were never tried again, and one row is a tenth of such a value. Where there are at most 2^28 pairs and 2^23 edges, the root now also lists them all, runs plain greedy
   in 16 orders of ties, and takes the best list (`tree/plain_list.py`, `tests/tree/test_plain_list.py`). That costs one more pass over those pairs. `test_relisting.py` turns it off, so that it still tests the search of large jobs.
   The job with 0.77 was no fault. It has 40 rows, and its list is exact greedy's: with ties broken at random, greedy ends at that value in 136 runs of 200.
+- **Tried.** A race among all candidates, with half of the budget: each meets a few rows, and the best third goes on to three times as many. We ran three sets of 30,000 normal rows of 64 under `coverage`, with a least gain that about 30 rows pass.
+  The table has the share of the value that all pairs give. The race helps only just past the limit, and does not reach 0.96 even there, so it was not kept.
+
+  | Least gain | Budget, of all pairs | Today | With the race |
+  |---|---|---|---|
+  | 180 | 1/4 | 0.50 to 0.74 | 0.75 to 1.00 |
+  | 180 | 1/32 | 0.37 to 0.50 | 0.38 to 0.61 |
+  | 18 | 1/4 | 1.00 to 1.03 | 1.00 to 1.02 |
+  | 18 | 1/32 | 0.97 to 1.02 | 0.92 to 0.98 |
+
 - **What cannot be done.** Take a least gain equal to the largest gain of any row. Greedy's list is that one row, and any other list is empty. So any share of greedy's value, however small,
   needs the exact maximum over all rows. Under `coverage` with a least gain of 2, that decides whether any two of n vectors have a given cosine, and no method much
   faster than all pairs is known for long vectors. One would refute the strong exponential time hypothesis (Williams, 2005). All pairs of 2B rows of 64 take 22 years of a core.

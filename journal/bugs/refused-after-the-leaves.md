@@ -12,4 +12,5 @@
 - **Second fix.** A job with a group that one task could not take whole, as past 1M rows of 768, now has such a trial too, at the cost of one leaf's time. If it passes, no other leaf doubts the sample,
   so none sends every row. `test_a_group_is_not_refused_for_size_once_its_leaves_have_run` had asked that no leaf run at all, which no plan can meet, since only the rows tell. It now asks for the refusal, after just one leaf.
 - **Open.** A target whose picks reach too little for any such sample is still refused late. One leaf's candidates reach less of a target than all do, so a trial would refuse sound jobs.
+  Nor can its result be scaled up by the number of leaves: one hub in any other leaf makes the job sound, and only that leaf's search shows it.
   A group within a leaf's noise of the limit may also still be refused late.

@@ -17,6 +17,7 @@ import medoid
 from medoid.api.jobs import RESULT_KEY
 from medoid.api.results import picks_alone
 from medoid.coordinator.jobs.requests import set_aside
+from medoid.jobs import group_spacing
 from medoid.jobs.request import Request
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain
@@ -201,7 +202,6 @@ def test_thousands_of_narrow_groups_get_their_numbers_from_a_few_rows_each():
     assert min(numbers.values()) > 100 * result.request.gamma
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/auto-stops-at-2048-groups.md")
 def test_so_does_one_with_three_rows():
     vectors, group, _ = groups_of([1, 1, 0.01], [500, 500, 3])
     assert points_of(group, vectors).select(6, balance="g", **RBF).request.group_parameters
@@ -217,5 +217,30 @@ def test_a_few_rows_of_several_scenes_do_not_pass_for_a_wide_group():
     rng, scene = np.random.default_rng(3), np.arange(800).repeat(2)
     vectors = (rng.normal(size=(800, 64))[scene] + 0.3 * rng.normal(size=(1600, 64))).astype(np.float32)
     result = points_of(scene // 4, vectors).select(800, balance="g", objective="coverage", threshold="auto")
-    assert all(own > result.request.threshold for _, own in result.request.group_parameters)
+    assert not result.request.group_parameters
     assert len(set(scene[result.ids])) >= 0.98 * 800
+
+
+@pytest.mark.parametrize(("scenes", "frames"), [(2, 4), (3, 3)])
+def test_a_wide_group_of_a_few_rows_gets_a_pick_for_each_scene(scenes, frames):
+    rng, scene = np.random.default_rng(3), np.arange(200 * scenes).repeat(frames)
+    group, noise = scene // scenes, rng.normal(size=(len(scene), 64))
+    vectors = rng.normal(size=(200 * scenes, 64))[scene] + np.where(group < 30, 0.7, 0.1)[:, None] * noise
+    result = points_of(group, vectors.astype(np.float32)).select(200 * scenes, balance="g", **COVERAGE)
+    assert len(set(scene[result.ids])) == 200 * scenes
+    assert sorted(int(name) for name, _ in result.request.group_parameters) == list(range(30))
+
+
+def test_a_pair_of_copies_among_three_rows_does_not_pass_for_a_narrow_group():
+    vectors, group, _ = groups_of([1] * 62, [3] * 60 + [500, 500])
+    vectors[1:180:3] = vectors[:180:3] + 0.01
+    numbers = points_of(group, vectors).select(124, balance="g", **RBF).request.group_parameters
+    assert not numbers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/auto-stops-at-2048-groups.md")
+def test_a_narrow_group_with_two_rows_in_the_sample_gets_its_number(monkeypatch):
+    monkeypatch.setattr(group_spacing, "sample_size", lambda job: 6)
+    vectors, group, _ = groups_of([1, 1, 0.01], [500] * 3)
+    points = medoid.Points(vectors, attributes={"g": group}, partitions=1)
+    assert points.select(6, balance="g", **RBF).request.group_parameters

@@ -17,12 +17,12 @@ from medoid.jobs.request import GroupParameters, Request, has_target
 from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Inputs, Job, Task
 from medoid.kernels.codes import scramble
-from medoid.rows.schema import HASH, VECTOR
+from medoid.rows.schema import HASH, VECTOR, to_matrix
 from medoid.tree import apportion
 
 _SAMPLE_BYTES = 32 << 20
 _LEAST_PROBES = 16
-_LEAST_ROWS, _FEW_ROWS = 4, 12  # of a group in the sample
+_LEAST_ROWS, _FEW_ROWS = 3, 12  # of a group in the sample
 _FAR_OFF = 2  # times the distance, or that part of it
 _OFF_HALF = 0.3  # in the share of a group's points that random picks cover
 _CHANCE = 1.5  # three times that share's standard error, for one probe
@@ -94,12 +94,17 @@ def own_numbers(request: Request, k: int, usual: float, sample: Parts, inputs: I
         counts = pa.table({"allowed": [room[group]], "given": [0]})
         own = {"points": points.take(rows), "candidates": candidates.take(offered), "spacing": counts}
         spacing = parameter.measure(alone, picks, own, inputs)
-        if spacing and not _suits(request, usual, spacing, len(rows), has_picks=len(rows) > picks):
-            found.append((names[group].as_py(), parameter.number_for(request, spacing.distance)))
+        if len(rows) < _FEW_ROWS:
+            distance = _of_few(request, usual, spacing, own["points"], int(sizes[group]), picks)
+        else:
+            is_off = spacing and not _suits(request, usual, spacing, has_picks=len(rows) > picks)
+            distance = spacing.distance if spacing and is_off else None
+        if distance:
+            found.append((names[group].as_py(), parameter.number_for(request, distance)))
     return tuple(found)
 
 
-def _suits(request: Request, usual: float, own: Spacing, rows: int, has_picks: bool) -> bool:
+def _suits(request: Request, usual: float, own: Spacing, has_picks: bool) -> bool:
     """In many dimensions a fifth more distance can be the step from covering nothing to covering all.
 
     So a threshold is judged by what it covers, if the sample has as many random picks as the group gets.
@@ -107,7 +112,22 @@ def _suits(request: Request, usual: float, own: Spacing, rows: int, has_picks: b
     if request.objective == "coverage" and has_picks and len(own.probes) >= _LEAST_PROBES:
         off_half = abs(int(np.count_nonzero(own.probes <= usual)) / len(own.probes) - 0.5)
         return off_half <= max(_OFF_HALF, _CHANCE / math.sqrt(len(own.probes)))
-    if rows >= _FEW_ROWS:
-        return 1 / _FAR_OFF <= own.distance / usual <= _FAR_OFF
-    # So few rows show only that a group is far narrower. They seem wide whenever a row's kin was not drawn.
-    return own.distance / usual >= 1 / _FAR_OFF**2
+    return 1 / _FAR_OFF <= own.distance / usual <= _FAR_OFF
+
+
+def _of_few(
+    request: Request, usual: float, own: Spacing | None, rows: pa.Table, size: int, picks: int
+) -> float | None:
+    """The distance for a group of that size, if a few of its rows show that the usual one is far off.
+
+    Among so few, luck decides whether a random pick is a row's kin. So all their pairs are asked.
+    """
+    pairs = parameter.of_all_pairs(request, to_matrix(rows[VECTOR]))
+    # If each pick covered its part of the group, so many of these pairs would cover each other.
+    close = min(round(len(pairs) * (size / picks - 1) / max(size - 1, 1)), len(pairs) // 2)
+    reach = float(pairs[max(close, 1) - 1] + pairs[max(close, 1)]) / 2
+    if close > 0 and pairs[close // 4] > _FAR_OFF * usual and not has_target(request):
+        return reach
+    # Three rows that can all be picked are likelier to be copies than a narrow group.
+    may_be_narrow = len(rows) > _LEAST_ROWS or picks < size
+    return own.distance if own and may_be_narrow and max(own.distance, reach) < usual / _FAR_OFF**2 else None

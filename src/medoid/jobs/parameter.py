@@ -289,6 +289,13 @@ def _distances(
     return np.where(1 - closeness > _ROUNDING, 1 - closeness, 0) if objective.unit else -closeness
 
 
+def of_all_pairs(request: Request, vectors: np.ndarray) -> np.ndarray:
+    """The distances between a few rows, rising."""
+    first, second = np.triu_indices(len(vectors), 1)
+    pair = np.arange(len(first))
+    return np.sort(_distances(_metric(request), vectors[first], vectors[second], 1, (pair, pair)))
+
+
 def _widest_pile(objective: Objective, vectors: np.ndarray) -> float:
     if objective.unit:
         return _PILE
