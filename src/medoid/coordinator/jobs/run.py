@@ -161,8 +161,9 @@ class Run:
         error: Error | None = None
         when = []
         limit = record.timeout and record.timeout - age(record, self._data.clock.time.now, self._sealing)
+        deadline = asyncio.timeout(limit)
         try:
-            async with asyncio.timeout(limit), running(self._watch_token()):
+            async with deadline, running(self._watch_token()):
                 if record.info.options or record.info.save_as:
                     store = self._data.context.etcd
                     await self._patiently(partial(adopting.start_over, store, record, [ROWS, _PICKS]))
@@ -172,7 +173,11 @@ class Run:
         except TimeoutError:
             stage = self.info.trace[-1]
             reason = self.info.waiting_for or f"{stage.done} of {stage.tasks} {stage.name} tasks were done"
-            error = Unavailable(f"the job was not finished within {record.timeout:g} s: {reason}")
+            if deadline.expired():
+                error = Unavailable(f"the job was not finished within {record.timeout:g} s: {reason}")
+            else:
+                error = Unavailable(f"the job was not finished, as a call timed out: {reason}")
+                when.append(driven_by(record.info.job, self._data.context.config.url))
         except Unauthorized:
             with contextlib.suppress(Unauthorized):
                 with contextlib.suppress(Unavailable):

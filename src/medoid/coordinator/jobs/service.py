@@ -111,12 +111,13 @@ class Jobs:
         key = team, asked.collection, asked.snapshot
         turns = self._turns.setdefault(key, asyncio.Semaphore(_SUBMITTED_AT_ONCE))
         try:
-            async with asyncio.timeout(asked.timeout), turns:
+            async with asyncio.timeout(asked.timeout) as deadline, turns:
                 while not (record := await self.catalog.get_or_check_room(job, team)):
                     if record := await self._accept(asked, own, uid, job, team, token, submitted, submission):
                         break
         except TimeoutError:
-            raise Unavailable(f"the job's snapshot could not be taken within {asked.timeout:g} s") from None
+            why = f" within {asked.timeout:g} s" if deadline.expired() else ", as a call timed out"
+            raise Unavailable(f"the job's snapshot could not be taken{why}") from None
         if record.submission != submission:
             raise Conflict(f"the ID {job!r} belongs to another job")
         if record.info.state == "running":
