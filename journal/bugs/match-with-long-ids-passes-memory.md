@@ -15,4 +15,11 @@
 **Second fix.** `dedup`, `downsample` and assignments still planned for short IDs. With 10,000 rows and IDs of 4,000 bytes, one task of `dedup` gave 1 GB, since each of a row's 32 words of sightings had its ID twice. They now have none.
 The sample reports the IDs' mean length, and the stages that move rows are planned by it. Tasks that repeat a representative's ID set its bytes aside first and report them, and the last stages are planned by those.
 Planning by the longest ID would have been simpler, but one long ID would then get a sound job refused. `test_a_task_with_verdicts_has_room_for_the_ids_that_it_takes_and_gives` compares each task's plan with its input and output.
-We did not measure a node's memory again. A partition that is only read is still planned for short IDs, in every kind of job.
+We did not measure a node's memory again.
+
+**Third fix.** A task that reads a partition was still planned for short IDs, in every kind of job. With 160,000 IDs of 4,000 bytes, a `select` with mergers took 1.1 GB under `--memory 600M`.
+A plan cannot know their length, but the node can, from the sizes of its segments' columns. It now sets three times their bytes aside before it copies them, and refuses the task only if the box cannot hold two copies.
+Small partitions are read together by their real size. The test is tests/node/test_reading_long_ids.py. The cost is that fewer such tasks run at once.
+
+**Open.** A merger or root of `select` still plans for short IDs. A root that took all those rows needed 1.5 GB.
+The leaves would have to report the IDs' length, and the sizes of the tree would follow it, which changes the picks. That was not built.

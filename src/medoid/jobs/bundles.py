@@ -53,14 +53,17 @@ def extra_memory(job: Job, task: Task) -> int:
 
 
 def outputs(
-    run: Run, job: Job, stage: str, task: Task, inputs: Inputs, read: Read | None
+    run: Run, job: Job, stage: str, task: Task, inputs: Inputs, read: Read | None, row_bytes: int = 0
 ) -> Iterator[Output]:
-    """A task's output. That of a bundle comes a few members at a time, if it is large."""
+    """A task's output. That of a bundle comes a few members at a time, if it is large.
+
+    `row_bytes` is for rows that may be wider than `share_bytes` says.
+    """
     inputs = _in_order(task, inputs)
     if read is None:
         yield _passed_on(task, inputs) if task.passes_on else run(stage, task, inputs)
         return
-    loaded = _loaded(job, task, inputs, read)
+    loaded = _loaded(job, task, inputs, read, max(row_bytes, share_bytes(job, 1)))
     if task.count == 1:
         yield run(stage, *next(loaded))
     elif task.adds:
@@ -84,18 +87,17 @@ def _one_at_a_time(run: Run, stage: str, task: Task, inputs: Inputs) -> Output:
         return run(stage, task, replace(inputs, threads=1))
 
 
-def _loaded(job: Job, task: Task, inputs: Inputs, read: Read) -> Iterator[tuple[Task, Inputs]]:
+def _loaded(
+    job: Job, task: Task, inputs: Inputs, read: Read, row_bytes: int
+) -> Iterator[tuple[Task, Inputs]]:
     """The task in parts, each with its share."""
     sieve, shares, first = _sieve(job, task, inputs), list[pa.Table](), task.partitions.start
     inputs = replace(inputs, all_pass=bool(sieve) and not eligible.id_lists(job))
-    step = max(AT_ONCE // share_bytes(job, max(1, *(job.rows[p] for p in task.partitions))), 1)
+    step = max(AT_ONCE // (row_bytes * max(1, *(job.rows[p] for p in task.partitions))), 1)
     for start in range(0, task.count, step):
         shares.append(read(some := task.partitions[start : start + step], sieve))
         # The next is likely as large as this one.
-        if (
-            some.stop == task.partitions.stop
-            or share_bytes(job, sum(map(len, shares + shares[-1:]))) > AT_ONCE
-        ):
+        if some.stop == task.partitions.stop or row_bytes * sum(map(len, shares + shares[-1:])) > AT_ONCE:
             share = shares[0] if len(shares) == 1 else pa.concat_tables(shares).combine_chunks()
             shares.clear()
             index = task.index + first - task.partitions.start

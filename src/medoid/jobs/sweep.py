@@ -20,6 +20,8 @@ from medoid.rows.schema import HASH
 
 FAN_IN = 32
 PIECE_BYTES = 1 << 26
+USUAL_ID = 40
+"""The bytes that `share_bytes` allows for an ID."""
 _SCANNED, _FROM = "$scanned", "$from"
 
 Reducer = Callable[[Sequence[pa.Table]], pa.Table]

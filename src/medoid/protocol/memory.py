@@ -19,7 +19,11 @@ class TooLargeForBox(TooLarge):
 
 
 def fits(task: int, memory: int) -> bool:
-    return task <= memory * (1 - KEPT_SHARE)
+    return task <= largest_task(memory)
+
+
+def largest_task(memory: int) -> int:
+    return int(memory * (1 - KEPT_SHARE))
 
 
 def never_fits(stage: str, task: int, memory: int) -> TooLargeForBox:

@@ -44,6 +44,12 @@ class Live:
     def __len__(self) -> int:
         return int(np.count_nonzero(self._is_live))
 
+    @property
+    def id_bytes(self) -> int:
+        """About what its IDs take."""
+        counts = map(np.count_nonzero, np.split(self._is_live, self._ends[1:-1]))
+        return int(sum(each.id_width * count for (each, _), count in zip(self._cuts, counts, strict=False)))
+
     def where(self, schema: Schema, columns: Names, passes: Callable[[pa.Table], np.ndarray]) -> "Live":
         """Those that pass a test on some columns. It sees every live row, in any order."""
         if not len(self):

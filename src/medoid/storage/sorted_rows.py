@@ -12,7 +12,7 @@ import pyarrow as pa
 from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Cells, Ragged
-from medoid.rows.schema import HASH, VECTOR
+from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.container import Container, Damaged
 from medoid.storage.drafts import Mapped
 from medoid.storage.pages import Pages, Rows
@@ -49,6 +49,11 @@ class SortedRows:
     @property
     def nbytes(self) -> int:
         return self._rows.full.nbytes + sum(cells.values.nbytes for cells in self._rows.sparse.values())
+
+    @property
+    def id_width(self) -> float:
+        """The bytes of the mean ID, with its offset. None is read."""
+        return float(self._rows.full[ID].get_total_buffer_size() / max(len(self._hashes), 1))
 
     def detached(self) -> "SortedRows":
         """A copy, which keeps no larger buffer alive."""

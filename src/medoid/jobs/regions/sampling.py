@@ -9,12 +9,10 @@ import pyarrow as pa
 from medoid.jobs import eligible
 from medoid.jobs.regions import numbering
 from medoid.jobs.regions.numbering import ROW
-from medoid.jobs.sweep import share_bytes
+from medoid.jobs.sweep import USUAL_ID, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
 from medoid.rows.placement import gather
 from medoid.rows.schema import ID
-
-_USUAL_ID = 40  # bytes
 
 
 def on_shares(
@@ -50,7 +48,7 @@ def points(job: Job, reports: Reports) -> int:
 
 def id_bytes(job: Job, reports: Reports) -> int:
     """What the mean ID has beyond the length that `share_bytes` allows for."""
-    return max(numbering.total(reports["sample"]) // max(points(job, reports), 1) - _USUAL_ID, 0)
+    return max(numbering.total(reports["sample"]) // max(points(job, reports), 1) - USUAL_ID, 0)
 
 
 def pull(job: Job) -> Pull:

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from medoid.errors import Unavailable
 from medoid.jobs.bundles import AT_ONCE, Read, Sieve
+from medoid.jobs.sweep import USUAL_ID
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
 from medoid.protocol.annotations import fetch_entries
@@ -28,8 +29,13 @@ class Loader:
         partitions: PartitionRef,
         rows: Sequence[int],
         fetching: Callable[[], AbstractAsyncContextManager[None]] = nullcontext,
+        make_room: Callable[[int], None] = lambda _: None,
     ) -> None:
-        """`rows` counts each of the snapshot's partitions. `fetching()` surrounds waits for other nodes."""
+        """`rows` counts each of the snapshot's partitions. `fetching()` surrounds waits for other nodes.
+
+        Before it copies long IDs, `make_room` gets the bytes by which they pass the usual length.
+        """
+        self._make_room = make_room
         self._fetching = fetching
         self._shelf = shelf
         self._partitions = partitions
@@ -71,9 +77,18 @@ class Loader:
     def _table(self, live: Live, sieve: Sieve | None) -> pa.Table:
         schema, fill = self._partitions.schema, self._fill or (lambda table: table)
         if not sieve or not (self._fill or sieve.by_place):
-            return fill((live.where(schema, sieve.columns, sieve.marks) if sieve else live).table(schema))
-        marks = sieve.marks(fill(live.table(schema, [ID, HASH, *sieve.columns])))
+            live = live.where(schema, sieve.columns, sieve.marks) if sieve else live
+            return fill(self._with_room(live).table(schema))
+        marks = sieve.marks(fill(self._with_room(live).table(schema, [ID, HASH, *sieve.columns])))
         return fill(live.table(schema, rows=np.flatnonzero(marks)))
+
+    def _with_room(self, live: Live) -> Live:
+        if (
+            self._partitions.schema.id_type == "string"
+            and (excess := live.id_bytes - USUAL_ID * len(live)) > AT_ONCE
+        ):
+            self._make_room(excess)
+        return live
 
     def _pieces(self, some: range) -> list[Piece]:
         """Cut down to those partitions. They may have been split since the snapshot."""

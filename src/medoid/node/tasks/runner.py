@@ -32,7 +32,7 @@ from medoid.node.files import Files
 from medoid.node.tasks.borrowing import Borrowed
 from medoid.node.tasks.broadcast import Broadcast
 from medoid.node.tasks.cache import Cache, Kept
-from medoid.node.tasks.columns import attribute_bytes, with_needed_columns
+from medoid.node.tasks.columns import attribute_bytes, row_bytes, with_long_ids, with_needed_columns
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
 from medoid.node.tasks.inbox import Inbox
@@ -178,10 +178,11 @@ class Runner:
     async def _with_room(
         self, key: str, order: Order, start: Start, tell: Callable[[Copied], None]
     ) -> Done | Lost:
+        planned = start.task.memory
         with self._meter.account() as account, self._following(key, start):
             while True:
                 try:
-                    return await self._attempt(key, order, start, tell, account)
+                    return await self._attempt(key, order, start, tell, account, planned)
                 except Outgrown as needs:
                     # Waiting for more while holding some could deadlock a box, so the task starts over.
                     self._check_fits(order, needs.memory)
@@ -189,7 +190,13 @@ class Runner:
                     start = msgspec.structs.replace(start, task=task)
 
     async def _attempt(
-        self, key: str, order: Order, start: Start, tell: Callable[[Copied], None], account: Account
+        self,
+        key: str,
+        order: Order,
+        start: Start,
+        tell: Callable[[Copied], None],
+        account: Account,
+        planned: int,
     ) -> Done | Lost:
         task, began, rows = start.task, time.monotonic(), order.unpack_job().rows
         borrowed = self._borrowed(rows, lambda: self._partitions.get(key, start.partition))
@@ -257,6 +264,9 @@ class Runner:
             def grow(memory: int) -> bool:
                 return asyncio.run_coroutine_threadsafe(self._board.grow(turn, memory), loop).result()
 
+            def make_room(excess: int) -> None:
+                inputs.require(with_long_ids(planned, excess, self._config.memory))
+
             inputs = Inputs(
                 None,
                 by_name(task.pulls, pulled),
@@ -270,7 +280,7 @@ class Runner:
             # From here on the task keeps its memory until its thread ends, even if its caller leaves.
             is_quick = partial(self._is_quick, order, task, turn, account)
             work = for_callers(
-                self._compute(key, order, start, inputs, is_quick, account, turn, stack.pop_all())
+                self._compute(key, order, start, inputs, make_room, is_quick, account, turn, stack.pop_all())
             )
             self._computing[key] = work
             work.add_done_callback(lambda _: self._computing.pop(key, None))
@@ -335,6 +345,7 @@ class Runner:
         order: Order,
         start: Start,
         inputs: Inputs,
+        make_room: Callable[[int], None],
         is_quick: Callable[[], bool],
         account: Account,
         turn: Turn,
@@ -353,7 +364,9 @@ class Runner:
 
         async def compute(read: bundles.Read | None) -> tuple[Kept, int, Sifted | None]:
             sifted = Sifted(self._cache, order.digest, job.rows, read) if read else None
-            made = bundles.outputs(partial(run_task, job), job, order.stage, start.task, inputs, sifted)
+            made = bundles.outputs(
+                partial(run_task, job), job, order.stage, start.task, inputs, sifted, row_bytes(partition)
+            )
             # A copy: the table may point into a share's file, which is checked only while the task runs,
             # or keep alive inputs that are far larger than itself.
             copy = partial(self._cache.copy_all, made)
@@ -361,7 +374,7 @@ class Runner:
 
         async with held:
             output, peak, sifted = await (
-                self._loader(partition, job.rows, turn.lending_cores).run(compute)
+                self._loader(partition, job.rows, turn.lending_cores, make_room).run(compute)
                 if partition and not start.task.borrows
                 else compute(None)
             )
