@@ -125,9 +125,9 @@ def _of_few(
     pairs = parameter.of_all_pairs(request, to_matrix(rows[VECTOR]))
     # If each pick covered its part of the group, so many of these pairs would cover each other.
     close = min(round(len(pairs) * (size / picks - 1) / max(size - 1, 1)), len(pairs) // 2)
-    reach = float(pairs[max(close, 1) - 1] + pairs[max(close, 1)]) / 2
+    within, beyond = pairs[max(close - 1, 0) :][:2].tolist()
     if close > 0 and pairs[close // 4] > _FAR_OFF * usual and not has_target(request):
-        return reach
+        return float(within + beyond) / 2
     # Three rows that can all be picked are likelier to be copies than a narrow group.
     may_be_narrow = len(rows) > _LEAST_ROWS or picks < size
-    return own.distance if own and may_be_narrow and max(own.distance, reach) < usual / _FAR_OFF**2 else None
+    return own.distance if own and may_be_narrow and max(own.distance, beyond) < usual / _FAR_OFF**2 else None
