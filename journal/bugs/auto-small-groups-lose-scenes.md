@@ -8,5 +8,6 @@
 - **Second fix.** A small group that really was wide then kept the job's number. Under `coverage` its picks were arbitrary, and 24 of 90 scenes had none.
   Such a group is now judged by all pairs of its sampled rows, which leaves nothing to luck. If each pick covers its part of the group, a known share of the pairs is close, and the distance is where that share ends.
   All 90 scenes have a pick. The same pairs must agree before a group passes for narrow: 46 of 200 like groups had done so, and none does now.
+  And if a wide gap follows the close pairs, and the job's threshold reaches across it, the group gets one within the gap.
 - **Its test.** `test_a_wide_group_of_a_few_rows_gets_a_pick_for_each_scene`.
 - **Cost.** Up to 55 distances for each small group. With a target, the pairs of points say nothing of the candidates, so a small, wide group still keeps the job's number there.

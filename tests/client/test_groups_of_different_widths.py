@@ -231,6 +231,15 @@ def test_a_wide_group_of_a_few_rows_gets_a_pick_for_each_scene(scenes, frames):
     assert sorted(int(name) for name, _ in result.request.group_parameters) == list(range(30))
 
 
+def test_a_threshold_that_joins_a_small_groups_scenes_is_raised():
+    rng, scene = np.random.default_rng(3), np.arange(800).repeat(2)
+    vectors = rng.normal(size=(800, 64))[scene] + np.where(scene < 120, 0.7, 0.1)[:, None] * rng.normal(
+        size=(1600, 64)
+    )
+    result = points_of(scene // 4, vectors.astype(np.float32)).select(800, balance="g", **COVERAGE)
+    assert set(scene[result.ids]) >= set(range(120, 800))
+
+
 def test_a_pair_of_copies_among_three_rows_does_not_pass_for_a_narrow_group():
     vectors, group, _ = groups_of([1] * 62, [3] * 60 + [500, 500])
     vectors[1:180:3] = vectors[:180:3] + 0.01

@@ -126,7 +126,9 @@ def _of_few(
     # If each pick covered its part of the group, so many of these pairs would cover each other.
     close = min(round(len(pairs) * (size / picks - 1) / max(size - 1, 1)), len(pairs) // 2)
     within, beyond = pairs[max(close - 1, 0) :][:2].tolist()
-    if close > 0 and pairs[close // 4] > _FAR_OFF * usual and not has_target(request):
+    is_wide = pairs[close // 4] > _FAR_OFF * usual
+    covers_a_gap = request.objective == "coverage" and _FAR_OFF**2 * within < beyond <= usual
+    if close > 0 and (is_wide or covers_a_gap) and not has_target(request):
         return float(within + beyond) / 2
     # Three rows that can all be picked are likelier to be copies than a narrow group.
     may_be_narrow = len(rows) > _LEAST_ROWS or picks < size
