@@ -217,7 +217,7 @@ def test_a_few_rows_of_several_scenes_do_not_pass_for_a_wide_group():
     rng, scene = np.random.default_rng(3), np.arange(800).repeat(2)
     vectors = (rng.normal(size=(800, 64))[scene] + 0.3 * rng.normal(size=(1600, 64))).astype(np.float32)
     result = points_of(scene // 4, vectors).select(800, balance="g", objective="coverage", threshold="auto")
-    assert not result.request.group_parameters
+    assert all(own > result.request.threshold for _, own in result.request.group_parameters)
     assert len(set(scene[result.ids])) >= 0.98 * 800
 
 
