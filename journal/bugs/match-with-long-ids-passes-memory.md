@@ -18,8 +18,8 @@ Planning by the longest ID would have been simpler, but one long ID would then g
 We did not measure a node's memory again.
 
 **Third fix.** A task that reads a partition was still planned for short IDs, in every kind of job. With 160,000 IDs of 4,000 bytes, a `select` with mergers took 1.1 GB under `--memory 600M`.
-A plan cannot know their length, but the node can, from the sizes of its segments' columns. It now sets three times their bytes aside before it copies them, and refuses the task only if the box cannot hold two copies.
+A plan cannot know their length, but the node can, from the sizes of its segments' columns. It now sets four times their bytes aside before it copies them, and refuses the task only if the box cannot hold two copies.
 Small partitions are read together by their real size. The test is tests/node/test_reading_long_ids.py. The cost is that fewer such tasks run at once.
 
-**Open.** A merger or root of `select` still plans for short IDs. A root that took all those rows needed 1.5 GB.
+**Open.** That job still took 0.8 GB, since one of its four partitions needs more than the box has, though less than would get it refused. A merger or root of `select` still plans for short IDs. A root that took all those rows needed 1.5 GB.
 The leaves would have to report the IDs' length, and the sizes of the tree would follow it, which changes the picks. That was not built.

@@ -32,10 +32,10 @@ def attribute_bytes(partition: PartitionRef | None) -> int:
 def with_long_ids(planned: int, excess: int, box_memory: int) -> int:
     """A task's memory if its share's IDs take so much more than usual.
 
-    It holds them twice, and often a third time. Its plan may have allowed for them, so only
-    the two copies can get it refused.
+    It holds them two to four times. Its plan may have allowed for them, so only
+    two copies can get it refused.
     """
-    return max(min(planned + 3 * excess, largest_task(box_memory)), 2 * excess)
+    return max(min(planned + 4 * excess, largest_task(box_memory)), 2 * excess)
 
 
 def row_bytes(partition: PartitionRef | None) -> int:
