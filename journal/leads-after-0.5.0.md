@@ -8,13 +8,13 @@ Seen, and not explained:
 - A purge beside a slow import stalled once after its fix, at a load of 500.
 - `nodes remove` once refused a node as "not yet drained" just after `drain` had returned. A missing gauge counts as one copy.
 - A filtered `coverage` job with k = 5 was still running after 7 minutes on busy cores, once.
+- With 1,200 like groups of 20 rows in four scenes, `--threshold auto` gave 936 a number of their own, and 3% of the scenes had no pick. With groups of 8 rows, the job's own threshold was as low as 0.1.
 
 From reading:
 
 - Over plain FTP, two coordinators that first meet the recovery location together can overwrite each other's mark.
 - Damage in the recovery location is not noticed before a restore.
 - A third copy may go to the writer's own rack if all other racks are a little slow.
-- A job with no time limit would fail to word its error, if a `TimeoutError` reached its driver.
 - With a spare layout, a backup's segments no longer stand in for a merged one that is lost.
 - A delete of `--replace` does not outrank an earlier import.
 - A transfer from a silent store holds up later imports into its collection.
