@@ -14,7 +14,7 @@ from medoid.coordinator.context import Context, CoordinatorConfig
 from medoid.coordinator.data.overtaking import ARBITRATE
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.members import Members
-from medoid.net.peers import Peers, Unreachable
+from medoid.net.peers import Peers
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import from_matrix, to_matrix
 from medoid.storage.location import Location
@@ -94,11 +94,11 @@ class Tracked:
 
 
 class _WithoutArbiters(Peers):
-    """It reaches none, so it commits for itself, and a test can hold those commits back."""
+    """Each seems to have ended its term, so this process commits, and a test can hold those commits back."""
 
     async def call(self, url, rpc, *arguments, **options):
         if rpc is ARBITRATE:
-            raise Unreachable(url)
+            return None
         return await super().call(url, rpc, *arguments, **options)
 
 

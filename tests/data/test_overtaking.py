@@ -14,12 +14,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from medoid import Client
 from medoid.api import headers
+from medoid.coordinator.data.arbiter import UNSAID
 from medoid.api.collections import BeginImport, Write
 from medoid.api.jobs import ARROW
 from medoid.catalog import etcd
 from medoid.catalog.data import BATCHES
+from medoid.coordinator.data import overtaking
 from medoid.errors import Stale, Unavailable
+from medoid.net.peers import Peers, Unreachable
 from medoid.rows.batches import from_json_rows
 from medoid.rows.checks import check_rows
 from medoid.rows.ipc import encode_table
@@ -271,6 +275,48 @@ async def test_a_write_of_other_ids_is_committed_in_one_transaction_however_slow
 
         store.txn = after_another_write
         assert (await send([1, 2], store.revision, "slow"), len(tries)) == (2, 1)
+
+
+def cut_off(data, urls):
+    async def call(url, *arguments, **options):
+        if url in urls:
+            raise Unreachable(url)
+        return await Peers.call(data.context.peers, url, *arguments, **options)
+
+    data.context.peers.call = call
+
+
+def insert_through(cluster, url, name, one):
+    Client(url, cluster.token).collection(name).insert([one], np.ones((1, 2)))
+
+
+async def test_a_slow_write_lands_while_two_coordinators_are_cut_off_from_each_other(cluster, client, name):
+    client.create_collection(name, 2)
+    insert_through(cluster, cluster.urls[0], name, 0)
+    async with coordinator(cluster) as data:
+        await data.clock.refresh()
+        cut_off(data, cluster.urls[:1])
+        store, send = data.context.etcd, deleting(data, await data.collections.get(name))
+        for other in range(10, 20):
+            seen = store.revision
+            await asyncio.to_thread(insert_through, cluster, cluster.urls[0], name, other)
+            if deleted := await send([1], seen, "slow"):
+                break
+        assert deleted == 1
+
+
+async def test_a_coordinator_that_reaches_no_other_seldom_ends_their_term(cluster, points, monkeypatch):
+    async with coordinator(cluster) as data:
+        await data.clock.refresh()
+        cut_off(data, cluster.urls)
+        send = partial(deleting(data, await data.collections.get(points.name)), [1], UNSAID)
+        monkeypatch.setattr(overtaking, "_SEIZE_EVERY", 3600)
+        assert await send() == 1
+        await asyncio.to_thread(points.insert, [4], np.ones((1, 2)))
+        with pytest.raises(Unavailable, match="reaches no other"):
+            await send()
+        monkeypatch.setattr(overtaking, "_SEIZE_EVERY", 0)
+        assert await send() == 1
 
 
 async def test_overtaken_writes_that_come_together_still_share_their_batches(cluster, points):
