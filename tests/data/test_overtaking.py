@@ -16,12 +16,12 @@ import pytest
 
 from medoid import Client
 from medoid.api import headers
-from medoid.coordinator.data.arbiter import UNSAID
 from medoid.api.collections import BeginImport, Write
 from medoid.api.jobs import ARROW
 from medoid.catalog import etcd
 from medoid.catalog.data import BATCHES
 from medoid.coordinator.data import overtaking
+from medoid.coordinator.data.arbiter import UNSAID
 from medoid.errors import Stale, Unavailable
 from medoid.net.peers import Peers, Unreachable
 from medoid.rows.batches import from_json_rows

@@ -1,19 +1,22 @@
 """Taking each write to its collection's arbiter, which keeps a late one from undoing those that overtook it.
 
-The first coordinator to commit becomes the arbiter, and any that cannot reach it takes its place. That is
-safe at any moment: it stops the commits of the earlier term, and all that those wrote counts as any ID.
+The first coordinator to commit becomes the arbiter, and any that cannot reach it has it replaced. That is
+safe at any moment: it stops the commits of the earlier term, and all that those wrote counts as any ID. But a
+slow write lands only in a term that lasts, so two that are cut off from each other must not take turns.
 """
 
 import asyncio
 import contextlib
+import math
 import secrets
+import time
 from collections.abc import Sequence
 from weakref import WeakValueDictionary
 
 import msgspec
 
 from medoid.api import headers
-from medoid.catalog import etcd
+from medoid.catalog import coordinators, etcd
 from medoid.catalog.data import HEADS
 from medoid.catalog.etcd import Compare, Entry, Op, conditions_of_this_task, traces_of_this_task
 from medoid.catalog.tables import Stored
@@ -26,6 +29,7 @@ from medoid.net.wire import Rpc
 
 _COMMIT_WITHIN = 5.0  # seconds, since an arbiter that is cut off from etcd still answers pings
 _ATTEMPTS = 10
+_SEIZE_EVERY = 15.0  # seconds, for a coordinator that reaches no other
 _NO_CHANGE = etcd.delete("never-written")  # a write, so its task's fence and permit apply
 
 
@@ -36,6 +40,7 @@ class Case(msgspec.Struct, frozen=True):
 
 
 ARBITRATE: Rpc[Case, Verdict | None] = Rpc("arbitrate", Case, Verdict | None)  # type: ignore[arg-type]
+SUCCEED = Rpc("succeed-arbiter", tuple[str, int], type(None))  # a uid, and the revision of its term
 
 
 class Hindered(Exception):
@@ -52,6 +57,7 @@ class Overtaking:
         self._recent = RecentWrites()
         self._terms: dict[str, Stored[Term]] = {}
         self._own: dict[str, Arbiter] = {}
+        self._seized_at: dict[str, float] = {}
         self._changing = WeakValueDictionary[str, asyncio.Task[None]]()
 
     async def commit_alone(
@@ -100,39 +106,66 @@ class Overtaking:
             return await asyncio.shield(for_callers(arbiter.decide(case.order)))
         return None
 
+    async def succeed(self, term: tuple[str, int], _: object = None) -> None:
+        """Replace an arbiter that the caller cannot reach."""
+        uid, revision = term
+        if not (changing := self._changing.get(uid)) or changing.done():  # or it may wait for that caller
+            await self._change_term(uid, revision, is_out_of_reach=False)
+
     async def _ask(self, uid: str, order: Commit | Wait, timeout: float | None) -> Verdict:
-        term, peers = None, self._context.peers
+        term, is_out_of_reach, peers = None, False, self._context.peers
         for _ in range(_ATTEMPTS):
-            if not (term := await self._term_after(uid, term)):  # the collection has been dropped
+            if self._terms.get(uid) == term:
+                await self._change_term(uid, term.revision if term else 0, is_out_of_reach)
+            if not (term := self._terms.get(uid)):  # the collection has been dropped
                 return Verdict(self._etcd.revision, [])
             case, url, verdict = Case(uid, term.record, order), term.record.url, None
-            if url == self._context.config.url:
+            if not (is_out_of_reach := url != self._context.config.url):
                 verdict = await self.arbitrate(case)
             elif peers.is_up(url):
                 with contextlib.suppress(Unavailable):
-                    verdict = await peers.call(url, ARBITRATE, case, timeout=timeout)
+                    verdict, is_out_of_reach = await peers.call(url, ARBITRATE, case, timeout=timeout), False
             if verdict:
                 self._etcd.revision = max(self._etcd.revision, verdict.revision)  # the reply names it
                 return verdict
         raise Unavailable("the coordinators keep losing touch with each other: try again")
 
-    async def _term_after(self, uid: str, failed: Stored[Term] | None) -> Stored[Term] | None:
-        """Another term than that. If there is none, this process begins one."""
-        if (term := self._terms.get(uid)) != failed:
-            return term
+    async def _change_term(self, uid: str, revision: int, is_out_of_reach: bool) -> None:
+        """End the term that began at that revision, unless it has ended, and learn of the next."""
         if not (changing := self._changing.get(uid)) or changing.done():
-            changing = self._changing[uid] = for_callers(self._take_over(uid, failed))
+            change = self._hand_over if is_out_of_reach else self._take_over
+            changing = self._changing[uid] = for_callers(change(uid, revision))
         await asyncio.shield(changing)
-        return self._terms.get(uid)
 
-    async def _take_over(self, uid: str, failed: Stored[Term] | None) -> None:
+    async def _hand_over(self, uid: str, revision: int) -> None:
+        """To a third coordinator if possible, which the last arbiter may reach as well."""
+        peers, parted = self._context.peers, (self._context.config.url, self._terms[uid].record.url)
+        for other in await coordinators.list_all(self._etcd):
+            if other.url not in parted and peers.is_up(other.url):
+                try:
+                    await peers.call(other.url, SUCCEED, (uid, revision), timeout=_COMMIT_WITHIN)
+                except Unavailable:
+                    continue
+                return await self._take_over(uid, revision)  # which then only learns of that term
+        if time.monotonic() > self._seized_at.get(uid, -math.inf) + _SEIZE_EVERY:
+            await self._take_over(uid, revision)
+            if uid in self._own:
+                self._seized_at[uid] = time.monotonic()
+        elif (term := await ARBITERS.get(self._etcd, uid + "/")) and term.revision == revision:
+            raise Unavailable(
+                "this coordinator reaches no other, and one of them commits these writes: try again"
+            )
+        else:
+            await self._take_over(uid, revision)
+
+    async def _take_over(self, uid: str, revision: int) -> None:
         key, own = uid + "/", Term(secrets.token_hex(8), self._context.config.url)
         reads = [ARBITERS.read(key), LAST_WRITES.read(key)]
-        same = ARBITERS.not_written_after(key, failed.revision if failed else 0)
+        same = ARBITERS.not_written_after(key, revision)
         outcome = await self._etcd.txn([same, HEADS.exists(uid)], [ARBITERS.put(key, own), *reads], reads)
-        self._terms.pop(uid, None)
-        self._own.pop(uid, None)
-        if term := ARBITERS.one(outcome.reads[0]):
+        if (term := ARBITERS.one(outcome.reads[0])) != self._terms.pop(uid, None):
+            self._own.pop(uid, None)
+        if term:
             self._terms[uid] = term
             if term.record == own:
                 last_write = sum(entry.revision for entry in outcome.reads[1])

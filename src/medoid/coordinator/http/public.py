@@ -12,7 +12,7 @@ from medoid.api.operations import ALGORITHM_HEADER, Status, StatusQuery
 from medoid.api.usage import TeamUsage, UsageQuery
 from medoid.catalog import coordinators
 from medoid.catalog.member import roster
-from medoid.coordinator.data.overtaking import ARBITRATE
+from medoid.coordinator.data.overtaking import ARBITRATE, SUCCEED
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.usage import RECORD_USAGE
 from medoid.coordinator.http import metrics, openapi
@@ -61,6 +61,7 @@ class PublicApi:
         self._usage = data.usage
         serve(app, RECORD_USAGE, data.usage.record)
         serve(app, ARBITRATE, data.intake.overtaking.arbitrate)
+        serve(app, SUCCEED, data.intake.overtaking.succeed)
         self._router.add(
             *routes,
             *access.routes,
