@@ -37,4 +37,4 @@ tests/data/test_arbiter.py checks the order of seeded crowds. Five tests that re
 **Cost.** A commit makes one call between coordinators, with 8 bytes for each ID, and an import's parts now do so too. If the arbiter fails, the writes under way wait until it is given up, and get one 412.
 A late copy that is refused holds up the writes of its IDs for 2 s, and twice the time that its body took to arrive. Writers became faster: see [slow-commits-start-over.md](slow-commits-start-over.md).
 
-**What it does not do.** Coordinators of 0.5.0 commit without the arbiter. While coordinators reach etcd but not each other, they take the term from each other, and concurrent writes are often sent again.
+**What it does not do.** Coordinators of 0.5.0 commit without the arbiter. See also [cut-link-starves-large-writes.md](cut-link-starves-large-writes.md).

@@ -20,7 +20,7 @@ from medoid.api.collections import BeginImport, Write
 from medoid.api.jobs import ARROW
 from medoid.catalog import etcd
 from medoid.catalog.data import BATCHES
-from medoid.coordinator.data import overtaking
+from medoid.coordinator.data import arbiter, overtaking
 from medoid.coordinator.data.arbiter import UNSAID
 from medoid.errors import Stale, Unavailable
 from medoid.net.peers import Peers, Unreachable
@@ -90,6 +90,21 @@ def test_a_write_that_is_asked_anew_takes_effect_once(cluster, points):
     points.insert([1], np.ones((1, 2)), version=3)
     assert [late(), anew(), held_back(cluster, points, "rows", rows(1, version=1), "same")()] == [200] * 3
     assert versions(cluster, points) == {1: 3, 2: 0, 3: 0}
+
+
+@pytest.mark.parametrize(
+    ("path", "message", "left"),
+    [
+        ("deletes", {"ids": [1], "purge": True}, {2: 0, 3: 0}),
+        ("rows", rows(1, version=7, label=1), {1: 7, 2: 0, 3: 0}),
+        ("rows", rows(1, 2, version=7), {1: 7, 2: 7, 3: 0}),
+    ],
+)
+def test_a_write_that_is_asked_anew_changes_the_contested_row(cluster, points, path, message, left):
+    late = held_back(cluster, points, path, message, "same")
+    points.insert([1], np.ones((1, 2)), version=1)
+    assert [late(), held_back(cluster, points, path, message, "same")()] == [412, 200]
+    assert versions(cluster, points) == left
 
 
 def test_a_write_may_be_asked_anew_under_another_request_id(cluster, points):
@@ -290,12 +305,19 @@ def insert_through(cluster, url, name, one):
     Client(url, cluster.token).collection(name).insert([one], np.ones((1, 2)))
 
 
-async def test_a_slow_write_lands_while_two_coordinators_are_cut_off_from_each_other(cluster, client, name):
+_NO_THIRD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no turn outlasts its term")
+
+
+@pytest.mark.parametrize("is_third_in_reach", [True, pytest.param(False, marks=_NO_THIRD)])
+async def test_a_slow_write_lands_while_two_coordinators_are_cut_off_from_each_other(
+    cluster, client, name, monkeypatch, is_third_in_reach
+):
+    monkeypatch.setattr(overtaking, "_SEIZE_EVERY", 0)  # each upload takes longer
     client.create_collection(name, 2)
     insert_through(cluster, cluster.urls[0], name, 0)
     async with coordinator(cluster) as data:
         await data.clock.refresh()
-        cut_off(data, cluster.urls[:1])
+        cut_off(data, cluster.urls[:1] if is_third_in_reach else cluster.urls)
         store, send = data.context.etcd, deleting(data, await data.collections.get(name))
         for other in range(10, 20):
             seen = store.revision
@@ -319,7 +341,8 @@ async def test_a_coordinator_that_reaches_no_other_seldom_ends_their_term(cluste
         assert await send() == 1
 
 
-async def test_overtaken_writes_that_come_together_still_share_their_batches(cluster, points):
+async def test_overtaken_writes_that_come_together_still_share_their_batches(cluster, points, monkeypatch):
+    monkeypatch.setattr(arbiter, "_SHORTEST_TURN", 600)  # however slow the box
     own_ids = range(10, 30)
     points.insert(own_ids, np.ones((20, 2)), version=0)
     async with coordinator(cluster) as data:
@@ -336,7 +359,7 @@ async def test_overtaken_writes_that_come_together_still_share_their_batches(clu
             return count
 
         copies = await asyncio.gather(*map(copies_needed, own_ids))
-        assert min(copies) > 1 and batches.await_count < 2 / 3 * sum(copies)
+        assert copies == [2] * 20 and batches.await_count < 20
     assert versions(cluster, points) == {2: 0, 3: 0}
 
 
