@@ -19,3 +19,5 @@ From reading:
 - A delete of `--replace` does not outrank an earlier import.
 - A transfer from a silent store holds up later imports into its collection.
 - A failed export does not wait for its threads. By a second reading that is harmless: each ends with the first answer to the request that it has sent.
+- An arbiter that is slow, but answers within 5 s, keeps its term, and so would slow all of its collection's writes.
+- Over a slow link the client sends an upload to all three coordinators, which was seen to triple its time. That may take it below the least speed that they accept.
