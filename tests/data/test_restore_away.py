@@ -7,6 +7,7 @@ import pytest
 from medoid.catalog import coordinators
 from medoid.errors import Conflict, NotFound
 from tests.support.backups import back_up, backups_held
+from tests.support.cluster import eventually
 from tests.support.purging import (
     Crowd,
     People,
@@ -223,3 +224,19 @@ def test_a_restore_is_refused_beside_a_coordinator_of_an_earlier_release(cluster
     cluster.run("nodes", "remove", "old")
     restore(cluster, crowd, file)
     assert crowd.ids() == set(crowd.names)
+
+
+def test_a_restore_does_not_hold_a_released_backup_whose_files_are_deleted(cluster, steward, tmp_path):
+    crowd, file = Crowd(cluster), tmp_path / "backup.json"
+    back_up(cluster, file, "--keep", 1)
+    await_copies(cluster, steward)
+    only_held = set(cluster.data_dir("node-0").rglob("*-segment-*"))
+    crowd.points.drop()
+    crowd = Crowd(cluster)
+    kept = back_up(cluster, file, "--keep", 1)
+    eventually(lambda: collect_garbage(steward) or not any(path.exists() for path in only_held))
+    crowd.restore(file)
+    assert only_held and backups_held(cluster) == {kept}
+    state = crowd.purge(crowd.names[:1])
+    steward.until()
+    assert (state()["state"], crowd.left_of(crowd.names[:1])) == ("done", set())

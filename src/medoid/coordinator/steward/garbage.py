@@ -8,11 +8,13 @@ from collections.abc import Container, Sequence
 from itertools import chain
 
 from medoid.catalog.clock import Clock
+from medoid.catalog.holds import LEDGER
 from medoid.catalog.losses import ACCEPTED, CONTENTS, PRINTS_KIND
 from medoid.catalog.rolls import PUBLISHED, is_roll
 from medoid.catalog.segment_names import is_anothers_segment, is_segment
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.generations import names_lost
+from medoid.coordinator.data.roll import Rolls
 from medoid.coordinator.steward.fallbacks import Kept
 from medoid.coordinator.steward.graces import Graces
 from medoid.coordinator.steward.held import HeldFiles
@@ -31,7 +33,8 @@ def grace(files: int) -> float:
 
 
 class Garbage:
-    def __init__(self, context: Context, clock: Clock, held: HeldFiles, survey: Survey) -> None:
+    def __init__(self, context: Context, clock: Clock, held: HeldFiles, survey: Survey, rolls: Rolls) -> None:
+        self._rolls = rolls
         self._context = context
         self._clock = clock
         self._held = held
@@ -109,8 +112,13 @@ class Garbage:
         """None while the recovery location lacks a mend, as a restore would then need what that replaced."""
         holds = await self._held.read()
         mended = max((each.mend_blob.revision for each in holds if each.mend_blob), default=0)
-        if mended and (roll := await PUBLISHED.get(self._context.etcd, "")) and roll.record.revision < mended:
-            return None
+        if roll := await PUBLISHED.get(store := self._context.etcd, ""):
+            if roll.record.revision < mended:
+                return None
+            # A restore would hold a released backup again, and purges would wait for its deleted files.
+            if (ledger := await LEDGER.get(store, "")) and roll.record.revision < ledger.revision:
+                with contextlib.suppress(Error):  # full disks would be worse
+                    await self._rolls.publish_changes()
         return set[str]().union(*(each.files for each in holds))
 
     async def _remove(self, node: str, names: set[str], floor: int) -> None:

@@ -78,7 +78,7 @@ class Steward:
         self._identities = Identities(context.peers, self._survey)
         self._missed = MissedPurges(data, self._survey)
         self._fallbacks = FallbackKeeper(context.etcd, replicas, self._survey, self._repair.copying)
-        self._garbage = Garbage(context, clock, held, self._survey)
+        self._garbage = Garbage(context, clock, held, self._survey, data.rolls)
         self._compaction = Compaction(context, clock, replicas, layouts, snapshots, self._survey)
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
