@@ -7,4 +7,4 @@
 - **Not chosen.** Moving the job's time of submission would also have fenced a driver of 0.5.0. But that time names the folder of all the job's files, and a match may have more pieces than one commit can move.
 - **Test.** `test_an_adopted_job_keeps_nothing_that_the_last_release_had_stored`. The tester's script holds for both kinds of job, with the real 0.5.0.
 - **Cost.** One read and one commit for each adopted job.
-- **What is left, by reading.** 0.5.0 has the same fault. If in a rolling upgrade a new coordinator fails while it stores an answer, and one of 0.5.0 takes the job over, that one keeps the new parts. It compares nothing that this release could change to stop it, short of records that would also stop its lists and its steward. This has not been shown, and has no test.
+- **What is left, by reading.** 0.5.0 has the same fault. If in a rolling upgrade a new coordinator fails while it stores an answer, and one of 0.5.0 takes the job over, that one keeps the new parts. It compares nothing that this release could change to stop it, short of records that would also stop its lists and its steward. This has not been shown on the real programs. `test_a_job_keeps_nothing_from_a_while_in_which_the_last_release_drove_it` sets the records that it would leave, and is expected to fail.

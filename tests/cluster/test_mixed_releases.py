@@ -100,7 +100,7 @@ def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
     assert not in_catalog(cluster, lambda store: JobCatalog(store).answered("earlier"))
 
 
-def leave_saving(cluster, result, stale, job):
+def leave_saving(cluster, result, stale, job, algorithm=ALGORITHM_VERSION - 1):
     """The last release has stored and saved the answer of `stale`, as its own to the request of `result`."""
 
     async def accept():
@@ -118,7 +118,7 @@ def leave_saving(cluster, result, stale, job):
             new = await data.collections.draft_annotation(job, parent, info.team, name, columns, None)
             importing = IMPORTS.put(f"{new.uid}/{import_id_of(new, begun)}", begun)
             await data.collections.add(replace(new, imports=1), [importing])
-            record = replace(done, info=info, algorithm=ALGORITHM_VERSION - 1, digest="earlier")
+            record = replace(done, info=info, algorithm=algorithm, digest=job)
             async with data.blobs.staged(files) as naming:
                 assert await catalog.create(record, *naming)
             return new.uid
@@ -136,6 +136,13 @@ def test_an_adopted_job_keeps_nothing_that_the_last_release_had_stored(cluster, 
     assert job.wait().to_arrow().to_pylist() == expected.to_arrow().to_pylist()
     assert saved(name) == saved(f"{kind}-expected")
     assert cluster.client().collection(name).info.uid != half_saved, "whose parts would count as stored"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-mixes-saved-verdicts.md")
+def test_a_job_keeps_nothing_from_a_while_in_which_the_last_release_drove_it(cluster, days):
+    expected = days.dedup(0.9)
+    _, job = leave_saving(cluster, expected, days.dedup(0.6), "handed-back", ALGORITHM_VERSION)
+    assert job.wait().to_arrow().to_pylist() == expected.to_arrow().to_pylist()
 
 
 def test_a_split_is_stored_in_the_format_that_the_first_release_refuses(cluster):
