@@ -9,9 +9,16 @@ Seen, and not explained:
 - `nodes remove` once refused a node as "not yet drained" just after `drain` had returned. A missing gauge counts as one copy.
 - A filtered `coverage` job with k = 5 was still running after 7 minutes on busy cores, once.
 - With 1,200 like groups of 20 rows in four scenes, `--threshold auto` gave 936 a number of their own, and 3% of the scenes had no pick. With groups of 8 rows, the job's own threshold was as low as 0.1.
+- Purges still crawl beside faults and backups on busy cores: 5 of 35 ended in 256 s, and one took 644 s.
+- One recorded run at a load of over 100 had 62 violations. Those that were printed were slow calls and timeouts, with no loss or wrong answer.
+- A token that was revoked under 0.5.0 worked once after `restore --with-tokens`, when the catalog was lost 3 s after the upgrade. Two more tries held. `status` may pass before the first roll with the rights is out.
 
 From reading:
 
+- `Dropped.made` keeps the lost etcd's revision after a restore, and is compared with new ones.
+- A link that is made after a backup may be lost to a purge that a restore resumes.
+- A purge's `request_id` that is used again after the request window, while the first purge still waits, may be swallowed.
+- Deletes of absent IDs are never checked against the quota of rows.
 - Over plain FTP, two coordinators that first meet the recovery location together can overwrite each other's mark.
 - Damage in the recovery location is not noticed before a restore.
 - A third copy may go to the writer's own rack if all other racks are a little slow.
