@@ -11,6 +11,7 @@ from medoid.errors import NotFound
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up, end_the_window, lose_catalog
 from tests.support.bare_http import CHANGES, plain
+from tests.support.importing import column, stop_the_import_of_all
 from tests.support.purging import (
     Crowd,
     await_copies,
@@ -35,6 +36,26 @@ def test_an_import_resumes_after_restores_without_sending_its_purged_rows_again(
         cluster.run("catalog", "restore", file)
         resumed = cluster.client().collection(points.name).begin_import(begin)
         assert (resumed.import_id, resumed.rows, resumed.parts) == (begun.import_id, 5, [0])
+
+
+def test_a_restored_import_is_barred_from_ids_purged_before_and_after_the_backup(
+    cluster, steward, name, tmp_path
+):
+    def purge(one):
+        asked = {"ids": [one], "purge": True}
+        cluster.transport().call("POST", f"/v1/collections/{name}/deletes", message=asked)
+
+    client, file = cluster.client(), tmp_path / "backup.json"
+    stop_the_import_of_all(client, name, tmp_path, {"all/a": [0], "all/b": [1, 2, 3], "later": [3]})
+    client.import_files(name, tmp_path / "later.parquet")
+    purge(1)
+    back_up(cluster, file)
+    purge(3)
+    steward.until("collecting", "waiting")
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", file)
+    (client := cluster.client()).import_files(name, tmp_path / "all", as_given=True)
+    assert column(client.collection(name)) == {0: 0, 2: 1}
 
 
 def test_an_automatic_snapshots_name_is_not_given_to_other_rows(cluster, tmp_path):

@@ -152,6 +152,24 @@ def test_tables_are_not_known_once_they_are_given_metadata(client, name, shared,
     assert column(client.collection(name)) == {row: row // 2 for row in range(6)}
 
 
+@pytest.mark.parametrize("read_by", ["client"])
+@pytest.mark.parametrize("is_named", [True, False])
+def test_a_known_file_is_read_again_once_if_a_stopped_import_overwrote_its_corrections(
+    client, name, shared, load, is_named
+):
+    write(shared / "0.parquet", range(20), 0)
+    write(shared / "1.parquet", [19, 20], 1)
+    load()
+    write(shared / "0.parquet", range(20), 2)
+    with left_unfinished():
+        load(shared / "0.parquet" if is_named else shared)
+    abandon_all(collection := client.collection(name))
+    for v, known_files in (3, 0 if is_named else 1), (4, 1):
+        write(shared / "0.parquet", range(20), v)
+        assert load().known_files == known_files
+        assert column(collection) == dict.fromkeys(range(19), v) | {19: 1, 20: 1}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the IDs that a changed file had are not kept")
 @pytest.mark.parametrize("read_by", ["client"])
 def test_a_correction_that_is_withdrawn_is_taken_back(client, name, shared, load):

@@ -5,12 +5,20 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from unittest import mock
 
+import numpy as np
 import pytest
 
 import medoid
 from medoid.client.importer import Import
 from tests.support.cluster import eventually
-from tests.support.importing import abandon_all, by_either, column, left_unfinished, sending_one_part
+from tests.support.importing import (
+    abandon_all,
+    by_either,
+    column,
+    left_unfinished,
+    sending_one_part,
+    stop_the_import_of_all,
+)
 from tests.support.stores import write_points
 
 ROWS = 2500
@@ -246,15 +254,75 @@ def test_the_deletes_of_a_resumed_import_spare_a_later_ones_rows(client, name, s
     assert column(client.collection(name)) == {"p/a/0": 2, "p/a/1": 2, "p/a/3": 3}
 
 
-def test_a_file_of_a_stopped_import_loses_to_its_corrections_beside_a_new_file(client, name, shared):
+@by_either
+@pytest.mark.parametrize("order", [["all/a", "new"], ["new", "all/a"]])
+def test_a_file_of_a_stopped_import_loses_to_its_corrections_beside_a_new_file(
+    client, name, shared, read_by, order
+):
+    files = {"all/a": [0, 1, 4], "all/b": [1, 3], "new": [2, 3, 4]}
+    collection = stop_the_import_of_all(client, name, shared, files)
+    for paths in [shared / f"{file}.parquet" for file in order], shared / "all":
+        client.import_files(name, paths, as_given=True, read_by=read_by)
+    assert column(collection) == {0: 0, 1: 1, 2: 2, 3: 2, 4: list(files).index(order[-1])}
+
+
+@by_either
+def test_a_stopped_import_undoes_no_write_that_followed_a_copy_of_its_file(client, name, shared, read_by):
+    collection = stop_the_import_of_all(
+        client, name, shared, {"all/a": [0], "all/b": range(1, 6), "all/c": [3, 4, 5]}
+    )
+    client.import_files(name, shared / "all/b.parquet", as_given=True, read_by=read_by)
+    collection.delete([1, 3])
+    collection.insert([2, 4], np.ones((2, collection.info.schema.dim)), v=[9, 9])
+    client.import_files(name, shared / "all", as_given=True, read_by=read_by)
+    assert column(collection) == {0: 0, 2: 9, 4: 9, 5: 2}
+
+
+@by_either
+def test_corrections_that_had_landed_take_effect_again_after_a_copy_of_their_file(
+    client, name, shared, read_by
+):
     load = partial(client.import_files, name, as_given=True, read_by="client")
-    for v, (file, ids) in enumerate({"all/a": [0, 1], "all/b": [1], "new": [2]}.items()):
-        write_points(shared / f"{file}.parquet", ids, seed=v, v=[v] * len(ids))
-    with left_unfinished(), sending_one_part():
+    collection = stop_the_import_of_all(client, name, shared, {"all/a": range(4), "all/b": [1, 2, 4]})
+    with left_unfinished():
         load(shared / "all")
-    load([shared / "all/a.parquet", shared / "new.parquet"])
-    load(shared / "all")
-    assert column(client.collection(name)) == {0: 0, 1: 1, 2: 2}
+    load(shared / "all/a.parquet")
+    collection.delete([2, 3, 4])
+    assert column(collection) == {0: 0, 1: 0}
+    done = load(shared / "all", read_by=read_by)
+    assert (done.rows, done.replaced, column(collection)) == (7, 2, {0: 0, 1: 1})
+
+
+def test_only_an_import_with_the_same_metadata_and_columns_is_a_rerun(client, name, web, tmp_path):
+    write_points(tmp_path / "shared/a.parquet", range(3), v=[1] * 3, w=[2] * 3)
+    url, is_held, go_on = f"{web.url}/shared/a.parquet", threading.Lock(), threading.Event()
+    web.intercept = lambda _: (is_held.acquire(blocking=False) and go_on.wait() and None) or None
+    try:
+        first = client.submit_import(name, url, attributes=["v"])
+        eventually(is_held.locked, 300)
+        second = client.submit_import(name, url, attributes=["w"])
+        eventually(lambda: second.poll(1).state != "running" or first.id in "".join(second.info.notes), 300)
+    finally:
+        go_on.set()
+    assert (first.wait().rows, second.wait().rows) == (3, 3)
+    assert column(client.collection(name), "w") == dict.fromkeys(range(3), 2)
+
+
+def test_a_transfer_that_begins_again_stays_before_a_later_one(client, name, web, tmp_path):
+    for v, (file, ids) in enumerate({"a": [0, 1], "slow": [2], "fix": [1]}.items()):
+        write_points(tmp_path / f"shared/{file}.parquet", ids, seed=v, v=[v] * len(ids))
+    urls = [
+        [f"{web.url}/shared/{file}.parquet" for file in files] for files in (["a", "slow"], ["a"], ["fix"])
+    ]
+    go_on = threading.Event()
+    web.intercept = lambda request: "slow" in request.path and go_on.wait() and None
+    try:
+        first, *later = (client.submit_import(name, each, as_given=True) for each in urls)
+        eventually(lambda: all(first.id in "".join(each.poll().notes) for each in later), 300)
+    finally:
+        go_on.set()
+    assert [each.wait().rows for each in (first, *later)] == [3, 2, 1]
+    assert column(client.collection(name)) == {0: 0, 1: 2, 2: 1}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets its rank only when it begins")
