@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -52,6 +53,18 @@ def test_an_emptied_file_loses_its_rows_once_it_may_replace_them(client, name, s
     load(id_from_path="p", replace=True)
     assert column(collection) == {f"p/a/{row}": 1 for row in range(3)}
     assert load(id_from_path="p", replace=True).known_files == 2
+
+
+@pytest.mark.parametrize("read_by", ["client"])
+def test_a_shortened_file_loses_its_last_rows_though_its_first_rerun_stopped(client, name, shared, load):
+    for rows in 5, 2:
+        write(shared / "a.parquet", range(rows), rows)
+        write(shared / "b.parquet", [9], 1)
+        with left_unfinished(), mock.patch.object(medoid.Collection, "delete_during"):
+            load(id_from_path="p")
+    (shared / "b.parquet").unlink()
+    load(id_from_path="p")
+    assert column(client.collection(name)) == {"p/a/0": 2, "p/a/1": 2, "p/b/0": 1}
 
 
 @by_either
@@ -136,8 +149,7 @@ def test_a_slow_run_does_not_write_files_that_have_become_known(client, name, sh
 
     write(shared / "a.parquet", range(2), 1)
     monkeypatch.setattr(medoid.Collection, "begin_import", overtaken)
-    with pytest.raises(medoid.Conflict, match="has just brought"):
-        load()
+    assert load().known_files == 2
     assert (column(client.collection(name)), client.collection(name).imports()) == ({1: 1, 7: 2}, [])
 
 

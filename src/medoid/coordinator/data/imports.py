@@ -201,6 +201,9 @@ class Imports:
                     held.append(strays := claims.of_unknown_files(under, number, names))
                 taking = claims.take(under, held, made, request.source, others)
             replaces = taking.are_taken or bool((made and made.replace) or (known and known.record.replaces))
+            # An earlier run on these paths may have claimed the IDs, and stopped before its deletes.
+            runs = (it.record for it in unfinished if claims.is_same_input(it.record.source, request.source))
+            replaces |= any(each.replaces for each in runs)
             outdated = taking.outdated if replaces else {}
             # If another file has taken its IDs since, its parts are overwritten, and it must start over.
             if known and not (taking.are_taken or known.record.overtaken):

@@ -11,7 +11,6 @@ from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, RUN_AFTER, SPARING,
 from medoid.coordinator.data.imports import give_way, import_number, still_writing, why_gone
 from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.reruns import has_parts
-from medoid.errors import Conflict
 from medoid.readers.known import half_written, stop_key, turn_key
 
 _A_RECORD = 4096 * 16  # bytes
@@ -74,7 +73,7 @@ class KnownFiles:
         for key, noted in reversed(found.items()):
             is_news = seen and noted.is_finished and not seen.had_ended(key.partition("/")[2])
             if is_news and noted.marks.items() & marks.items() and not await has_parts(self._etcd, running):
-                raise Conflict("another import has just brought some of these files: run this again")
+                await give_way(self._etcd, collection, import_id)
             if noted.marks.keys() <= later:
                 await self._etcd.txn([IMPORTS.absent(key)], [KNOWN_FILES.delete_under(key + "/")])
             later.update(noted.marks if noted.is_finished else ())
