@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from medoid.api.operations import NodeNames
+from medoid.api.operations import Removal
 from medoid.catalog import etcd
 from medoid.catalog.etcd import Fence, put
 from medoid.coordinator.http.nodes import NodeRoutes
@@ -220,7 +220,7 @@ async def test_a_node_that_starts_between_a_requests_writes_does_not_cut_it_shor
             return done
 
         fence = Fence([], [], (await store.txn((), ())).revision)
-        call = Call(None, None, {}, None, NodeNames(names=leaving), fence)
+        call = Call(None, None, {}, None, Removal(names=leaving, not_restored=True), fence)
         with (
             mock.patch.object(members, write, and_another_starts),
             mock.patch.object(etcd, "MAX_OPS", 1),
