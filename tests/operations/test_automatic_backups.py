@@ -8,6 +8,7 @@ import pytest
 from medoid.api.operations import MakeBackup
 from medoid.catalog import coordinators
 from medoid.catalog.coordinators import CoordinatorInfo
+from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.holds import Holds
 from medoid.coordinator.automatic_backups import AutomaticBackups
 from medoid.coordinator.backups import Backups
@@ -19,6 +20,7 @@ from tests.data.helpers import coordinator, copies
 from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually
 from tests.support.leases import lease_held
+from tests.support.purging import await_copies, scan
 from tests.support.stepping import Stepper
 
 HOUR = 3600
@@ -109,6 +111,23 @@ def test_one_that_cannot_be_stored_is_shown_and_keeps_no_files(cluster):
     aside.rename(folder)
     assert let_pass(cluster, 600) == ""
     assert listed(cluster) == stored(cluster) and listed(cluster)[0] == good[1]
+
+
+def test_those_of_an_outage_spare_the_last_that_the_absent_disk_can_restore(cluster):
+    (rows := cluster.client().collection("rows")).snapshot()
+    await_copies(cluster, steward := Stepper(cluster))
+    eventually(lambda: steward.do("mend") or not scan(cluster, FALLBACKS))
+    let_pass(cluster, HOUR)
+    (strong,) = listed(cluster)
+    await_copies(cluster, steward)
+    cluster.kill("node-2")
+    rows.insert([1], [[3, 4]])
+    assert let_pass(cluster, HOUR, HOUR, HOUR) == ""
+    assert listed(cluster) == stored(cluster) and listed(cluster)[:-2] == [strong]
+    cluster.wipe("node-0", "node-1")
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", "--id", strong)
+    assert cluster.client().collection("rows").snapshot().rows == 1
 
 
 def test_those_that_lack_files_release_none_that_is_whole(cluster):

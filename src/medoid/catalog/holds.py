@@ -185,7 +185,10 @@ class Holds:
                 raise NotFound(f"no files are kept for the backup {backup[:200]!r}: make a new one")
             earlier, (this, *later) = ledger[:at], ledger[at:]
             if this.whole and not this.saved:
-                earlier = [replace(e, left=e.left - (e.automatic == this.automatic)) for e in earlier]
+                alike = [each for each in earlier if each.automatic == this.automatic]
+                # Only that one could be restored from the disk that is away, if the others were lost.
+                spared = [e for e in alike if e.saved and e.whole and not e.weak][-1:] if this.weak else []
+                earlier = [replace(e, left=e.left - (e in alike and e not in spared)) for e in earlier]
             return _bounded([*earlier, replace(this, saved=True), *later])
 
         return await self._change(count, also=[BLOBS.delete(UNSAVED + backup)])

@@ -17,6 +17,7 @@ from medoid.catalog import backups, foreign
 from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.data import BATCHES, BLOBS, COLLECTIONS, File
 from medoid.catalog.etcd import Outdated
+from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNSAVED, Holds, backup_id, encode_hold
 from medoid.catalog.layout import digest_of
@@ -106,8 +107,10 @@ class Backups:
             saved.lacks_writes = saved.collection.uid in unsealed
         needed = await asyncio.gather(*map(self._files_of, backup.collections))
         files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
+        entry = HeldBackup(id=backup.id, left=asked.keep, automatic=automatic, attempt=True)
+        if automatic and any(each.record.bases for each in await FALLBACKS.scan(self._etcd)):
+            entry = replace(entry, weak=True)
         try:
-            entry = HeldBackup(id=backup.id, left=asked.keep, automatic=automatic, attempt=True)
             await self._hold(backup, entry, files)
             if time.monotonic() - began >= _HOLD_WITHIN * grace(sum(map(len, files.values()))):
                 raise _TooSlow("the cluster is too slow just now to make a backup")
