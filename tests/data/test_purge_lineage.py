@@ -8,8 +8,10 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from medoid.api.results import outline_of, reissued
-from medoid.catalog.jobs import JOBS, job_blob
+from medoid.catalog.jobs import JOBS, driving, job_blob
+from medoid.catalog.segment_names import is_segment
 from medoid.coordinator.data.purge_watch import PurgeWatch
+from medoid.coordinator.steward.garbage import Garbage
 from medoid.errors import BadRequest, NotFound
 from medoid.rows.annotating import is_among
 from medoid.rows.ipc import decode_table, encode_table
@@ -17,7 +19,7 @@ from medoid.rows.times import times_in_text
 from tests.support.annotating import annotated, begin_purge, entries
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
-from tests.support.purging import NODES, Crowd, holders
+from tests.support.purging import NODES, Crowd, collect_garbage, holders
 from tests.support.quoting import fail, on_coordinator, quotes, running
 
 
@@ -105,6 +107,26 @@ def test_a_result_that_outlived_its_rows_loses_the_groups_that_only_its_paramete
     assert not cluster.client().job(job.id).wait().request.group_parameters
 
 
+def test_the_purge_of_a_dropped_collection_waits_for_its_segments(cluster, steward, monkeypatch):
+    crowd, remove = Crowd(cluster), Garbage._remove
+    crowd.points.snapshot()
+    crowd.points.drop()
+    state = crowd.purge(crowd.names[:1])
+
+    async def all_but_segments(self, node, names, floor):
+        await remove(self, node, {name for name in names if not is_segment(name)}, floor)
+
+    with monkeypatch.context() as patch:  # as when theirs is the last grace to end
+        patch.setattr(Garbage, "_remove", all_but_segments)
+        steward.until("collecting")
+        for _ in range(3):
+            collect_garbage(steward)
+            steward.do("purge", "purge")
+        assert state()["state"] == "collecting" and crowd.left_of(crowd.names[:1])
+    steward.until()
+    assert not crowd.left_of(crowd.names[:1])
+
+
 @pytest.mark.parametrize("is_kept, disks", [(False, NODES), (True, NODES), (False, "data/etcd-*/")])
 def test_a_request_loses_the_names_of_its_groups(cluster, steward, is_kept, disks):
     crowd = Crowd(cluster, partitions=1)
@@ -118,6 +140,23 @@ def test_a_request_loses_the_names_of_its_groups(cluster, steward, is_kept, disk
     steward.until()
     assert name not in repr(cluster.client().jobs())
     assert not holders(cluster, [name.encode()], disks)
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_so_does_that_of_a_cancelled_job(cluster, steward, is_dropped):
+    crowd = Crowd(cluster, partitions=1)
+    crowd.points.insert(["jane"], [[1] * 16], person=[name := f"Jane of {crowd.name}"])
+    nobody_drives = [driving(crowd.name, cluster.node_url("node-0"), 0)]
+    on_coordinator(cluster, lambda data: data.context.etcd.txn((), nobody_drives))
+    options = {"objective": "rbf", "gamma": 0.1, "group_parameters": [(name, 2.0)], "stratify": "person"}
+    asked = {"collection": crowd.name, "job": crowd.name, "k": 2, **options}
+    cluster.transport().call("POST", "/v1/jobs", message=asked)
+    (job := cluster.client().job(crowd.name)).cancel()
+    if is_dropped:
+        crowd.points.drop()
+    crowd.purge(["jane"])
+    steward.until()
+    assert (job.poll().state, holders(cluster, [name.encode()])) == ("cancelled", set())
 
 
 @pytest.mark.parametrize("source", ["rows", "entries"])

@@ -5,8 +5,9 @@ import pytest
 
 from medoid.errors import Conflict, Forbidden
 from tests.support.annotating import begin_purge, entries
+from tests.support.backups import back_up
 from tests.support.cluster import team_client
-from tests.support.purging import Crowd
+from tests.support.purging import DIM, Crowd
 
 
 @pytest.fixture(scope="module")
@@ -55,6 +56,37 @@ def test_an_answer_in_csv_is_linked_to_what_gave_all_its_rows(cluster, steward, 
     steward.until()
     left = [sorted(nearest_in(cluster, f"of-{name}")) for name in names]
     assert left == [[10, 11, 12], [10], [11, 12, 13, 14, 15], [15]]
+
+
+def test_a_purge_ends_a_running_match_that_has_its_rows_from_an_export(cluster, steward):
+    people, images, http, jobs = Crowd(cluster), Crowd(cluster), cluster.transport(), []
+    asked = {"collection": images.name, "against_pieces": 2, "top": 1, "exported_from": people.name}
+    for name in people.names[:2]:
+        jobs.append(cluster.client().job(http.call("POST", "/v1/jobs/match", message=asked)["job"]))
+        piece = {"rows": [{"id": name, "vector": [1] * DIM}]}
+        http.call("POST", f"/v1/jobs/{jobs[-1].id}/against", message=piece)
+    people.purge(people.names[:1])
+    steward.until()
+    states = [job.poll().state for job in jobs]
+    for job in jobs:
+        job.cancel()
+    assert (states, people.left_of(people.names[:1])) == (["refused", "running"], set())
+
+
+def test_a_link_reaches_earlier_results_and_backups_after_a_drop(cluster, steward, tmp_path):
+    people, images = Crowd(cluster, partitions=1), Crowd(cluster, partitions=1)
+    (faces := images.points.annotate(f"{images.name}-faces")).insert(images.names, nearest=people.names)
+    job = images.points.submit(1, with_=faces.name, columns=["nearest"])
+    purged = list(job.wait().columns["nearest"])
+    back_up(cluster, tmp_path / "backup.json")
+    try:
+        faces.link(people.name)
+        faces.drop()
+        people.purge(purged)
+        steward.until()
+        assert (job.poll().state, people.left_of(purged)) == ("refused", set())
+    finally:
+        cluster.run("catalog", "release")
 
 
 def test_verdicts_outlive_a_collection_that_they_read(cluster, steward, tmp_path):

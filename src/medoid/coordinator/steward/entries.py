@@ -108,7 +108,10 @@ class Entries:
         live = {each.record.uid: each for each in await COLLECTIONS.scan(self._etcd)}
         known = {each.uid: its for each in self._holds if (its := each.label.collections.get(each.uid))}
         known |= {uid: Identity.of(each.record) for uid, each in live.items()}
-        aim = (await Lineage.read(self._etcd)).aim_of(purge, asked_at)
+        lineage = await Lineage.read(self._etcd)
+        for uid in known.keys() & lineage.by_uid.keys():  # one may have been linked since its backup
+            known[uid] = replace(known[uid], relatives=known[uid].relatives | lineage.by_uid[uid].relatives)
+        aim = lineage.aim_of(purge, asked_at)
         return [
             _Annotation(uid, identity, columns, live.get(uid))
             for uid, identity in known.items()

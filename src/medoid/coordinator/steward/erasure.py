@@ -49,6 +49,8 @@ class Erasure:
         purge = self.stored.record
         if purge.is_uncounted and (told := self.reach.told(purge.info)) != purge.info:
             await self._note(info=told)
+        if self.reach.may_have_saved and purge.followed:
+            await self._note(followed=[])
         await self._retire()
         await self._erase_results()
 

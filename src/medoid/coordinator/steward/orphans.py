@@ -1,4 +1,4 @@
-"""A purge's way to the jobs that took IDs from a collection or an annotation that has been dropped since.
+"""A purge's way to the jobs that took IDs from an export, or from something that has been dropped since.
 
 No snapshot is left to say whether they read the rows, so their own files are searched.
 """
@@ -37,7 +37,7 @@ async def add_orphans(
     asked_at: float = math.inf,
 ) -> None:
     """`clean` names the searches that found nothing, and gains more."""
-    columns, gone = dict[str, set[str]](), dict[str, str]()
+    columns, gone, unanswered = dict[str, set[str]](), dict[str, str](), set[str]()
     lineage = await Lineage.read(data.context.etcd)
     aim = lineage.aim_of(purge, asked_at)
     async for stored in breathing(stock.jobs):
@@ -47,11 +47,14 @@ async def add_orphans(
                 if info.state == "refused" and info.failure != ERASED:
                     reach.refusals.append(stored.key)
                     reach.gone[stored.key] = gone[stored.key]
-                elif info.state == "done" and not info.kept:
+                elif info.state != "refused" and not info.kept:
                     columns.setdefault(stored.key, set()).add(source.column)
+                    unanswered.update([stored.key] * (info.state != "done"))
     async for blob in breathing(stock.blobs if columns else []):
         job, part = job_of_blob(blob.key) or "", blob.key.rpartition("/")[2]
         if job not in columns or job in reach.gone or part.startswith(f"{REQUEST}-"):
+            continue
+        if job in unanswered and not part.startswith((AGAINST, REQUEST)):  # all else comes from those
             continue
         if (searched := f"{blob.record.name} {sorted(columns[job])}") in clean:
             continue
@@ -63,6 +66,7 @@ async def add_orphans(
                 clean.add(searched)
             elif await asyncio.to_thread(_has_any, table := decode_table(content), part, columns[job], ids):
                 reach.results.append(job)
+                reach.may_have_saved |= NEAREST in columns[job]
                 reach.gone[job] = gone[job]
             elif ID in columns[job] and _has_groups(table):
                 reach.lists.append((blob, await asyncio.to_thread(_without_other_rows, table)))
@@ -78,6 +82,10 @@ def _sources(stored: Stored[Outline], aim: Aim, lineage: Lineage) -> Iterator[So
             each.name, each.uid or _uid_of(each, job, lineage), each.owner
         ):
             yield each
+    for read in filter(None, (lineage.by_uid.get(each.uid) for each in job.info.reads)):
+        for column, its in read.relatives.items():  # it may have been linked since
+            if column != ID and aim.takes(its.name, its.uid, its.owner):
+                yield Source(its.name, its.owner, column, read.uid, its.uid)
     unlisted = [(each.collection, each.uid) for each in job.info.reads if each.role == "with"]
     for name, uid in unlisted + [(job.info.collection, job.collection_uid)] * (not job.sources):
         if name == aim.name:

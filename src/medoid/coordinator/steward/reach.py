@@ -81,6 +81,8 @@ class Reach:
     unsearched: list[str] = field(default_factory=list)
     """Other backups that may hold the rows."""
     in_annotations: bool = False
+    may_have_saved: bool = False
+    """Some job that is erased read no snapshot with the rows, so it could save entries until now."""
     obstacle: Unavailable | None = None
     """Why some partition could not be searched. The snapshots and jobs are then those that others show."""
     unsearched_jobs: set[str] = field(default_factory=set)
@@ -295,16 +297,17 @@ class Look:
             if job not in reach.gone:
                 is_earlier = is_own and info.snapshot in before and stored.created < self._asked_at
                 (earlier if is_earlier else innocent).add(job_blob(info, ""))
-            elif spares_jobs or info.state == "cancelled" or info.failure == ERASED:
+            elif spares_jobs or info.failure == ERASED:
                 continue
+            elif info.state == "cancelled":
+                await self._in_request(job, blobs.get(job_blob(info, REQUEST)))
             elif not info.kept:
                 (reach.refusals if info.state == "refused" else reach.results).append(job)
             elif result := blobs.get(job_blob(info, "result")):
                 with reach.searching(job):
                     for rest in (await self._in_blob(result.record, is_own=is_own)).values():
                         reach.kept[job] = result, rest
-                    if request := blobs.get(job_blob(info, REQUEST)):
-                        await self._in_list(request, REQUEST)
+                await self._in_request(job, blobs.get(job_blob(info, REQUEST)))
             else:  # it has ended since the blobs were read
                 reach.unsearched_jobs.add(job)
         async for key, blob in breathing(blobs.items()):
@@ -318,6 +321,11 @@ class Look:
                     self._clean.add(blob.record.name)
             elif key.startswith((FRAMES + uid, f"frames/{uid}")) and frames.isdisjoint((key, folder)):
                 reach.frames += [] if self._purge.erased else [blob]
+
+    async def _in_request(self, job: str, blob: Stored[File] | None) -> None:
+        if blob:
+            with self._reach.searching(job):
+                await self._in_list(blob, REQUEST)
 
     async def _in_list(self, blob: Stored[File], part: str) -> None:
         if blob.record.name in self._clean:

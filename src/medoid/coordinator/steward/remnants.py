@@ -58,6 +58,7 @@ class _Watch:
     """For each node that has answered, the unlisted files that it had then, and that may hold the rows."""
     lasting: set[str] = field(default_factory=set)
     """Suspects that outlasted a step. A backup may keep them, and then repair copies them to other nodes."""
+    dropped: list[str] = field(default_factory=list)
     last_steps: int = 0
     """Counted, so that a list which will not go cannot keep the steward from resting."""
 
@@ -95,7 +96,7 @@ class Remnants:
         doubtful = {(each.backup, each.uid) for each in unsearched}
         known = [each for each in holds if (each.backup, each.uid) not in doubtful]
         innocent = {item.file.name for item in listing.files}.union(*(each.files for each in known))
-        suspects, away = self._suspects(stored, listing, innocent - {ids_file})
+        suspects, away = self._suspects(stored, listing, innocent - {ids_file}, await self._dropped(stored))
         # Even with none of its files in sight: a disk may yet bring them back.
         keeping = [each for each in unsearched if each.uid != UNKNOWN or each.files & suspects]
         left = suspects.difference(*(each.files for each in keeping))
@@ -135,6 +136,16 @@ class Remnants:
             await asyncio.gather(*(self._remove(node, ids_file) for node in self._survey.holdings))
         return is_ending and watch.last_steps <= _LAST_STEPS
 
+    async def _dropped(self, stored: Stored[Purge]) -> list[str]:
+        """The uids of the dropped namesakes and annotations that it reaches. Their segments go as garbage."""
+        if watch := self._watches.get(stored.key):
+            return watch.dropped
+        if stored.record.part_of:
+            return []
+        lineage = await Lineage.read(self._etcd)
+        aim = lineage.aim_of(stored.record, stored.created)
+        return [uid for uid, life in lineage.by_uid.items() if life.dropped < math.inf and aim.reaches(life)]
+
     async def _may_be_undone(self, stored: Stored[Purge]) -> bool:
         """By a fallback, which also has the fingerprints of its IDs."""
         fallback = await FALLBACKS.get(self._etcd, stored.record.uid + "/")
@@ -162,12 +173,13 @@ class Remnants:
         return Watched(basis, b"".join(sorted(map(_digest, names))), sorted(away))
 
     def _suspects(
-        self, stored: Stored[Purge], listing: Listing, innocent: set[str]
+        self, stored: Stored[Purge], listing: Listing, innocent: set[str], dropped: Sequence[str] = ()
     ) -> tuple[set[str], list[str]]:
         """Those of the nodes that answer, and the nodes that may have some which they cannot delete now."""
         watch = self._watches.get(stored.key)
         if watch is None or (watch.at, watch.abandoned) != (stored.record.at, listing.abandoned):
             watch = self._watches[stored.key] = _Watch(stored.record.at, listing.abandoned)
+        watch.dropped, uids = list(dropped), (stored.record.uid, *dropped)
         writers = listing.catalog, *listing.abandoned  # the catalog that stood in during a restore is one
         ours = tuple(f"{writer}-" for writer in writers)
         suspects, away, noted = set(), [], stored.record.watched
@@ -186,7 +198,7 @@ class Remnants:
                         if name.startswith(ours)
                         and (not noted or node in noted.away or _digest(name) in digests)
                         and may_hold_rows(name)
-                        and not is_anothers_segment(name, stored.record.uid)
+                        and not all(is_anothers_segment(name, uid) for uid in uids)
                     }
                 watch.suspects[node].update(name for name in held.stuck if name.endswith(UNFINISHED))
                 left = ((watch.suspects[node] | watch.lasting) & there) - innocent
