@@ -1,0 +1,10 @@
+# Backups of an outage released the last one with three copies (partly open)
+
+- **Found by** a tester of the operator's tools (a model). Release 0.5.0 loses these rows too.
+- **Showed** with one of three machines away during a merge and two automatic backups. The other two were then lost, with the catalog. No backup restored, though the third disk had every row.
+- **Cause.** A backup counted against the earlier ones if each of its files had one copy. Fallbacks protect only the live catalog.
+- **Fix.** An automatic backup that is made while any collection has a fallback is *weak*. It does not count against the last one that is not.
+- **Test.** `test_those_of_an_outage_spare_the_last_that_the_absent_disk_can_restore` in tests/operations/test_automatic_backups.py.
+- **Cost.** One more backup holds its room until the first one after the repair. `catalog release --automatic` frees it.
+- **Not chosen.** Counting copies. Among 800 machines some file always lacks one, so one backup would stay for good.
+- **Left, and not tried.** An operator's backups release by `--keep`, as the manual says. A purge during the outage mends the spared backup with files that have two copies.
