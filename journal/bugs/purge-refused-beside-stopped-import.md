@@ -13,4 +13,4 @@
 - **Tests.** `tests/transfers/test_bars.py`, `tests/storage/test_barred.py`, and `test_a_restored_import_is_barred_from_ids_purged_before_and_after_the_backup` in `tests/data/test_restore_remains.py`.
 - **Cost.** The digests can confirm a guessed ID for as long as the import, or a backup of it, lasts. At most 4,000,000 IDs can be purged beside one import, and each of its parts carries 16 bytes for each.
   Each part takes one more read of the catalog. An import whose bar is lost cannot be resumed.
-- **Left.** An import that a program sends in parts, or that began before the upgrade was finished, has the [old check](purge-forgets-import-order.md). A backup that never had the purged rows gets no bar.
+- **Left.** An import that a program sends in parts, or that began before the upgrade was finished, has the [old check](purge-forgets-import-order.md). So has one that a client of 0.5.0 began, since it has no plan. A tester (a model) showed that it writes purged IDs again, and loses its corrections to a copy of its file. That has no test yet. A backup that never had the purged rows gets no bar.

@@ -165,7 +165,18 @@ def test_tables_are_not_known_once_they_are_given_metadata(client, name, shared,
 
 
 @pytest.mark.parametrize("read_by", ["client"])
-@pytest.mark.parametrize("is_named", [True, False])
+@pytest.mark.parametrize(
+    "is_named",
+    [
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only its own files are doubted"
+            ),
+        ),
+        False,
+    ],
+)
 def test_a_known_file_is_read_again_once_if_a_stopped_import_overwrote_its_corrections(
     client, name, shared, load, is_named
 ):

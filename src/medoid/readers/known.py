@@ -1,6 +1,6 @@
 """How a collection knows a file that it has imported, for `--skip-known`."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
 import xxhash
@@ -51,25 +51,6 @@ def version_known(files: Sequence[File], marks: Known, known: Known) -> tuple[st
 def half_written(version: str) -> str:
     """Stands for a version that was imported, and that an import then began to write again and left."""
     return digest(["half written", version])
-
-
-def stop_key(place: str) -> str:
-    """For the turn of an import that stopped with this file, and had left out no row for a known one."""
-    return digest(["stopped", place])
-
-
-def turn_key(place: str) -> str:
-    """For the turn of the import that last brought this file, if such a one has stopped since."""
-    return digest(["turn", place])
-
-
-def stopped_over(places: Sequence[str], known: Known) -> Iterator[tuple[list[int], list[int]]]:
-    """For each such import, which of these files it had, and which had been brought before it."""
-    stops = [known.get(stop_key(place)) for place in places]
-    turns = [known.get(turn_key(place)) for place in places] if any(stops) else []
-    for stop in set(filter(None, stops)):
-        written = [at for at, own in enumerate(stops) if own == stop]
-        yield written, [at for at, turn in enumerate(turns) if turn and turn < stop]
 
 
 def digest(facts: object) -> str:

@@ -16,7 +16,7 @@ from medoid.api.collections import ImportPlan, MadeIds
 from medoid.readers.earlier_names import adopted_marks, keep_spelling
 from medoid.readers.files import PathLike, UrlToFs
 from medoid.readers.guessed_types import refuse_types_of_bad_rows
-from medoid.readers.known import Known, digest, half_written, marks_of, stopped_over, version_known
+from medoid.readers.known import Known, digest, half_written, marks_of, version_known
 from medoid.readers.overlaps import Overlaps
 from medoid.readers.recipe import Recipe
 from medoid.readers.shard import LeftOut, Shard
@@ -83,9 +83,6 @@ def plan_import(
         had = {**known, **adopted}
         versions = [version_known(shard.files, marks[shard], had) for shard in shards]
         is_passed = _known(versions, overlaps)
-        if overlaps:
-            for written, older in stopped_over([next(iter(marks[shard])) for shard in shards], known):
-                is_passed[overlaps.rivals(written, older)] = False
     read, passed = np.flatnonzero(~is_passed).tolist(), np.flatnonzero(is_passed).tolist()
     for place, is_lost in list(overlaps.outranked(read, passed)) if overlaps else ():
         shards[place].left_out = LeftOut.of(is_lost)

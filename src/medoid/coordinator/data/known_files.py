@@ -7,11 +7,11 @@ from dataclasses import dataclass, field
 from medoid.api.collections import ImportsSeen
 from medoid.catalog.data import COLLECTIONS, IMPORTS, Collection
 from medoid.catalog.etcd import Etcd
-from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, RUN_AFTER, SPARING, Marks
+from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, RUN_AFTER, Marks
 from medoid.coordinator.data.imports import give_way, import_number, still_writing, why_gone
 from medoid.coordinator.data.quota import Quota
 from medoid.coordinator.data.reruns import has_parts
-from medoid.readers.known import half_written, stop_key, turn_key
+from medoid.readers.known import half_written
 
 _A_RECORD = 4096 * 16  # bytes
 _MIXED = "0" * 16  # a version that no file has
@@ -21,8 +21,6 @@ _MIXED = "0" * 16  # a version that no file has
 class _Noted:
     marks: dict[str, str] = field(default_factory=dict)
     is_finished: bool = True
-    is_sparing: bool = False
-    """It passes over known files, and leaves out the rows that those correct."""
     run_after: int = 0
     """The number of the last import that had begun when this one was last run, unless it has a plan."""
 
@@ -34,20 +32,15 @@ class KnownFiles:
 
     async def of(self, collection: Collection) -> dict[str, str]:
         """Each in the version that was imported last, unless another may have been partly written since."""
-        known, turns, stops = dict[str, str](), dict[str, int](), dict[str, int]()
-        for turn, noted in enumerate((await self._by_import(collection)).values()):
+        known: dict[str, str] = {}
+        for noted in (await self._by_import(collection)).values():
             for place, version in noted.marks.items():
                 if noted.is_finished:
-                    known[place], turns[place] = version, turn
-                    stops.pop(place, None)
+                    known[place] = version
                 elif place in known:
                     again = half_written(version)
                     known[place] = again if known[place] in (version, again) else _MIXED
-            if not (noted.is_finished or noted.is_sparing) and turns.keys() - noted.marks.keys():
-                stops |= dict.fromkeys(noted.marks, turn)
-        last = max(stops.values(), default=0)
-        known |= {turn_key(place): f"{turn:016x}" for place, turn in turns.items() if turn < last}
-        return known | {stop_key(place): f"{turn:016x}" for place, turn in stops.items()}
+        return known
 
     async def unfinished(self, collection: Collection) -> dict[str, dict[str, str]]:
         """By its ID, those of each unfinished import that has a plan, in the order of its input."""
@@ -84,8 +77,6 @@ class KnownFiles:
         }
         if collection.imports > running.record.number and not running.record.plan:
             pieces[f"{RUN_AFTER}{collection.imports}"] = b""
-        if running.record.plan and running.record.plan.passed:
-            pieces = {SPARING: b""} | pieces
         for name, piece in pieces.items():
             put = KNOWN_FILES.put(f"{running.key}/{name}", Marks(piece))
             if not (await self._etcd.txn([IMPORTS.exists(running.key)], [put])).succeeded:
@@ -126,7 +117,6 @@ class KnownFiles:
             noted, words = found[key], each.record.packed.hex(" ", 8).split()
             noted.marks.update(zip(words[::2], words[1::2], strict=True))
             noted.is_finished &= name != ABANDONED and key not in unfinished
-            noted.is_sparing |= name == SPARING
             if name.startswith(RUN_AFTER):
                 noted.run_after = max(noted.run_after, int(name.removeprefix(RUN_AFTER)))
 
