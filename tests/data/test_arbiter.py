@@ -10,6 +10,7 @@ import pytest
 
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Entry, Outcome
+from medoid.coordinator.data import recent_writes
 from medoid.coordinator.data.arbiter import ARBITERS, UNSAID, Arbiter, Commit, Mark, Term, Wait
 from medoid.coordinator.data.recent_writes import RecentWrites
 
@@ -119,6 +120,17 @@ def test_a_write_lands_while_one_of_its_ids_is_rewritten_without_rest(seconds, k
         return await scene.call("slow", range(1000), lambda: seconds, **known), rival.done()
 
     assert run(slow_write()) == (copies, False)
+
+
+def test_a_turn_leaves_time_to_check_very_many_rows(monkeypatch):
+    monkeypatch.setattr(recent_writes, "_SEARCHED_INLINE", 1 << 30)  # the clock would leap past a thread
+
+    async def large_write():
+        scene = Scene()
+        rival = asyncio.ensure_future(scene.keep_rewriting(1))
+        return await scene.call("large", range(900_000), lambda: 5), rival.done()
+
+    assert run(large_write()) == (2, False)
 
 
 def test_writers_of_one_id_share_their_turns():

@@ -27,6 +27,7 @@ UNSAID = 1 << 62
 """In place of a revision, for a write that does not say what its sender had seen."""
 SLOWEST_UPLOAD = 64 << 10  # bytes a second, after the first minute
 _SHORTEST_TURN = 2.0  # seconds
+_CHECKED = 250_000  # rows a second, on a busy box
 _MOST_GROWTH = 4  # from one turn of a write to its next
 _TURNS_REMEMBERED = 4096
 _SENDER = "sender"  # holds a place until it has used its turn
@@ -182,7 +183,7 @@ class Arbiter:
     def _begin_turn(self, mark: Mark, place: Place) -> None:
         """It lasts twice what the next copy is likely to need. A copy that was given up wastes all of it."""
         loop = asyncio.get_running_loop()
-        now, seconds = loop.time(), _SHORTEST_TURN + 2 * mark.upload
+        now, seconds = loop.time(), _SHORTEST_TURN + 2 * (mark.upload + len(mark.hashes) / 8 / _CHECKED)
         missed = self._unused_turns.get(mark.name)
         if missed and mark.seen >= missed.revision:
             most = _MOST_GROWTH * missed.seconds + 2 * mark.size / SLOWEST_UPLOAD

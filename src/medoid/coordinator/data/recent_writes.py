@@ -6,8 +6,6 @@ from array import array
 from collections.abc import Sequence
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 from xxhash import xxh3_64_intdigest
 
 _MOST_IDS = 4 << 20
@@ -69,5 +67,6 @@ def _search(asked: list[np.ndarray], log: np.ndarray, starts: list[int]) -> list
 
 
 def _is_in(keys: np.ndarray, others: np.ndarray) -> np.ndarray:
-    """By a hash table, where numpy would sort them all."""
-    return pc.is_in(pa.array(keys), pa.array(others)).to_numpy(zero_copy_only=False)
+    """A write's keys lie nearly in order, so this beats a hash table, and `np.isin` would sort them all."""
+    others = np.sort(others)
+    return others.take(others.searchsorted(keys), mode="clip") == keys
