@@ -1,16 +1,22 @@
 """The steward lets go of no fallback, and of none of its files, while they hold the last copy."""
 
 import asyncio
+from functools import partial
 from unittest import mock
 
 import pytest
 
+from medoid.catalog.fallbacks import STEPS
 from medoid.catalog.purges import PURGES
+from medoid.coordinator.data import fallbacks
+from medoid.coordinator.steward.fallbacks import FallbackKeeper
 from medoid.coordinator.steward.repair import Repair
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up
+from tests.support.importing import column, left_unfinished
 from tests.support.losses import accept, check, forget, scan, start_purge, waiting
-from tests.support.outages import let_pass, listed, lose_disks, on_disk, stepped
+from tests.support.outages import files_of, let_pass, listed, lose_disks, on_disk, stepped
+from tests.support.stores import write_points
 
 
 def test_what_is_saved_in_the_middle_of_the_stewards_round_is_not_collected(start_cluster):
@@ -63,3 +69,82 @@ def test_no_end_of_a_purge_releases_a_fallback_that_is_needed(start_cluster, tmp
     assert accept(points).rows == 99
     forget(points, range(100, 200))
     check(points)
+
+
+def test_a_new_base_keeps_no_fingerprint_of_an_earlier_purge(start_cluster):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(100))
+    steward.run_until(lambda: not waiting(points))
+    cluster.kill("node-2")
+    start_purge(points, [7])
+    steward.until("collecting", "waiting")
+    assert any(write.prints for step in scan(points, STEPS) for write in step.record)
+    cluster.up()
+    with mock.patch.object(FallbackKeeper, "_served", return_value=set()):
+        steward.run_until(lambda: all(len(file.holders) == 3 for file in files_of(points)))
+    cluster.client().status()
+    points.insert([100])
+    (batch,) = waiting(points)
+    cluster.kill("node-2")
+    points.snapshot()
+    assert [write.batch and write.batch.file for step in scan(points, STEPS) for write in step.record] == [
+        batch
+    ]
+
+
+def test_no_purge_is_undone_after_a_long_outage(start_cluster, monkeypatch):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1)
+    points.insert(range(100))
+    steward.run_until(lambda: not waiting(points))
+    cluster.kill("node-2")
+    start_purge(points, [7])
+    monkeypatch.setattr(fallbacks, "_MOST_NOTED", 0)
+    steward.until("collecting", "waiting")
+    lose_disks(cluster)
+    cluster.client().collection(points.name).accept_loss(keep_outdated=True)
+    check(points)
+
+
+def test_keeping_outdated_rows_brings_back_none_that_a_list_names(start_cluster, monkeypatch):
+    cluster, steward = stepped(start_cluster, 3)
+    points = Tracked(cluster, partitions=1, dim=128)
+    points.insert(range(2000))
+    points.snapshot("before")
+    points.insert([60, 5000])
+    cluster.kill("node-2")
+    points.delete(range(50))
+    points.insert(range(100, 150))
+    cluster.kill("coordinator")
+    monkeypatch.setattr(fallbacks, "_MOST_NOTED", 0)
+    steward.run_until(lambda: not waiting(points))
+    lose_disks(cluster)
+    went = cluster.client().collection(points.name).accept_loss(keep_outdated=True)
+    assert (went.rows, went.doubtful) == (50, 100)
+    forget(points, range(100, 150))
+    points.check()
+
+
+@pytest.mark.parametrize("is_sealed", [False, True], ids=["unsealed", "through a fallback"])
+def test_a_lost_delete_of_an_import_spares_a_later_ones_rows(start_cluster, tmp_path, is_sealed):
+    cluster, _ = stepped(start_cluster, 3)
+    client = cluster.client()
+    load = partial(client.import_files, "c", read_by="client")
+    write_points(tmp_path / "a.parquet", range(4), v=[1] * 4)
+    load(tmp_path / "a.parquet")
+    write_points(tmp_path / "b.parquet", range(2), seed=2, v=[2] * 2)
+    with left_unfinished():
+        load(tmp_path / "b.parquet")
+    write_points(tmp_path / "fix.parquet", [3], seed=3, v=[3])
+    load(tmp_path / "fix.parquet")
+    points, expected = client.collection("c"), {0: 2, 1: 2, 3: 3}
+    cluster.kill("node-2")
+    message = {"ids": [2, 3], "find_snapshots": False, "during": points.imports()[0].import_id}
+    cluster.transport().call("POST", "/v1/collections/c/deletes", message=message, query={"request_id": "r"})
+    if is_sealed:
+        assert column(points) == expected
+    lose_disks(cluster)
+    went = points.accept_loss()
+    assert column(points) == expected
+    assert [each.dropped for each in went.writes] == [1] * (not is_sealed)

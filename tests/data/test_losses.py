@@ -1,6 +1,7 @@
 """Each kind of file is lost in turn. The steward is stepped, so batches stay unsealed."""
 
 import asyncio
+import shutil
 
 import pytest
 import urllib3
@@ -35,6 +36,7 @@ from tests.support.purging import collect_garbage
 from tests.support.stepping import Stepper
 
 LARGE = 6000  # rows of two partitions, whose segments no small seal folds into its own
+with_and_without_spare = pytest.mark.parametrize("keep_spare", [False, True], ids=["no spare", "spare"])
 
 
 @pytest.fixture
@@ -366,6 +368,34 @@ def test_an_import_that_has_lost_rows_ends_only_when_it_has_been_run_again(clust
     check(tracked)
 
 
+def test_a_lost_part_is_not_sent_again_over_later_writes(cluster, make):
+    tracked = make(rows=0)
+    points, begin = cluster.client().collection(tracked.name), BeginImport(fingerprint="f", source="s")
+    stopped = points.begin_import(begin).import_id
+    tracked.insert(range(100), import_id=stopped, part=0)
+    tracked.delete([1])
+    tracked.insert([2])
+    lose(tracked, waiting(tracked)[0])
+    assert accept(tracked).imports == [stopped]
+    with pytest.raises(Conflict, match="cannot be resumed"):
+        points.begin_import(begin)
+    with pytest.raises(Conflict, match="cannot be resumed"):
+        tracked.insert(range(100), import_id=stopped, part=0)
+    points.abandon_import(stopped)
+    tracked.rows = {2: tracked.rows[2]}
+    check(tracked)
+
+
+def test_a_sound_file_under_the_name_of_another_is_replaced(cluster, make, steward):
+    names = [each.segments[0].file.name for each in make().layout().tablets]
+    own, other = ([path for path in copies(cluster) if path.stem == name] for name in names)
+    content = own[0].read_bytes()
+    shutil.copy(other[0], cluster.dir / "other").replace(own[0])
+    steward.run_until(
+        lambda: [e.read_bytes() for e in copies(cluster) if e.stem == names[0]] == [content] * 3
+    )
+
+
 def test_a_lost_layout_that_is_in_memory_is_written_again(make, steward):
     tracked = make()
 
@@ -381,14 +411,15 @@ def test_a_lost_layout_that_is_in_memory_is_written_again(make, steward):
     check(tracked)
 
 
-def test_a_lost_layout_is_found_again_among_the_segments(make, steward):
+@with_and_without_spare
+def test_a_lost_layout_is_found_again_among_the_segments(make, steward, keep_spare):
     tracked = make(split_at=3010)
     for step in range(3):  # seals fold the earlier small segments, which stay on the disks
         tracked.insert(range(LARGE - 5 + 15 * step, LARGE + 15 + 15 * step))
         tracked.delete([step])
         tracked.snapshot()
     tracked.insert([-1])
-    lose_layout(tracked)
+    lose_layout(tracked, keep_spare=keep_spare)
     assert losses(tracked)[0].rows == len(tracked.rows) - 1
     with pytest.raises(Conflict, match="accept-loss"):
         tracked.insert([-2])
@@ -459,6 +490,22 @@ def test_a_layout_that_is_lost_with_a_segment_during_a_purge(cluster, make, stew
     forget(tracked, zero, "first", "second", "third")
     check(tracked)
     assert not any(has_bytes(cluster, vector) for vector in vectors)
+
+
+@pytest.mark.parametrize("state", ["erasing", "collecting"])
+def test_a_spare_layout_brings_no_purged_row_back(cluster, make, steward, state):
+    tracked = make(seed=len(state), split_at=3010)
+    tracked.insert(range(LARGE, LARGE + 100))
+    vector = tracked.rows[7]
+    start_purge(tracked, [7])
+    steward.until(state)
+    lose_layout(tracked, keep_spare=True)
+    went = accept(tracked)
+    assert (went.files, went.rows, went.purges) == (1, 0, [])
+    steward.until("done")
+    forget(tracked, (), "first")
+    check(tracked)
+    assert not has_bytes(cluster, vector)
 
 
 def test_lost_manifests_and_frames_are_made_again_unasked(cluster, make, steward):
@@ -643,9 +690,9 @@ def test_only_a_silent_node_that_may_have_a_copy_holds_up_the_acceptance(start_c
     check(tracked)
 
 
-@pytest.mark.parametrize("written_since", [False, True])
+@pytest.mark.parametrize("written_since, keep_spare", [(False, False), (True, False), (True, True)])
 def test_a_lost_layout_is_found_beside_the_segments_that_a_restore_undid(
-    start_cluster, tmp_path, written_since
+    start_cluster, tmp_path, written_since, keep_spare
 ):
     cluster = start_cluster(nodes=3)
     tracked = Tracked(cluster, partitions=1)
@@ -660,7 +707,7 @@ def test_a_lost_layout_is_found_beside_the_segments_that_a_restore_undid(
     if written_since:
         tracked.insert(range(-20, 20))
         tracked.snapshot("d")
-    lose_layout(tracked)
+    lose_layout(tracked, keep_spare=keep_spare)
     went = accept(tracked)
     assert (went.rows, went.snapshots) == (0, [])
     check(tracked)
