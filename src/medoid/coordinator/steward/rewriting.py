@@ -9,7 +9,6 @@ from collections import Counter, defaultdict
 from functools import partial
 from itertools import takewhile
 
-import numpy as np
 from msgspec.structs import replace
 
 from medoid.api.purges import MOST_NAMED
@@ -35,7 +34,7 @@ from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import HASH, ID
 from medoid.storage.barred import digests_of
 from medoid.storage.disk import is_for_room
-from medoid.storage.recounting import fingerprints, least_hashes
+from medoid.storage.recounting import among
 from medoid.storage.segment import KEYS_SECTION, join_purges
 
 log = logging.getLogger(__name__)
@@ -113,10 +112,10 @@ class Rewriting:
             tablet, bulk = found.layout.tablets[index], [encode_table(found.files[old.file.name])]
             file, built = await builds.run(tablet, ERASE, order, old.file.size, bulk, old.file.holders)
             outdated = old.outdated
-            if outdated and built.versions and _among(outdated, found.files[old.file.name][HASH].to_numpy()):
+            if outdated and built.versions and among(outdated, found.files[old.file.name][HASH].to_numpy()):
                 # A purged row's fingerprint would confirm a guessed ID. But another row may have the same.
                 (keys,) = await fetch(data.context.peers, data.replicas.ref(file), (KEYS_SECTION,))
-                outdated = _among(outdated, decode_table(keys)[HASH].to_numpy())
+                outdated = among(outdated, decode_table(keys)[HASH].to_numpy())
             new = Segment(file, built.versions, 0, tombstones=built.tombstones, outdated=outdated)
             rewritten[old.file.name] = new if built.versions else None
 
@@ -228,11 +227,6 @@ def _having_mended(purge: Purge, backup: str, now: int) -> Purge:
     state = "collecting" if purge.info.state == "waiting" else purge.info.state
     backups = sorted({*purge.info.backups, backup})[:MOST_NAMED]
     return replace(purge, info=replace(purge.info, state=state, backups=backups), at=now)
-
-
-def _among(prints: bytes, hashes: np.ndarray) -> bytes:
-    least = least_hashes(prints)
-    return fingerprints(least[np.isin(least, least_hashes(fingerprints(hashes)))])
 
 
 def without(found: Findings, rewritten: Rewritten, layout: Layout) -> Layout:
