@@ -6,7 +6,7 @@ Seen, and not explained:
 
 - Purges took up to 461 s in two fault runs, long after the last fault, at a load of 100. That was before they shared their rewrites.
 - A purge beside a slow import stalled once after its fix, at a load of 500.
-- `nodes remove` once refused a node as "not yet drained" just after `drain` had returned. A missing gauge counts as one copy.
+- `nodes remove` once refused a node as "not yet drained" just after `drain` had returned. By reading, the count rises again while another holder is silent, since the drained node's old copies may then be needed. That was not tried.
 - A filtered `coverage` job with k = 5 was still running after 7 minutes on busy cores, once.
 - With 1,200 like groups of 20 rows in four scenes, `--threshold auto` gave 936 a number of their own, and 3% of the scenes had no pick. With groups of 8 rows, the job's own threshold was as low as 0.1.
 - Purges still crawl beside faults and backups on busy cores: 5 of 35 ended in 256 s, and one took 644 s.
@@ -23,6 +23,7 @@ From reading:
 - Damage in the recovery location is not noticed before a restore.
 - A third copy may go to the writer's own rack if all other racks are a little slow.
 - With a spare layout, a backup's segments no longer stand in for a merged one that is lost.
+- A drain does not count the files that its node keeps only for a fallback, so it may end before their successors have three copies.
 - A delete of `--replace` does not outrank an earlier import.
 - A transfer from a silent store holds up later imports into its collection.
 - A failed export does not wait for its threads. By a second reading that is harmless: each ends with the first answer to the request that it has sent.
