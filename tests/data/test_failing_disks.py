@@ -19,7 +19,7 @@ async def test_a_purge_names_a_node_that_cannot_delete():
     file = "catalog-segment-1"
     holdings = {"sound": Holdings(), "read-only": Holdings(names={file}, stuck=[file])}
     remnants = Remnants(SimpleNamespace(etcd=None), SimpleNamespace(holdings=holdings, nodes={}))
-    remnants._record = AsyncMock()
+    remnants._record, remnants._dropped = AsyncMock(), AsyncMock(return_value=[])
     info = PurgeInfo(purge="p", collection="c", state="collecting")
     stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)
     with patch.object(BLOBS, "get", AsyncMock(return_value=None)):

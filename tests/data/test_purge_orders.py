@@ -488,7 +488,7 @@ async def test_a_purge_also_waits_for_a_copy_that_repair_made_for_a_backup_meanw
     file = "catalog-blob-1"
     survey = SimpleNamespace(holdings={"old": Holdings(names={file}), "new": Holdings()}, nodes={})
     remnants = Remnants(SimpleNamespace(etcd=None), survey)
-    remnants._record = AsyncMock()
+    remnants._record, remnants._dropped = AsyncMock(), AsyncMock(return_value=[])
     info = PurgeInfo(purge="p", collection="c", state="collecting")
     stored = Stored("uid/p", Purge(info=info, uid="uid", owner="", through=1, at=0), 1, 1)
 
