@@ -127,19 +127,27 @@ def test_the_purge_of_a_dropped_collection_waits_for_its_segments(cluster, stewa
     assert not crowd.left_of(crowd.names[:1])
 
 
-@pytest.mark.parametrize("is_kept, disks", [(False, NODES), (True, NODES), (False, "data/etcd-*/")])
-def test_a_request_loses_the_names_of_its_groups(cluster, steward, is_kept, disks):
+def job_that_names(crowd, group):
+    options = {"objective": "rbf", "gamma": 0.1, "group_parameters": [(group, 2.0)]}
+    (job := crowd.points.submit(2, stratify="person", **options)).wait()
+    assert job.poll().request.group_parameters == ((group, 2.0),)
+    return job
+
+
+@pytest.mark.parametrize("fate", ["erased", "kept", "dropped"])
+def test_a_request_loses_the_names_of_its_groups(cluster, steward, fate):
     crowd = Crowd(cluster, partitions=1)
     crowd.points.insert(["jane"], [[1] * 16], person=[name := f"Jane of {crowd.name}"])
-    options = {"objective": "rbf", "gamma": 0.1, "group_parameters": [(name, 2.0)], "exclude": ["jane"]}
-    (job := crowd.points.submit(2, stratify="person", **options)).wait()
-    assert name in repr(cluster.client().job(job.id).poll())
-    if is_kept:
+    (job := job_that_names(crowd, name)).cancel()  # which has ended, but the reply is recorded
+    if fate == "kept":
         job.keep()
+    if fate == "dropped":
+        crowd.points.drop()
     crowd.purge(["jane"])
     steward.until()
+    assert job.poll().state == ("refused" if fate == "erased" else "done")
     assert name not in repr(cluster.client().jobs())
-    assert not holders(cluster, [name.encode()], disks)
+    assert not holders(cluster, [name.encode()])
 
 
 @pytest.mark.parametrize("is_dropped", [False, True])
@@ -157,6 +165,27 @@ def test_so_does_that_of_a_cancelled_job(cluster, steward, is_dropped):
     crowd.purge(["jane"])
     steward.until()
     assert (job.poll().state, holders(cluster, [name.encode()])) == ("cancelled", set())
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_so_does_one_in_a_backup_unless_its_snapshot_stays(cluster, steward, tmp_path, is_finished):
+    crowd = Crowd(cluster, partitions=1)
+    crowd.points.insert(["john"], [[2] * 16], person=["John"])
+    (earlier := job_that_names(crowd, "John")).keep()
+    crowd.points.insert(["jane"], [[1] * 16], person=[name := f"Jane of {crowd.name}"])
+    (job := job_that_names(crowd, name)).keep()
+    picks = job.wait().ids
+    back_up(cluster, file := tmp_path / "backup.json")
+    crowd.purge(["jane"])
+    if is_finished:
+        steward.until()
+        assert not holders(cluster, [name.encode()])
+    crowd.restore(file)
+    assert name not in repr(cluster.client().jobs())
+    steward.until()
+    assert not holders(cluster, [name.encode()])
+    assert cluster.client().job(job.id).wait().ids == picks
+    assert cluster.client().job(earlier.id).poll().request.group_parameters == (("John", 2.0),)
 
 
 @pytest.mark.parametrize("source", ["rows", "entries"])

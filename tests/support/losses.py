@@ -90,6 +90,16 @@ def forget_fingerprints(tracked):
         asyncio.run(write())
 
 
+def seal(points, steward):
+    """In this process, so with its limits."""
+
+    async def run():
+        async with steward.steward() as (data, _):
+            await data.sealer.seal((await data.collections.get(points.name)).record)
+
+    asyncio.run(run())
+
+
 def accept(tracked):
     return tracked.cluster.client().collection(tracked.name).accept_loss()
 
