@@ -1,6 +1,7 @@
 """A job blames its time limit only if that has passed."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -45,3 +46,15 @@ async def test_so_does_a_submission(limit, work, said):
     jobs.catalog = mock.Mock(get_or_check_room=mock.AsyncMock(side_effect=work))
     with pytest.raises(Unavailable, match=said):
         await jobs.submit(Submit(collection="rows", k=1, timeout=limit), "team")
+
+
+async def test_a_driver_that_has_just_taken_over_names_a_partition_that_is_away(monkeypatch):
+    monkeypatch.setattr(run, "adopting", mock.Mock())
+    monkeypatch.setattr(run.Run, "_run", mock.AsyncMock())
+    monkeypatch.setattr(run.Run, "info", mock.MagicMock(waiting_for="its turn"))
+    data = mock.Mock(snapshots=mock.AsyncMock())
+    data.snapshots.partitions.return_value = [SimpleNamespace(index=3, rows=1, holders=["a", "b"])]
+    late = run.Run(mock.Mock(), data, *[mock.Mock()] * 3)
+    for down, said in ("a", "its turn"), ("ab", "partition 3 (on a, b) is out of reach"):
+        data.context.members.down.return_value = [SimpleNamespace(name=name) for name in down]
+        assert await late._why_late() == said

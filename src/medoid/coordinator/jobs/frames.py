@@ -22,14 +22,22 @@ _OURS = f"{ALGORITHM_VERSION}-"
 _MOST_KNOWN = 64
 
 
+async def out_of_reach(data: Data, snapshot: Snapshot) -> str | None:
+    """Names a partition whose holders are all down."""
+    down = {node.name for node in data.context.members.down()}
+    for each in await data.snapshots.partitions(snapshot):
+        if each.rows and each.holders and down.issuperset(each.holders):
+            return f"partition {each.index} (on {', '.join(each.holders)}) is out of reach"
+    return None
+
+
 class Frames:
     def __init__(self, data: Data, compute: Compute) -> None:
         self._etcd = data.context.etcd
         self._blobs = data.blobs
         self._replicas = data.replicas
         self._peers = data.context.peers
-        self._members = data.context.members
-        self._snapshots = data.snapshots
+        self._data = data
         self._compute = compute
         self._flights = SingleFlight[str]()
 
@@ -52,8 +60,9 @@ class Frames:
                 # Writing its record again tells expiry that it is in use.
                 outcome = await self._etcd.txn(when, [*note, BLOBS.put(name, blob.record)])
             else:
-                if blob and not made:
-                    await self._check_reach(snapshot)
+                # A job that must wait for a partition says so. The frame's holders may be back by then too.
+                if blob and not made and (away := await out_of_reach(self._data, snapshot)):
+                    raise Unavailable(away)
                 made = made or (await self._make(snapshot, []))[1]
                 async with self._blobs.staged({name: made}) as (in_time, named):
                     outcome = await self._etcd.txn(when + in_time, note + named)
@@ -68,13 +77,6 @@ class Frames:
         except (Unavailable, NotFound):
             return False
         return True
-
-    async def _check_reach(self, snapshot: Snapshot) -> None:
-        """A job that must wait for a partition says so. The frame's holders may be back by then too."""
-        down = {node.name for node in self._members.down()}
-        for each in await self._snapshots.partitions(snapshot):
-            if each.rows and each.holders and down.issuperset(each.holders):
-                raise Unavailable(f"partition {each.index} (on {', '.join(each.holders)}) is out of reach")
 
     async def _recent(self, snapshot: Snapshot) -> list[str]:
         ours = frame_name(snapshot.uid, _OURS)

@@ -34,6 +34,7 @@ from medoid.coordinator.jobs import adopting
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, NoRoom, Stuck
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
+from medoid.coordinator.jobs.frames import out_of_reach
 from medoid.coordinator.jobs.requests import REFUSED, Requests
 from medoid.coordinator.jobs.saving import last_step, save
 from medoid.errors import (
@@ -60,6 +61,8 @@ T = TypeVar("T")
 _CLOCK_LAG = 5.0  # seconds by which a coordinator's copy of the cluster's clock may trail
 _PICKS = "picks"  # among a job's files, while it saves
 _LOOK_AT_TOKEN_EVERY = 0.5
+_LAST_LOOK = 1.0  # seconds, for the reason why a job is late
+_ITS_TURN = "its turn"
 _LONGEST_FAILURE = 1000  # characters in a job's record
 
 
@@ -141,7 +144,7 @@ class Run:
         if self._execution:
             return self._execution.driver.waiting_for
         record = self._record
-        return self._executor.frame_waits_for(record.collection_uid, record.info.snapshot) or "its turn"
+        return self._executor.frame_waits_for(record.collection_uid, record.info.snapshot) or _ITS_TURN
 
     @property
     def stalled_for(self) -> float:
@@ -171,8 +174,7 @@ class Run:
                 await self._patiently(lambda: self._data.quota.reserve(record.info.team, jobs=len(result)))
                 await self._patiently(lambda: self._end(result))
         except TimeoutError:
-            stage = self.info.trace[-1]
-            reason = self.info.waiting_for or f"{stage.done} of {stage.tasks} {stage.name} tasks were done"
+            reason = await self._why_late()
             if deadline.expired():
                 error = Unavailable(f"the job was not finished within {record.timeout:g} s: {reason}")
             else:
@@ -197,6 +199,15 @@ class Run:
         if error:
             with contextlib.suppress(Unavailable):  # the record then says "running", and the job runs again
                 await end_job(self._catalog, self._data, record, error, when)
+
+    async def _why_late(self) -> str:
+        stage, reason = self.info.trace[-1], self.info.waiting_for
+        if reason in (None, _ITS_TURN):  # a driver that has only just taken over has met no trouble yet
+            with contextlib.suppress(Error, OSError):
+                async with asyncio.timeout(_LAST_LOOK):
+                    snapshot = await self._data.snapshots.of_job(self._record)
+                    reason = await out_of_reach(self._data, snapshot) or reason
+        return reason or f"{stage.done} of {stage.tasks} {stage.name} tasks were done"
 
     async def _watch_token(self) -> None:
         """It only saves work, since the commits compare the token themselves."""
