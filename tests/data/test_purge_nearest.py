@@ -1,5 +1,7 @@
 """A purge reaches `nearest` however a match's answer became an annotation, and only if it holds those IDs."""
 
+import secrets
+
 import numpy as np
 import pytest
 
@@ -56,6 +58,25 @@ def test_an_answer_in_csv_is_linked_to_what_gave_all_its_rows(cluster, steward, 
     steward.until()
     left = [sorted(nearest_in(cluster, f"of-{name}")) for name in names]
     assert left == [[10, 11, 12], [10], [11, 12, 13, 14, 15], [15]]
+
+
+_ONE_LINK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file may be either's answer")
+
+
+@pytest.mark.parametrize("later", ["", pytest.param("-copy", marks=_ONE_LINK)])
+def test_an_answer_that_two_matches_gave_is_linked(cluster, steward, tmp_path, later):
+    client, vectors, name = cluster.client(), np.eye(2, dtype=np.float32), f"t{secrets.token_hex(4)}"
+    (train := client.create_collection(f"{name}-train", 2)).insert([0, 1], vectors)
+    (test := client.create_collection(name, 2)).insert([10, 11], vectors)
+    train.match(name, above=0.5)
+    if not later:
+        test.drop()
+    (test := client.create_collection(name + later, 2)).insert([10, 11], vectors)
+    train.match(test.name, above=0.5).write(file := tmp_path / "leaks.csv")
+    client.import_files(f"{name}-leaks", file, annotates=train.name)
+    begin_purge(test, [10])
+    steward.until()
+    assert nearest_in(cluster, f"{name}-leaks") == [11]
 
 
 def test_a_purge_ends_a_running_match_that_has_its_rows_from_an_export(cluster, steward):

@@ -45,6 +45,16 @@ def test_an_automatic_snapshot_goes_once_all_that_took_it_let_go(cluster):
     third.delete_snapshot(name)
 
 
+def test_it_stays_for_the_last_of_forty_teams(cluster):
+    points = filled(team_client(cluster))
+    readers = [team_client(cluster, "read").collection(points.name) for _ in range(40)]
+    (name,) = {each.snapshot().name for each in readers}
+    for each in readers:
+        assert each.snapshot_info(name).rows == 50
+        each.delete_snapshot(name)
+    assert points.snapshots() == []
+
+
 def test_a_reader_cannot_let_go_of_the_snapshot_of_a_kept_job(cluster):
     points = filled(team_client(cluster))
     reader = team_client(cluster, "read").collection(points.name)
