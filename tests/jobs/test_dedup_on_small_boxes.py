@@ -24,7 +24,8 @@ class Reached(Exception):
 @pytest.mark.parametrize(("rows", "dim", "threshold"), [(500_000, 64, 0.35), (2_200_000, 24, 0.71)])
 def test_one_region_is_planned_for_a_box_of_500_megabytes(rows, dim, threshold, monkeypatch):
     def run_task(job, stage, task, inputs, real=any_plan.run_task):
-        assert fits(task.memory, 500 << 20), stage
+        has_large_sample = rows > 500_000 and any(pull.stage == "sample" for pull in task.pulls)
+        assert fits(task.memory, (500 if has_large_sample else 400) << 20), stage
         if stage in ("pick", "cover"):
             raise Reached(stage)
         return real(job, stage, task, inputs)
@@ -64,10 +65,10 @@ def test_spare_memory_changes_no_verdict_and_is_not_passed(prefer, one_region, m
 
     monkeypatch.setattr(any_plan, "run_task", run_task)
     tables = []
-    for spare in 4 << 20, 16 << 20, 1 << 30:  # noqa: B007
+    for spare in 0, 4 << 20, 16 << 20, 1 << 30:  # noqa: B007
         points = medoid.Points(vectors, attributes={"score": score}, partitions=len(tables) + 1)
         tables.append(points.dedup(0.75, prefer=prefer).to_arrow())
-    assert len(set(granted)) == 3 and all(table.equals(tables[0]) for table in tables)
+    assert len(set(granted)) == 4 and all(table.equals(tables[0]) for table in tables)
     kept = assert_covers(table := tables[0], vectors, 0.75)
     if prefer:
         assert (score[table["representative"]] >= score[table["id"]]).all()
