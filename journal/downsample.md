@@ -119,3 +119,17 @@ So districts should be larger. Keeping a row's edges only up to its second likel
 That allows districts three times as large, which the first table puts at .01 to .03 on the text. It was not built, since it does not reach the target either.
 
 **Both targets are still missed.** On noise at 1% even one district closes only a quarter of the gap, and four times the visits hardly help. Greedy's lead there is the luck of single pairs, which lie in all regions.
+
+## A third attempt: no row is ever wholly unserved
+
+A row with no edge to a pick counts as a full loss, though some kept row always lies fairly near. So greedy overrates far edges. We capped each row's first loss at a quantile of the true losses under as many random picks, which a job could only estimate.
+The data were 16,000 x 64 in 64 regions and several districts. The figures are for 1, 10 and 30% kept, from one run each.
+
+| Cap | Noise | The corpus |
+|---|---|---|
+| **None** | .269 .505 .393 | .840 .793 .673 |
+| The 99th percentile | .273 .515 .384 | .841 .795 .672 |
+| The 90th | .284 .531 .394 | .855 .795 .614 |
+| The median | .303 .512 .274 | .872 .755 .447 |
+
+It gains at most .034, reaches no target that was missed, and loses where many rows are kept. It was not built.

@@ -18,3 +18,5 @@
 - **Open.** The bound alone still decides if the snapshot has over 2^29 numbers, or the check would take longer than that. Where many rows nearly gain enough, it takes [all pairs](min-gain-list-short-of-greedy.md).
   `test_nor_is_it_taken_for_cut` is expected to fail.
 - **Test.** `tests/client/test_cut_short.py`.
+- **A lead that did not show.** A plain `coverage` job with a least gain of 40 and k = 31 was thought to have a wrong `cut_short`. Its rows were not kept. We compared 1,155 random jobs of up to 12,000 rows with every row's exact gain.
+  All 783 lists of k picks were marked rightly, and no list was marked without cause. In 27 shorter lists the least gain came first, though some other row would still have passed. They had at least 0.995 of greedy's value.
