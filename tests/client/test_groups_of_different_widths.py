@@ -253,3 +253,32 @@ def test_a_narrow_group_with_two_rows_in_the_sample_gets_its_number(monkeypatch)
     vectors, group, _ = groups_of([1, 1, 0.01], [500] * 3)
     points = medoid.Points(vectors, attributes={"g": group}, partitions=1)
     assert points.select(6, balance="g", **RBF).request.group_parameters
+
+
+def for_a_small_target(scenes, points, others, noise, **options):
+    """The scenes that get no pick, and the groups with a number. The first 15 of 100 have that noise."""
+    rng, scene = np.random.default_rng(3), np.arange(100 * scenes).repeat(points + others)
+    group, is_point = scene // scenes, np.arange(len(scene)) % (points + others) < points
+    vectors = rng.normal(size=(100 * scenes, 64))[scene]
+    vectors += np.where(group < 15, noise, 0.1)[:, None] * rng.normal(size=vectors.shape)
+    rows = medoid.Points(vectors.astype(np.float32), attributes={"g": group, "t": is_point}, partitions=3)
+    result = rows.select(100 * scenes, balance="g", represent="t", **options)
+    own = sorted(int(name) for name, _ in result.request.group_parameters or ())
+    return set(scene) - set(scene[result.ids]), own
+
+
+@pytest.mark.parametrize("objective", [COVERAGE, RBF])
+@pytest.mark.parametrize("candidates", ["@rest", "true"])
+@pytest.mark.parametrize("shape", [(2, 4, 4), (3, 3, 20)])
+def test_a_wide_group_with_a_few_rows_in_the_target_gets_its_number(shape, candidates, objective):
+    for noise, wide in (0.7, list(range(15))), (0.1, []):
+        assert for_a_small_target(*shape, noise, candidates=candidates, **objective) == (set(), wide)
+
+
+_NO_GAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/auto-small-targets.md")
+
+
+@pytest.mark.parametrize("noise", [0.1, pytest.param(0.7, marks=_NO_GAP)])
+@pytest.mark.parametrize("shape", [(4, 2, 2), (3, 1, 6)])
+def test_a_threshold_that_joins_a_small_targets_scenes_is_raised(shape, noise):
+    assert not for_a_small_target(*shape, noise, candidates="@rest", **COVERAGE)[0]

@@ -23,6 +23,7 @@ from medoid.tree import apportion
 _SAMPLE_BYTES = 32 << 20
 _LEAST_PROBES = 16
 _LEAST_ROWS, _FEW_ROWS = 3, 12  # of a group in the sample
+_MOST_OFFERED = 64  # candidates that so few points are paired with
 _FAR_OFF = 2  # times the distance, or that part of it
 _OFF_HALF = 0.3  # in the share of a group's points that random picks cover
 _CHANCE = 1.5  # three times that share's standard error, for one probe
@@ -96,6 +97,7 @@ def own_numbers(request: Request, k: int, usual: float, sample: Parts, inputs: I
         spacing = parameter.measure(alone, picks, own, inputs)
         if len(rows) < _FEW_ROWS:
             distance = _of_few(request, usual, spacing, own["points"], int(sizes[group]), picks)
+            distance = distance or _of_few_targets(request, usual, own["points"], own["candidates"], picks)
         else:
             is_off = spacing and not _suits(request, usual, spacing, has_picks=len(rows) > picks)
             distance = spacing.distance if spacing and is_off else None
@@ -125,11 +127,30 @@ def _of_few(
     pairs = parameter.of_all_pairs(request, to_matrix(rows[VECTOR]))
     # If each pick covered its part of the group, so many of these pairs would cover each other.
     close = min(round(len(pairs) * (size / picks - 1) / max(size - 1, 1)), len(pairs) // 2)
-    within, beyond = pairs[max(close - 1, 0) :][:2].tolist()
-    is_wide = pairs[close // 4] > _FAR_OFF * usual
-    covers_a_gap = request.objective == "coverage" and _FAR_OFF**2 * within < beyond <= usual
-    if close > 0 and (is_wide or covers_a_gap) and not has_target(request):
-        return float(within + beyond) / 2
+    if not has_target(request) and (distance := _past_close_pairs(request, usual, pairs, close)):
+        return distance
+    beyond = float(pairs[max(close, 1)])
     # Three rows that can all be picked are likelier to be copies than a narrow group.
     may_be_narrow = len(rows) > _LEAST_ROWS or picks < size
     return own.distance if own and may_be_narrow and max(own.distance, beyond) < usual / _FAR_OFF**2 else None
+
+
+def _of_few_targets(
+    request: Request, usual: float, rows: pa.Table, offered: pa.Table, picks: int
+) -> float | None:
+    """The same, from the pairs of a target's few rows with the group's candidates, if it has any."""
+    if not len(offered := offered[:_MOST_OFFERED]):
+        return None
+    pairs, with_own = parameter.across(request, rows, offered), len(rows) * len(offered)
+    close = round(with_own / picks) - (with_own - len(pairs))
+    return _past_close_pairs(request, usual, pairs, min(close, len(pairs) // 2))
+
+
+def _past_close_pairs(request: Request, usual: float, pairs: np.ndarray, close: int) -> float | None:
+    """The distance just past the first `close` pairs, if the usual one falls far short or overshoots."""
+    if close <= 0:
+        return None
+    within, beyond = pairs[close - 1 : close + 1].tolist()
+    is_wide = pairs[close // 4] > _FAR_OFF * usual
+    covers_a_gap = request.objective == "coverage" and _FAR_OFF**2 * within < beyond <= usual
+    return float(within + beyond) / 2 if is_wide or covers_a_gap else None

@@ -292,8 +292,18 @@ def _distances(
 def of_all_pairs(request: Request, vectors: np.ndarray) -> np.ndarray:
     """The distances between a few rows, rising."""
     first, second = np.triu_indices(len(vectors), 1)
+    return _of_pairs(request, vectors[first], vectors[second])
+
+
+def across(request: Request, points: pa.Table, candidates: pa.Table) -> np.ndarray:
+    """The distances from each of a few points to each of a few candidates but itself, rising."""
+    first, second = np.nonzero(points[HASH].to_numpy()[:, None] != candidates[HASH].to_numpy())
+    return _of_pairs(request, to_matrix(points[VECTOR])[first], to_matrix(candidates[VECTOR])[second])
+
+
+def _of_pairs(request: Request, first: np.ndarray, second: np.ndarray) -> np.ndarray:
     pair = np.arange(len(first))
-    return np.sort(_distances(_metric(request), vectors[first], vectors[second], 1, (pair, pair)))
+    return np.sort(_distances(_metric(request), first, second, 1, (pair, pair)))
 
 
 def _widest_pile(objective: Objective, vectors: np.ndarray) -> float:
