@@ -188,6 +188,39 @@ def test_so_does_one_in_a_backup_unless_its_snapshot_stays(cluster, steward, tmp
     assert cluster.client().job(earlier.id).poll().request.group_parameters == (("John", 2.0),)
 
 
+def test_a_backups_request_keeps_a_name_that_another_job_loses(cluster, steward, tmp_path):
+    crowd = Crowd(cluster, partitions=1)
+    crowd.points.insert(["john"], [[2] * 16], person=["John"])
+    (earlier := job_that_names(crowd, "John")).keep()
+    crowd.points.insert(["jane"], [[1] * 16], person=[name := f"Jane of {crowd.name}"])
+    options = {"objective": "rbf", "gamma": 0.1, "group_parameters": [(name, 2.0), ("John", 2.0)]}
+    (job := crowd.points.submit(2, stratify="person", **options)).wait()
+    job.keep()
+    back_up(cluster, file := tmp_path / "backup.json")
+    for each in earlier, job:  # so that only the backup has them
+        each.delete()
+    crowd.purge(["jane"])
+    steward.until()
+    assert not holders(cluster, [name.encode()])
+    crowd.restore(file)
+    assert cluster.client().job(earlier.id).poll().request.group_parameters == (("John", 2.0),)
+
+
+def test_replies_and_their_repeats_name_the_groups_until_a_purge(cluster, steward):
+    crowd, http = Crowd(cluster, partitions=1), cluster.transport()
+    crowd.points.insert(["jane"], [[1] * 16], person=[name := f"Jane of {crowd.name}"])
+    options = {"objective": "rbf", "gamma": 0.1, "group_parameters": [[name, 2.0]], "stratify": "person"}
+    asked, job = {"collection": crowd.name, "job": crowd.name, "k": 2, **options}, f"/v1/jobs/{crowd.name}"
+    replies = [http.call("POST", "/v1/jobs", message=asked) for _ in range(2)]
+    cluster.client().job(crowd.name).wait()
+    replies += [http.call("POST", f"{job}/keep"), http.call("DELETE", job)]
+    assert [each["request"]["group_parameters"] for each in replies] == [[[name, 2.0]]] * 4
+    crowd.purge(["jane"])
+    steward.until()
+    assert name not in repr(http.call("DELETE", job))
+    assert not holders(cluster, [name.encode()])
+
+
 @pytest.mark.parametrize("source", ["rows", "entries"])
 def test_a_download_is_cut_off_by_its_owners_purge_after_a_drop(cluster, steward, source):
     crowd = Crowd(cluster)

@@ -1,11 +1,12 @@
 """A purge reaches `nearest` however a match's answer became an annotation, and only if it holds those IDs."""
 
+import contextlib
 import secrets
 
 import numpy as np
 import pytest
 
-from medoid.errors import Conflict, Forbidden
+from medoid.errors import Conflict, Forbidden, NotFound
 from tests.support.annotating import begin_purge, entries
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
@@ -92,6 +93,20 @@ def test_a_purge_ends_a_running_match_that_has_its_rows_from_an_export(cluster, 
     for job in jobs:
         job.cancel()
     assert (states, people.left_of(people.names[:1])) == (["refused", "running"], set())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only pieces that have come are searched")
+def test_so_it_does_if_the_id_is_in_a_piece_that_is_yet_to_come(cluster, steward):
+    people, images, http = Crowd(cluster, partitions=1), Crowd(cluster, partitions=1), cluster.transport()
+    asked = {"collection": images.name, "against_pieces": 1, "top": 1, "exported_from": people.name}
+    job = cluster.client().job(http.call("POST", "/v1/jobs/match", message=asked)["job"])
+    people.purge(purged := people.names[:1])
+    steward.until()
+    http.call(
+        "POST", f"/v1/jobs/{job.id}/against", message={"rows": [{"id": purged[0], "vector": [1] * DIM}]}
+    )
+    with contextlib.suppress(NotFound):
+        assert purged[0] not in job.wait().to_arrow()["nearest"].to_pylist()
 
 
 def test_a_link_reaches_earlier_results_and_backups_after_a_drop(cluster, steward, tmp_path):

@@ -35,7 +35,17 @@ from medoid.catalog.data import (
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, Identity, Label, Since, begun_at
-from medoid.catalog.jobs import JOBS, JobRecord, erased, erasing, job_blob, read_kept, storing, unrepeatable
+from medoid.catalog.jobs import (
+    JOBS,
+    REQUEST,
+    JobRecord,
+    erased,
+    erasing,
+    job_blob,
+    read_kept,
+    storing,
+    unrepeatable,
+)
 from medoid.catalog.layout import digest_of, manifest_name
 from medoid.catalog.losses import BEFORE_A_LOSS, ROWS_GONE
 from medoid.catalog.mends import MENDS, Mend
@@ -88,6 +98,13 @@ class Saved(msgspec.Struct, kw_only=True):
         jobs = tuple(job_blob(job.info, "") for job in spared)
         return Since(purge.through, [file.name for key, file in self.blobs.items() if key.startswith(jobs)])
 
+    @property
+    def requests(self) -> dict[str, str]:
+        """As in `Label.requests`."""
+        naming = (job.info for job in self.jobs if job.info.request.group_parameters)
+        files = ([self.blobs.get(job_blob(info, part)) for part in (REQUEST, "result")] for info in naming)
+        return {request.name: result.name for request, result in files if request and result}
+
 
 class Backup(msgspec.Struct, kw_only=True):
     id: str
@@ -119,7 +136,10 @@ class Backup(msgspec.Struct, kw_only=True):
         purges = {key: saved.since(each) for saved in self.collections for key, each in saved.purges.items()}
         identities = {saved.collection.uid: Identity.of(saved.collection) for saved in self.collections}
         importing = [it.collection.uid for it in self.collections if any(i.plan for i in it.imports.values())]
-        return Label(epochs, purges, collections=identities, begun=self.begun, importing=importing)
+        requests = {name: result for saved in self.collections for name, result in saved.requests.items()}
+        return Label(
+            epochs, purges, collections=identities, begun=self.begun, importing=importing, requests=requests
+        )
 
 
 class _Sealed(msgspec.Struct):

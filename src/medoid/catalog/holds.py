@@ -85,6 +85,8 @@ class Label(msgspec.Struct, frozen=True):
     """Nor this. Unlike a revision, it can be compared across restores."""
     importing: list[str] = []
     """The collections, by uid, in which it has an unfinished import of files."""
+    requests: dict[str, str] = {}
+    """By the file of each request that names groups, that of its result. Release 0.5.0 did not say."""
 
     def namesakes(self, name: str, owner: str, uid: str) -> dict[str, Identity]:
         """The team's other collections of that name."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Annotated
 
@@ -25,7 +26,7 @@ from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import for_the_record
 from medoid.coordinator.jobs.service import Jobs
-from medoid.errors import BadRequest, Forbidden
+from medoid.errors import BadRequest, Forbidden, NotFound, Unavailable
 from medoid.jobs.tasks import Output
 from medoid.net.loops import all_of
 from medoid.report.page import render
@@ -92,13 +93,14 @@ class JobRoutes:
     def routes(self) -> list[Route]:
         one = "/v1/jobs/{job}"
         described = "/v1/collections/{collection}/describe"
+        change = functools.partial(Route, role="read", reply=JobInfo, completes=self._with_groups)
         return [
-            Route("POST", "/v1/jobs", self._submit, "read", body=Submit, reply=JobInfo),
+            change("POST", "/v1/jobs", self._submit, body=Submit),
             *VerdictRoutes(self._data, self._jobs, self._own).routes(self._submit),
             Route("GET", "/v1/jobs", self._list, "read", query=Listing, reply=list[JobInfo]),
             Route("GET", one, self._show, "read", query=Waiting, reply=JobInfo),
-            Route("DELETE", one, self._cancel, "read", reply=JobInfo),
-            Route("POST", f"{one}/keep", self._keep, "read", reply=JobInfo),
+            change("DELETE", one, self._cancel),
+            change("POST", f"{one}/keep", self._keep),
             Route("POST", f"{one}/delete", self._delete, "read"),
             Route("GET", f"{one}/result", self._result, "read", query=Fetching, reply=Result),
             Route("POST", f"{one}/result", self._query_result, "read", body=Fetching, reply=Result),
@@ -126,6 +128,16 @@ class JobRoutes:
         if record.info.state == "running":
             await self._jobs.requests.whole(record)
         return for_the_record(await self._jobs.shown(record))
+
+    async def _with_groups(self, reply: bytes) -> bytes:
+        """Undoes `for_the_record`. The change has been made, so it is told even if they cannot be read."""
+        if (info := msgspec.json.decode(reply, type=JobInfo)).request.group_parameters:
+            with contextlib.suppress(NotFound, Unavailable):
+                record = await self._jobs.record(info.job)
+                if record.info.submitted == info.submitted:  # or its ID has gone to another job
+                    request = (await self._jobs.requests.shown(record)).request
+                    return msgspec.json.encode(msgspec.structs.replace(info, request=request))
+        return reply
 
     async def _list(self, call: Call) -> list[JobInfo]:
         """List the team's jobs, newest first. An admin sees every team's."""

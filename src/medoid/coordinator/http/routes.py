@@ -108,6 +108,8 @@ class Route:
     """The handler itself makes a request take effect once, so its replies are not kept."""
     most_bytes: int | None = None
     """In its body, in place of the general limit."""
+    completes: Callable[[bytes], Awaitable[bytes]] | None = None
+    """Adds to its reply what must not be recorded in etcd."""
 
     @property
     def fenced(self) -> bool:
@@ -214,5 +216,9 @@ class Router:
                 return web.Response(body=encode(reply), content_type="application/json")
 
             if route.fenced and headers.REQUEST in request.headers:
-                return await self._once.serve(request, caller.team, raw, handle, route.own_receipt)
-            return await handle(None, None)
+                response = await self._once.serve(request, caller.team, raw, handle, route.own_receipt)
+            else:
+                response = await handle(None, None)
+            if route.completes and isinstance(response, web.Response) and isinstance(response.body, bytes):
+                response.body = await route.completes(response.body)
+            return response

@@ -212,7 +212,7 @@ class Look:
         self._requests: dict[str, bytes] = {}
         """By its file, each of the backups' requests that names groups."""
         self._lost_groups: set[str | None] = set()
-        """Those that kept results lose. A hold does not say whose a request is, but it names the same."""
+        """Those that kept results lose. A hold may not say whose a request is, but it names the same."""
 
     async def take(self, stocktaker: Stocktaker, kept: Kept) -> Reach:
         """Call it once the delete is sealed: a snapshot that is made later holds none of the rows."""
@@ -357,7 +357,8 @@ class Look:
         for name in (name for name in names if "-blob-" in name):
             blobs |= await self._in_blob(await identify(context, name, places.get(name, ())), retires, is_own)
         for name in self._requests.keys() & names:
-            if groups_in(self._requests[name]) & self._lost_groups:
+            is_spared = (result := held.label.requests.get(name)) in held.files and result not in blobs
+            if not is_spared and groups_in(self._requests[name]) & self._lost_groups:
                 blobs[name] = pa.py_buffer(without_groups(self._requests[name]))
         return InBackup(held, layout, found, blobs)
 
