@@ -17,7 +17,6 @@ From reading:
 
 - `Dropped.made` keeps the lost etcd's revision after a restore, and is compared with new ones. By a second reading that is harmless: it is compared only for jobs and transfers from before the drop's record, a restore brings back no transfer, and a job of unknown lineage is taken to be the purge's.
 - A link that is made after a backup may be lost to a purge that a restore resumes.
-- A purge's `request_id` that is used again after the request window, while the first purge still waits, may be swallowed.
 - Deletes of absent IDs are never checked against the quota of rows.
 - Over plain FTP, two coordinators that first meet the recovery location together can overwrite each other's mark.
 - Damage in the recovery location is not noticed before a restore.

@@ -8,6 +8,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from medoid.api.results import outline_of, reissued
+from medoid.catalog.data import UNTIMED_RECEIPTS
 from medoid.catalog.jobs import JOBS, driving, job_blob
 from medoid.catalog.segment_names import is_segment
 from medoid.coordinator.data.purge_watch import PurgeWatch
@@ -125,6 +126,18 @@ def test_the_purge_of_a_dropped_collection_waits_for_its_segments(cluster, stewa
         assert state()["state"] == "collecting" and crowd.left_of(crowd.names[:1])
     steward.until()
     assert not crowd.left_of(crowd.names[:1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first purge's record outlasts its receipt")
+def test_a_purges_request_id_is_new_after_the_request_window(cluster, steward):
+    crowd = Crowd(cluster, partitions=1)
+    crowd.purge(names := crowd.names[:1], request_id="erase")
+    window_ends = [UNTIMED_RECEIPTS.delete_under("")]
+    on_coordinator(cluster, lambda data: data.context.etcd.txn((), window_ends))
+    crowd.write(names)
+    crowd.purge(names, request_id="erase")
+    steward.until()
+    assert names[0] not in crowd.ids()
 
 
 def job_that_names(crowd, group):
