@@ -6,6 +6,8 @@ from unittest import mock
 import pytest
 
 import medoid
+from medoid.api.collections import BeginImport
+from medoid.client import file_import
 from tests.support.stores import write_points
 
 READERS = "client", "nodes"
@@ -29,6 +31,15 @@ def left_unfinished():
 def abandon_all(collection):
     for each in collection.imports():
         collection.abandon_import(each.import_id)
+
+
+def as_client_of_0_5():
+    """Its imports begin with no plan."""
+    return mock.patch.object(file_import, "BeginImport", lambda plan, seen, **others: BeginImport(**others))
+
+
+def sending_no_part():
+    return mock.patch.object(medoid.Collection, "send_rows")
 
 
 def sending_one_part():

@@ -5,20 +5,22 @@ Such a purge leaves a *bar*: digests of its IDs, which that import's writes then
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import NamedTuple
 
 from medoid.catalog.data import BLOBS, IMPORTS, Collection, Import
 from medoid.catalog.etcd import Compare, Etcd, Op
-from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, Bar
+from medoid.catalog.layout import digest_of
+from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, Bar, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.imports import import_id_of, still_writing
 from medoid.coordinator.data.replicas import Replicas
 from medoid.coordinator.data.reruns import cannot_resume
-from medoid.errors import Conflict
+from medoid.errors import Conflict, Unavailable
 from medoid.storage.barred import DIGEST_BYTES, Ids, digests_of, may_bar
 
 MAX_BARRED = 4_000_000  # IDs, since each part is checked in memory
@@ -53,10 +55,10 @@ async def check_room(store: Etcd, collection: Collection, ids: int) -> None:
 
 @contextlib.asynccontextmanager
 async def barring(
-    store: Etcd, blobs: Blobs, collection: Collection | None, key: str, ids: Ids
+    store: Etcd, blobs: Blobs, collection: Collection | None, key: str, ids: Ids, before: float = math.inf
 ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
     """What the transaction must also do that commits the purge with this key."""
-    if not (collection and (unfinished := await _of_files(store, collection))):
+    if not (collection and (unfinished := await _of_files(store, collection, before))):
         yield [], []
         return
     digests = await asyncio.to_thread(digests_of, ids, collection.placement_key)
@@ -64,8 +66,23 @@ async def barring(
         yield in_time, [BARS.put(key, Bar(unfinished[-1].number, len(ids))), *named]
 
 
-async def _of_files(store: Etcd, collection: Collection) -> list[Import]:
-    found = [each.record for each in await IMPORTS.scan(store, collection.uid + "/") if each.record.plan]
+async def bar_earlier(
+    store: Etcd, blobs: Blobs, annotation: Collection, purge: Stored[Purge], ids: Ids
+) -> None:
+    """Bar the IDs of its parent's purge from those of the annotation's imports that began before that."""
+    key = f"{annotation.uid}/{digest_of(purge.key, purge.created)[:16]}"
+    if not (len(ids) and await _of_files(store, annotation, purge.created)) or await BARS.get(store, key):
+        return
+    await check_room(store, annotation, len(ids))
+    async with barring(store, blobs, annotation, key, ids, purge.created) as (in_time, ops):
+        if not (await store.txn(in_time, ops)).succeeded:
+            raise Unavailable("the digests for its unfinished imports came too late")
+
+
+async def _of_files(store: Etcd, collection: Collection, before: float = math.inf) -> list[Import]:
+    """The unfinished ones that began before that revision."""
+    unfinished = await IMPORTS.scan(store, collection.uid + "/")
+    found = [each.record for each in unfinished if each.record.plan and each.created < before]
     return sorted(found, key=lambda each: each.number)
 
 

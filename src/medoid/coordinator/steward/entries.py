@@ -21,6 +21,7 @@ from medoid.catalog.holds import Identity
 from medoid.catalog.layout import Layout, digest_of
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, Scope, ids_name
 from medoid.catalog.tables import Stored
+from medoid.coordinator.data.bars import bar_earlier
 from medoid.coordinator.data.lineage import Aim, Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.purges import encode_list, ids_for
@@ -86,6 +87,7 @@ class Entries:
             if each.uid in left or each.uid in stored.record.followed or each.uid in (so_far or ()):
                 continue
             try:
+                await self._bar(stored, each)
                 for part in (found := await self._find(each)):
                     stored = await self._follow(stored, each, part)
                     left.add(each.uid)
@@ -117,6 +119,12 @@ class Entries:
             for uid, identity in known.items()
             if (columns := _columns_reached(identity, aim))
         ]
+
+    async def _bar(self, purge: Stored[Purge], annotation: _Annotation) -> None:
+        """Before the search, which finds only the entries that an import has already written."""
+        if annotation.stored and ID in annotation.columns:
+            own = await asyncio.to_thread(ids_for, self._wanted[ID], annotation.identity)
+            await bar_earlier(self._etcd, self._data.blobs, annotation.stored.record, purge, own[ID])
 
     async def _find(self, annotation: _Annotation) -> list[_Part]:
         """Its entries that name a row in any version or backup: all, or as many as a purge takes."""
