@@ -15,7 +15,7 @@ from medoid.coordinator.data import bars
 from medoid.rows.schema import ID, VECTOR, from_matrix
 from tests.data.helpers import coordinator
 from tests.support.cluster import eventually
-from tests.support.importing import by_either, column, stop_the_import_of_all
+from tests.support.importing import as_client_of_0_5, by_either, column, stop_the_import_of_all
 
 FILES = {"all/a": [0], "all/b": [1, 2], "all/c": [3]}
 
@@ -102,3 +102,12 @@ async def test_the_barred_ids_are_limited(cluster, name, stopped, purge):
         await check(bars.MAX_BARRED - 2)
         with pytest.raises(medoid.Conflict, match=f"while import {stopped.imports()[0].import_id}"):
             await check(bars.MAX_BARRED - 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-client-import-has-no-plan.md")
+def test_an_import_by_a_client_of_0_5_is_barred_too(client, name, shared, purge):
+    with as_client_of_0_5():
+        stopped = stop_the_import_of_all(client, name, shared, FILES)
+        purge(3)
+        client.import_files(name, shared / "all", as_given=True, read_by="client")
+    assert column(stopped) == {0: 0, 1: 1, 2: 1}

@@ -104,6 +104,17 @@ def test_a_round_time_among_real_ones_is_real(client, name):
     assert (load().rows, column(collection)) == (0, {1: 1})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.5.0 did not record which tar it had read")
+def test_a_member_with_a_made_up_time_stays_known_once_its_rows_are_deleted(client, name):
+    write_points("a.parquet", range(2), v=[1, 1])
+    append("all.tar", "a.parquet", 0)
+    load = partial(client.import_files, name, "tar://*.parquet::all.tar", skip_known=True)
+    with as_0_5():
+        load()
+    (collection := client.collection(name)).delete([0, 1])
+    assert (load().rows, column(collection)) == (0, {})
+
+
 @pytest.mark.parametrize(("start", "time"), [(0, 0), (3, 0), (3, 1_700_000_000)])
 def test_another_tar_with_the_same_made_up_times_is_read(client, name, start, time):
     def load(day, first):

@@ -6,6 +6,8 @@ from functools import partial
 from unittest import mock
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import medoid
@@ -13,6 +15,7 @@ from medoid.client.importer import Import
 from tests.support.cluster import eventually
 from tests.support.importing import (
     abandon_all,
+    as_client_of_0_5,
     by_either,
     column,
     left_unfinished,
@@ -291,6 +294,61 @@ def test_corrections_that_had_landed_take_effect_again_after_a_copy_of_their_fil
     assert column(collection) == {0: 0, 1: 0}
     done = load(shared / "all", read_by=read_by)
     assert (done.rows, done.replaced, column(collection)) == (7, 2, {0: 0, 1: 1})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-client-import-has-no-plan.md")
+def test_corrections_take_effect_after_a_copy_by_a_client_of_0_5(client, name, shared):
+    load = partial(client.import_files, name, as_given=True, read_by="client")
+    collection = stop_the_import_of_all(client, name, shared, {"all/a": [0, 1], "all/b": [1, 2]})
+    with left_unfinished():
+        load(shared / "all")
+    with as_client_of_0_5():
+        load(shared / "all/a.parquet")
+    load(shared / "all")
+    assert column(collection) == {0: 0, 1: 1, 2: 1}
+
+
+def write_two_metadata(folder):
+    folder.mkdir(exist_ok=True)
+    np.save(folder / "rows.npy", np.eye(3, 8, dtype="f4"))
+    for v, (file, ids) in enumerate({"first": [0, 1, 2], "second": [2, 3, 4]}.items()):
+        pq.write_table(pa.table({"id": ids, "v": [v] * 3}), folder / f"{file}.parquet")
+
+
+@by_either
+def test_a_transfer_outlasts_a_later_import_of_its_paths_with_other_metadata(
+    client, name, web, tmp_path, read_by
+):
+    def hold_its_rows(request):
+        if "first" in request.path and any(
+            it.import_id for it in client.transfers() if it.collection == name
+        ):
+            go_on.wait()
+
+    write_two_metadata(tmp_path / "shared")
+    url, go_on, web.intercept = f"{web.url}/shared", threading.Event(), hold_its_rows
+    try:
+        first = client.submit_import(name, f"{url}/rows.npy", metadata=f"{url}/first.parquet")
+        client.import_files(name, f"{url}/rows.npy", metadata=f"{url}/second.parquet", read_by=read_by)
+    finally:
+        go_on.set()
+    assert (first.wait().rows, column(client.collection(name))) == (3, {0: 0, 1: 0, 2: 1, 3: 1, 4: 1})
+
+
+@pytest.mark.xfail(
+    strict=True, raises=medoid.NotFound, reason="a slow client looks like one that has stopped"
+)
+def test_so_does_an_import_that_a_client_reads(client, name, tmp_path, monkeypatch):
+    def overtaken(*request, send=medoid.Collection.send_rows):
+        monkeypatch.setattr(medoid.Collection, "send_rows", send)
+        load(metadata=tmp_path / "second.parquet")
+        return send(*request)
+
+    write_two_metadata(tmp_path)
+    load = partial(client.import_files, name, tmp_path / "rows.npy", read_by="client")
+    monkeypatch.setattr(medoid.Collection, "send_rows", overtaken)
+    load(metadata=tmp_path / "first.parquet")
+    assert column(client.collection(name)) == {0: 0, 1: 0, 2: 1, 3: 1, 4: 1}
 
 
 def test_only_an_import_with_the_same_metadata_and_columns_is_a_rerun(client, name, web, tmp_path):

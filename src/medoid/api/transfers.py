@@ -133,10 +133,10 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     def is_examining(self) -> bool:
         return self.state == "running" and (self.may_begin_again or not self.import_id)
 
-    def begins_before(self, collection: str, paths: list[str], options: Mapping[str, Any]) -> bool:
-        """Whether an import that is started now must let it begin first. A rerun stands for the same one."""
-        is_rival = self.collection == collection and self.is_examining and bool(self.paths_digest)
-        return is_rival and self.paths_digest != digest_of_paths(paths, options)
+    def is_rival(self, collection: str, paths: list[str], options: Mapping[str, Any]) -> bool:
+        """Whether it is importing another input into that collection. A rerun stands for the same import."""
+        is_importing = self.collection == collection and self.state == "running" and bool(self.paths_digest)
+        return is_importing and self.paths_digest != digest_of_paths(paths, options)
 
 
 def digest_of_paths(paths: list[str], options: Mapping[str, Any]) -> str:

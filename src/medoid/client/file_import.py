@@ -20,6 +20,7 @@ from medoid.api.transfers import MAX_FILES, FilesByImport
 from medoid.client.collection import Collection
 from medoid.client.importer import Import, Imported, Part, Progress
 from medoid.client.stored_shards import stored_among
+from medoid.client.transfer import rivals_of
 from medoid.client.transport import Transport, path_of
 from medoid.errors import Conflict, NotFound
 from medoid.pool import Pool
@@ -100,7 +101,8 @@ class FileImport:
         rows = [shard.rows for shard in source.files]
         places = feeds_of(source.recipe, rows, running.part_bytes, running.excerpts)
         feeds = [partial(_feed, source, own, running.part_bytes) for own in places]
-        done = running.run(feeds, source.expected_rows, progress, source)
+        rivals = partial(rivals_of, self.transport, self.name, paths, options)
+        done = running.run(feeds, source.expected_rows, progress, source, rivals)
         done.ignored_columns, done.known_files = source.ignored_columns, planned.known_files
         return done
 

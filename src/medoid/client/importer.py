@@ -145,8 +145,9 @@ class Import:
         expected_rows: int,
         progress: Progress | None,
         source: Source | None = None,
+        rivals: Callable[[], list[TransferInfo]] = list,
     ) -> Imported:
-        """`source` is where the feeds are from, if that is files."""
+        """`source` is where the feeds are from, if that is files. It closes no import of the `rivals`."""
         self._state = Imported(self._collection.name, expected_rows)
         self._progress = progress or (lambda state: None)
         self._send_all(feeds)
@@ -160,7 +161,7 @@ class Import:
         self._state.replaced = done.replaced or 0
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
         for other in self._collection.imports():
-            if supersedes(done, other):
+            if supersedes(done, other) and all(each.import_id != other.import_id for each in rivals()):
                 self._collection.abandon_import(other.import_id)
                 if other.rows:
                     _log.warning(closed_note(other))

@@ -80,15 +80,22 @@ class Transfer:
             failure.add_note(f"the {self.info.kind} is unfinished: run it again to complete it")
 
 
+def rivals_of(
+    transport: Transport, collection: str, paths: Sequence[str], options: Options
+) -> list[TransferInfo]:
+    spelled = list(map(for_nodes, paths))
+    options = {**options, "metadata": list(map(for_nodes, options.get("metadata", ())))}
+    with contextlib.suppress(NotFound):  # as a release without transfers answers
+        found = transport.call("GET", "/v1/transfers", list[TransferInfo])
+        return [each for each in found if each.is_rival(collection, spelled, options)]
+    return []
+
+
 def let_earlier_ones_begin(
     transport: Transport, collection: str, paths: Sequence[str], options: Options
 ) -> bool:
     """Before a client reads files itself, since the import that begins later wins. True if it has waited."""
-    earlier, spelled = list[TransferInfo](), list(map(for_nodes, paths))
-    options = {**options, "metadata": list(map(for_nodes, options.get("metadata", ())))}
-    with contextlib.suppress(NotFound):  # as a release without transfers answers
-        found = transport.call("GET", "/v1/transfers", list[TransferInfo])
-        earlier = [each for each in found if each.begins_before(collection, spelled, options)]
+    earlier = [each for each in rivals_of(transport, collection, paths, options) if each.is_examining]
     for each in earlier:
         _log.warning(waiting_note(each))
         with contextlib.suppress(NotFound):

@@ -131,9 +131,15 @@ class _Import:
         info.rows, info.replaced = min(done.rows, info.expected_rows), done.replaced or 0
         info.skipped_rows = info.expected_rows - info.rows
         for other in await self._data.imports.unfinished(collection):
-            if importing.supersedes(done, other):
+            if importing.supersedes(done, other) and all(
+                each.import_id != other.import_id for each in await self._rivals()
+            ):
                 await self._data.imports.abandon(collection, other.import_id)
                 info.notes += [importing.closed_note(other)] if other.rows else []
+
+    async def _rivals(self) -> list[Transfer]:
+        own = self._info.collection, self._request.asked.paths, self._options
+        return [it for it in await beside(self._data, self._info, only_earlier=True) if it.is_rival(*own)]
 
     async def _earlier_runs(self) -> list[Transfer]:
         running = await beside(self._data, self._info, only_earlier=True)
@@ -287,8 +293,8 @@ class _Import:
     async def _let_earlier_ones_begin(self) -> None:
         """Or one whose files take longer to examine would count as the later import, and win."""
         own = self._info
-        for other in await beside(self._data, own, only_earlier=True):
-            if not other.begins_before(own.collection, self._request.asked.paths, self._options):
+        for other in await self._rivals():
+            if not other.is_examining:
                 continue
             own.notes.append(waiting_note(other))
             await self._run.report()
