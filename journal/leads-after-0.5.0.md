@@ -23,7 +23,6 @@ From reading:
 - A third copy may go to the writer's own rack if all other racks are a little slow.
 - With a spare layout, a backup's segments no longer stand in for a merged one that is lost.
 - A drain does not count the files that its node keeps only for a fallback, so it may end before their successors have three copies.
-- A delete of `--replace` does not outrank an earlier import.
 - A transfer from a silent store holds up later imports into its collection.
 - A failed export does not wait for its threads. By a second reading that is harmless: each ends with the first answer to the request that it has sent.
 - An arbiter that is slow, but answers within 5 s, keeps its term, and so would slow all of its collection's writes.
