@@ -57,7 +57,7 @@ durations: pytest
 
 # The catalog's client on the oldest etcd that is accepted. It needs micromamba, mamba or conda.
 oldest-etcd: setup
-	version=$$(.venv/bin/python -c 'from medoid.catalog.member.program import OLDEST; print(*OLDEST, sep=".")') && \
+	version=$$(.venv/bin/python -c 'from medoid.keeper.program import OLDEST; print(*OLDEST, sep=".")') && \
 	{ test -x .tools/etcd-$$version/etcd || sh scripts/fetch-etcd.sh .tools/etcd-$$version $$version; } && \
 	MEDOID_ETCD=$(CURDIR)/.tools/etcd-$$version/etcd .venv/bin/pytest -q tests/catalog/test_etcd.py tests/catalog/test_mirror.py
 

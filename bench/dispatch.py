@@ -26,14 +26,14 @@ from bench.cluster import command
 from bench.corpus import Corpus
 from bench.crowd import Play, crowd
 from bench.scale import brief
-from medoid.coordinator.data.triples import Machine, mend
+from medoid.coordinator.data.replicas.triples import Machine, mend
 from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.memory import collect_seldom
 from medoid.jobs.kinds import resolve
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Request
-from medoid.jobs.score import Round
+from medoid.jobs.score.scoring import Round
 from medoid.jobs.select import leaves, mergers
 from medoid.jobs.tasks import Inputs, Job, Task
 from medoid.net.loops import running

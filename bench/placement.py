@@ -12,9 +12,9 @@ from collections import Counter
 from itertools import groupby
 from unittest import mock
 
-from medoid.coordinator.data import triples
-from medoid.coordinator.data.homes import Homes, Placement
-from medoid.coordinator.data.levelling import level
+from medoid.coordinator.data.replicas import triples
+from medoid.coordinator.data.replicas.homes import Homes, Placement
+from medoid.coordinator.data.replicas.levelling import level
 from medoid.protocol.files import Target
 
 

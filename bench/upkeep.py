@@ -30,7 +30,6 @@ from bench.cluster import local_cluster
 from medoid.catalog.data import File
 from medoid.catalog.layout import Layout, Segment, Tablet
 from medoid.catalog.lease import Lease
-from medoid.catalog.member.originals import open_catalog
 from medoid.catalog.segment_names import segment_kind
 from medoid.cli.launcher import box
 from medoid.cli.launcher.certificates import issue
@@ -39,6 +38,7 @@ from medoid.client.layout import Home
 from medoid.coordinator.context import Context, CoordinatorConfig
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.members import Members
+from medoid.keeper.originals import open_catalog
 from medoid.net.addresses import Address
 from medoid.net.hangups import worth_logging
 from medoid.net.peers import Peers

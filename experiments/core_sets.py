@@ -20,9 +20,9 @@ import pyarrow as pa
 from bench.corpus import Corpus
 from bench.generators.topics import LongTail
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import framing
 from medoid.jobs.kinds import resolve
 from medoid.jobs.parts import unpack
+from medoid.jobs.regions import framing
 from medoid.jobs.request import Request, objective_of
 from medoid.jobs.select import route
 from medoid.jobs.tasks import Inputs, Job, Output, Stage, by_name

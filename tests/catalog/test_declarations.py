@@ -7,8 +7,6 @@ from unittest import mock
 import msgspec
 import pytest
 
-import medoid.catalog.member.keeper
-import medoid.coordinator.server  # noqa: F401  (so that every table is declared)
 from medoid.catalog import backups, etcd, file_kinds, records, tables
 from medoid.catalog.clock import Clock, Time
 from medoid.catalog.tables import InBackup, Table

@@ -3,7 +3,7 @@
 import pytest
 
 from medoid.catalog.latencies import Latencies
-from medoid.catalog.member.leading import Lags
+from medoid.keeper.leading import Lags
 
 WELL, ALL_SLOW = (0.01, 0.01, 0.01), (0.4, 0.3, 0.2)
 LEADER_SLOW, FOLLOWER_SLOW = (0.2, 0.01, 0.01), (0.01, 0.2, 0.01)

@@ -5,7 +5,8 @@ import pytest
 
 import medoid
 from bench.generators.stream import unit
-from medoid.jobs import parameter, sweep
+from medoid.jobs import sweep
+from medoid.jobs.auto import parameter
 from medoid.kernels.exact import has_neighbour
 
 AUTO = {"objective": "coverage", "threshold": "auto"}

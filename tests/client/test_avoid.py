@@ -9,7 +9,7 @@ import pytest
 
 import medoid
 from bench.planted import plant
-from medoid.jobs import avoid
+from medoid.jobs.options import avoid
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain
 

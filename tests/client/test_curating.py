@@ -12,7 +12,8 @@ import pytest
 import medoid
 from bench.corpus import Corpus
 from bench.planted import plant
-from medoid.jobs import census, plan, sweep
+from medoid.jobs import plan, sweep
+from medoid.jobs.select.groups import census
 from medoid.tree import apportion, costs, flat, relisting
 from tests.client.helpers import assert_only_weak_picks_went, cli, cli_json, refusal, write_parquet
 from tests.support import plain

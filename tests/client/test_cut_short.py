@@ -8,7 +8,7 @@ import urllib3
 
 import medoid
 from medoid.api.results import reissued
-from medoid.jobs import spare_gain
+from medoid.jobs.options import spare_gain
 from medoid.tree import relisting
 from tests.client.helpers import cli, clusters
 

@@ -17,7 +17,7 @@ import medoid
 from medoid.api.jobs import RESULT_KEY
 from medoid.api.results import picks_alone
 from medoid.coordinator.jobs.requests import set_aside
-from medoid.jobs import group_spacing
+from medoid.jobs.auto import group_spacing
 from medoid.jobs.request import Request
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 from tests.support import plain

@@ -17,7 +17,7 @@ from medoid.catalog.data import BLOBS, IMPORTS, Import
 from medoid.catalog.jobs import ROWS, JobCatalog, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.cli import admin
-from medoid.coordinator.data.imports import import_id_of
+from medoid.coordinator.data.imports.service import import_id_of
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.errors import Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION

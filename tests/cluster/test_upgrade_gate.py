@@ -13,7 +13,7 @@ from medoid.catalog.jobs import JobCatalog
 from medoid.catalog.least_release import EARLIER_STEWARD, LEAST_RELEASE
 from medoid.coordinator import upgrade
 from medoid.coordinator.members import CHANGED, NODES
-from medoid.coordinator.steward.steward import STEWARD, Steward
+from medoid.coordinator.steward import STEWARD, Steward
 from medoid.errors import Conflict, Error
 from medoid.net.wire import Rpc
 from medoid.protocol.nodes import Join

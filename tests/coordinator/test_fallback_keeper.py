@@ -10,10 +10,10 @@ from medoid.catalog.fallbacks import Base, Fallback
 from medoid.catalog.layout import Layout, Segment, Tablet
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Stored
+from medoid.coordinator.losses.fallbacks import FallbackKeeper, Kept
 from medoid.coordinator.safety import Domains
-from medoid.coordinator.steward.copying import Copying
-from medoid.coordinator.steward.fallbacks import FallbackKeeper, Kept
-from medoid.coordinator.steward.survey import Holdings, Listed, Listing, Survey
+from medoid.coordinator.upkeep.copying import Copying
+from medoid.coordinator.upkeep.survey import Holdings, Listed, Listing, Survey
 from medoid.protocol.files import Space
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.placement import Span

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from medoid.catalog.data import File
 from medoid.catalog.fallbacks import STEPS, Base, Fallback, formers_of
 from medoid.catalog.layout import Layout, Segment, Tablet
-from medoid.coordinator.data.fallbacks import Fallbacks
-from medoid.coordinator.steward.losses.finding import Missing
-from medoid.coordinator.steward.losses.replaying import Replay
+from medoid.coordinator.data.replicas.fallbacks import Fallbacks
+from medoid.coordinator.losses.finding import Missing
+from medoid.coordinator.losses.replaying import Replay
 from medoid.rows.placement import Span
 
 EPOCH, EMPTY = 9, Base(takers=("a", "b"), epoch=0, layout=None, weak_from=1)

@@ -8,13 +8,13 @@ import pytest
 
 from medoid.api.operations import Health, Process, Status
 from medoid.catalog.data import File
-from medoid.catalog.member import deputies
 from medoid.catalog.member.config import name_of
 from medoid.catalog.member.roster import SPARES, Roster
-from medoid.catalog.member.spare import Spare
 from medoid.client.status import until_healthy
 from medoid.coordinator.looks import Looks
 from medoid.coordinator.safety import Domains, margins
+from medoid.keeper import deputies
+from medoid.keeper.spare import Spare
 from medoid.net.addresses import Address
 from medoid.protocol.nodes import NodeInfo
 

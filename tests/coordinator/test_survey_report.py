@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from medoid.api.operations import Health
 from medoid.catalog.tables import Stored
-from medoid.coordinator.steward import report
-from medoid.coordinator.steward.report import Reporter, basis_of
+from medoid.coordinator.upkeep import report
+from medoid.coordinator.upkeep.report import Reporter, basis_of
 from medoid.protocol.nodes import NodeInfo
 
 NODES = {name: NodeInfo(name=name, machine=name, box="", cores=1, url=name, algorithm=5) for name in "abc"}

@@ -11,8 +11,8 @@ import pyarrow as pa
 from medoid.api.jobs import ARROW
 from medoid.catalog.lease import Lease
 from medoid.coordinator.context import Context, CoordinatorConfig
-from medoid.coordinator.data.overtaking import ARBITRATE
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.writes.overtaking import ARBITRATE
 from medoid.coordinator.members import Members
 from medoid.net.peers import Peers
 from medoid.rows.ipc import decode_table, encode_table

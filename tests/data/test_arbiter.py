@@ -10,9 +10,9 @@ import pytest
 
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Entry, Outcome
-from medoid.coordinator.data import recent_writes
-from medoid.coordinator.data.arbiter import ARBITERS, UNSAID, Arbiter, Commit, Mark, Term, Wait
-from medoid.coordinator.data.recent_writes import RecentWrites
+from medoid.coordinator.data.writes import recent_writes
+from medoid.coordinator.data.writes.arbiter import ARBITERS, UNSAID, Arbiter, Commit, Mark, Term, Wait
+from medoid.coordinator.data.writes.recent_writes import RecentWrites
 
 
 class Leaping(selectors.DefaultSelector):

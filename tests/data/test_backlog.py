@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from medoid.catalog.data import BATCHES, Batch, Collection, File
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.backlog import Backlog, next_epoch
+from medoid.coordinator.data.writes.backlog import Backlog, next_epoch
 from medoid.errors import Busy
 from medoid.rows.schema import Schema
 

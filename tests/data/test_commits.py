@@ -25,7 +25,6 @@ from medoid.catalog.after_restore import AFTER_RESTORE
 from medoid.catalog.answers import Copy
 from medoid.catalog.holds import LEDGER, Holds, backup_id
 from medoid.catalog.jobs import JOBS, JobCatalog
-from medoid.coordinator.backups import Backups
 from medoid.coordinator.http.collections import collection_routes
 from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.nodes import NodeRoutes
@@ -34,6 +33,7 @@ from medoid.coordinator.http.routes import Caller, Router
 from medoid.coordinator.http.transfers import TransferRoutes
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
+from medoid.coordinator.recovery.backups import Backups
 from medoid.coordinator.transfers.service import Transfers
 from medoid.errors import Unavailable
 from tests.data.helpers import coordinator

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.data.spreading import far_apart
+from medoid.coordinator.data.replicas.files import Replicas
+from medoid.coordinator.data.replicas.spreading import far_apart
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.protocol.copies import Copier

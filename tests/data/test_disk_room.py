@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 from medoid.catalog.data import File
 from medoid.catalog.layout import Layout, Segment, Tablet
-from medoid.coordinator.steward.disk_room import DiskRoom
-from medoid.coordinator.steward.survey import Holdings
+from medoid.coordinator.upkeep.disk_room import DiskRoom
+from medoid.coordinator.upkeep.survey import Holdings
 from medoid.protocol.files import Space
 from medoid.rows.placement import Span
 

@@ -13,7 +13,7 @@ from medoid.catalog.etcd import Fence, put
 from medoid.coordinator.http.nodes import NodeRoutes
 from medoid.coordinator.http.routes import Call
 from medoid.coordinator.members import CHANGED, NODES
-from medoid.coordinator.steward import garbage, repair
+from medoid.coordinator.upkeep import garbage, repair
 from medoid.net.peers import Unreachable
 from medoid.protocol.files import COPY
 from tests.data.helpers import Tracked, coordinator, copies

@@ -10,8 +10,8 @@ import pytest
 from medoid.api.collections import Write
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.purges import PURGES
-from medoid.coordinator.data import intake
-from medoid.coordinator.steward import copying, garbage
+from medoid.coordinator.data.writes import intake
+from medoid.coordinator.upkeep import copying, garbage
 from medoid.errors import NotFound, Unavailable
 from medoid.protocol.files import COPY, Taken
 from medoid.storage.preparing import IdsToDelete, prepare
@@ -167,7 +167,7 @@ def test_the_purges_of_an_annotations_entries_take_turns(cluster, steward):
                 seen |= parts & {call.args[0].key for call in erase.call_args_list}
                 assert len(seen) == count + 1
 
-    with patch("medoid.coordinator.steward.purger._PARTS_A_ROUND", 1, create=True):
+    with patch("medoid.coordinator.purge.purger._PARTS_A_ROUND", 1, create=True):
         asyncio.run(rounds())
         steward.until()
     assert not crowd.left_of(names[:4])

@@ -8,8 +8,8 @@ from medoid.api.purges import PurgeInfo
 from medoid.catalog.data import BLOBS
 from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
-from medoid.coordinator.steward.remnants import Remnants
-from medoid.coordinator.steward.survey import Holdings, Listing
+from medoid.coordinator.purge.remnants import Remnants
+from medoid.coordinator.upkeep.survey import Holdings, Listing
 from tests.data.helpers import Tracked, copies
 from tests.support.cluster import eventually
 from tests.support.stepping import Stepper

@@ -8,9 +8,9 @@ import pytest
 
 from medoid.catalog.fallbacks import STEPS
 from medoid.catalog.purges import PURGES
-from medoid.coordinator.data import fallbacks
-from medoid.coordinator.steward.fallbacks import FallbackKeeper
-from medoid.coordinator.steward.repair import Repair
+from medoid.coordinator.data.replicas import fallbacks
+from medoid.coordinator.losses.fallbacks import FallbackKeeper
+from medoid.coordinator.upkeep.repair import Repair
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up
 from tests.support.importing import column, left_unfinished

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from medoid.catalog import layout as layouts
 from medoid.catalog.fallbacks import FALLBACKS, STEPS
 from medoid.catalog.purges import PURGES
-from medoid.coordinator.data import fallbacks
+from medoid.coordinator.data.replicas import fallbacks
+from medoid.coordinator.losses.fallbacks import FallbackKeeper
 from medoid.coordinator.members import Members
-from medoid.coordinator.steward.fallbacks import FallbackKeeper
-from medoid.coordinator.steward.repair import Repair
-from medoid.coordinator.steward.survey import Survey
+from medoid.coordinator.upkeep.repair import Repair
+from medoid.coordinator.upkeep.survey import Survey
 from medoid.errors import Conflict
 from medoid.protocol.copies import Copier
 from tests.data.helpers import Tracked, copies

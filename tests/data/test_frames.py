@@ -11,8 +11,8 @@ import medoid
 from medoid.catalog.data import BLOBS
 from medoid.catalog.layout import FRAMES
 from medoid.catalog.tables import Mirror
-from medoid.coordinator.steward import expiry
-from medoid.coordinator.steward.stock import Stocktaker
+from medoid.coordinator.upkeep import expiry
+from medoid.coordinator.upkeep.stock import Stocktaker
 from medoid.rows.ipc import decode_table
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, hash_ids
 from tests.data.helpers import coordinator

@@ -19,14 +19,14 @@ from medoid.catalog.clock import Time
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.rolls import ELECTORATE, Electorate, Roll
-from medoid.coordinator.backups import Backups
-from medoid.coordinator.data import generations
-from medoid.coordinator.data.generations import confirm, names_lost, take_over
-from medoid.coordinator.data.lost_catalogs import lost_catalogs, may_run_on
-from medoid.coordinator.data.recovery import own_folder
+from medoid.coordinator.data.fencing import generations
+from medoid.coordinator.data.fencing.generations import confirm, names_lost, take_over
+from medoid.coordinator.data.fencing.location import own_folder
 from medoid.coordinator.http import standing as standing_module
 from medoid.coordinator.http.standing import Standing
-from medoid.coordinator.last_roll import LastRoll
+from medoid.coordinator.recovery.backups import Backups
+from medoid.coordinator.recovery.last_roll import LastRoll
+from medoid.coordinator.recovery.lost_catalogs import lost_catalogs, may_run_on
 from medoid.errors import Conflict, Unavailable
 from medoid.net.security import Security
 from medoid.protocol.generations import SUCCESSIONS, Succession

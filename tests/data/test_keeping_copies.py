@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from medoid.catalog.etcd import put
 from medoid.coordinator.members import CHANGED, NODES
-from medoid.coordinator.steward import repair
+from medoid.coordinator.upkeep import repair
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually

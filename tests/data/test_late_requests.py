@@ -7,7 +7,7 @@ import pytest
 
 from medoid.api.collections import Write
 from medoid.catalog import etcd, records
-from medoid.coordinator.steward.steward import Steward
+from medoid.coordinator.steward import Steward
 from medoid.errors import Conflict, Unavailable
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows

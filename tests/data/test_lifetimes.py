@@ -6,8 +6,8 @@ import pytest
 
 from medoid.catalog.data import BLOBS
 from medoid.catalog.tables import Mirror
-from medoid.coordinator.steward.expiry import Expiry
-from medoid.coordinator.steward.stock import Stocktaker
+from medoid.coordinator.upkeep.expiry import Expiry
+from medoid.coordinator.upkeep.stock import Stocktaker
 from medoid.errors import NotFound
 from tests.data.helpers import coordinator
 from tests.support.lifetimes import assignments, filled, overwrite, stored_snapshots

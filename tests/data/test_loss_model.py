@@ -10,7 +10,7 @@ from medoid.catalog import layout as layouts
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.layout import Layout, Segment, Tablet
 from medoid.catalog.losses import lists_under, spare_name
-from medoid.coordinator.data import spare_layouts
+from medoid.coordinator.data.replicas import spare_layouts
 from medoid.errors import Conflict
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import decode_table

@@ -10,7 +10,7 @@ from medoid.api.collections import BeginImport
 from medoid.catalog.data import BLOBS
 from medoid.catalog.losses import CONTENTS
 from medoid.catalog.usage import LEDGER
-from medoid.coordinator.steward import compaction
+from medoid.coordinator.upkeep import compaction
 from medoid.errors import Conflict, Forbidden, NotFound, Unavailable, from_status
 from tests.data.helpers import Tracked, copies, shares_files
 from tests.support.backups import lose_catalog

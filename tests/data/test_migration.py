@@ -8,7 +8,7 @@ from medoid.catalog.backups import RESTORE, Progress
 from medoid.catalog.data import IMPORTS, Import
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.coordinator import upgrade
-from medoid.coordinator.steward.migration import MIGRATED, migrate
+from medoid.coordinator.migration import MIGRATED, migrate
 from medoid.errors import Unavailable
 from tests.data.helpers import coordinator
 

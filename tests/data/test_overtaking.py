@@ -20,8 +20,8 @@ from medoid.api.collections import BeginImport, Write
 from medoid.api.jobs import ARROW
 from medoid.catalog import etcd
 from medoid.catalog.data import BATCHES
-from medoid.coordinator.data import arbiter, overtaking
-from medoid.coordinator.data.arbiter import UNSAID
+from medoid.coordinator.data.writes import arbiter, overtaking
+from medoid.coordinator.data.writes.arbiter import UNSAID
 from medoid.errors import Stale, Unavailable
 from medoid.net.peers import Peers, Unreachable
 from medoid.rows.batches import from_json_rows

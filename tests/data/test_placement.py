@@ -12,9 +12,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from bench.placement import copies_moved, fullest, nodes_of, on_machines
-from medoid.coordinator.data.homes import Placement
-from medoid.coordinator.data.levelling import level
-from medoid.coordinator.data.targets import Chooser
+from medoid.coordinator.data.replicas.homes import Placement
+from medoid.coordinator.data.replicas.levelling import level
+from medoid.coordinator.data.replicas.targets import Chooser
 from medoid.coordinator.members import Members
 from medoid.protocol.files import Target
 from medoid.protocol.nodes import NodeInfo

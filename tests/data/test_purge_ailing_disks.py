@@ -7,9 +7,9 @@ from types import SimpleNamespace
 from medoid.api.purges import PurgeInfo
 from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.whereabouts import identify
-from medoid.coordinator.steward.remnants import Remnants
-from medoid.coordinator.steward.survey import Holdings, Listing
+from medoid.coordinator.data.fencing.whereabouts import identify
+from medoid.coordinator.purge.remnants import Remnants
+from medoid.coordinator.upkeep.survey import Holdings, Listing
 from medoid.node.files import Files
 from medoid.protocol.files import Remove
 from medoid.storage import reads

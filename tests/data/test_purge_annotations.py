@@ -3,7 +3,7 @@
 import pytest
 import urllib3
 
-from medoid.coordinator.steward import entries as following
+from medoid.coordinator.purge import entries as following
 from medoid.errors import NotFound
 from tests.support.annotating import annotated, entries
 from tests.support.backups import back_up

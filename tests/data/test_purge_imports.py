@@ -10,7 +10,9 @@ import pytest
 
 from medoid.api.collections import Write
 from medoid.catalog.tables import InBackup, Table
-from medoid.coordinator.data import intake, purges
+from medoid.coordinator.data.writes import intake, yielding
+from medoid.coordinator.purge import service as purges
+from medoid.coordinator.purge.service import Purges
 from medoid.errors import Conflict
 from medoid.rows.schema import ID, VECTOR, from_matrix
 from medoid.storage.preparing import IdsToDelete
@@ -57,28 +59,28 @@ def test_a_part_that_a_failed_save_never_wrote_holds_up_no_purge(cluster, name):
 
 async def test_a_part_that_lands_after_the_check_makes_the_purge_start_again(cluster, monkeypatch):
     monkeypatch.setattr(
-        purges, "_STARTING", Table("unseen/", str, InBackup.DROPPED)
+        purges, "STARTING", Table("unseen/", str, InBackup.DROPPED)
     )  # as by a part that has looked
     points = Tracked(cluster)
     name = points.call("POST", "/imports", {"fingerprint": "two parts"})["import_id"]
     async with coordinator(cluster) as data:
         collection, store = (await data.collections.get(points.name)).record, data.context.etcd
-        async with data.purges.starting(collection, "slow", pa.array([7])) as (when, _):
+        async with Purges(data).starting(collection, "slow", pa.array([7])) as (when, _):
             await asyncio.to_thread(points.insert, [7], import_id=name, part=1)
             assert not (await store.txn(when[:-1], ())).succeeded  # the last is the floor, which has moved on
 
 
 async def test_a_part_waits_for_an_earlier_purge_however_long_and_not_for_later_ones(cluster, monkeypatch):
-    monkeypatch.setattr(purges, "_PARTS_WAIT", 0)
+    monkeypatch.setattr(yielding, "_PARTS_WAIT", 0)
     name = Tracked(cluster).name
     async with coordinator(cluster) as data, contextlib.AsyncExitStack() as later:
         collection, store = (await data.collections.get(name)).record, data.context.etcd
         looks = SimpleNamespace(scan=AsyncMock(wraps=store.scan))
-        async with data.purges.starting(collection, "earlier", pa.array([7])):
-            part = asyncio.create_task(purges.let_purges_start(looks, collection.uid))
+        async with Purges(data).starting(collection, "earlier", pa.array([7])):
+            part = asyncio.create_task(yielding.let_purges_start(looks, collection.uid))
             while looks.scan.await_count < 3 and not part.done():
                 await asyncio.sleep(0.05)
-            await later.enter_async_context(data.purges.starting(collection, "later", pa.array([8])))
+            await later.enter_async_context(Purges(data).starting(collection, "later", pa.array([8])))
             assert not part.done()
         await asyncio.wait_for(part, 120)
 
@@ -88,7 +90,7 @@ async def test_a_part_is_not_committed_while_a_purge_is_checked(cluster):
     name = points.call("POST", "/imports", {"fingerprint": "one part"})["import_id"]
     async with coordinator(cluster) as data:
         collection = (await data.collections.get(points.name)).record
-        async with data.purges.starting(collection, "slow", pa.array([7])):
+        async with Purges(data).starting(collection, "slow", pa.array([7])):
             part = asyncio.create_task(asyncio.to_thread(points.insert, [1], import_id=name, part=0))
             landed, _ = await asyncio.wait([part], timeout=2)
         await part
@@ -106,7 +108,7 @@ async def test_a_purge_that_a_waiting_part_overtakes_checks_again_and_keeps_its_
         data.replicas.write_batch = written = AsyncMock(wraps=data.replicas.write_batch)
 
         async def delete(along):
-            claims.append({each.key for each in await purges._STARTING.scan(data.context.etcd)})
+            claims.append({each.key for each in await yielding.STARTING.scan(data.context.etcd)})
             if len(claims) == 1:
                 with patch.object(intake, "let_purges_start", AsyncMock()):  # its wait has run out
                     await data.intake.write(stored, Write(import_id=name, part=1), part, 0, "part")
@@ -119,10 +121,10 @@ async def test_a_purge_that_a_waiting_part_overtakes_checks_again_and_keeps_its_
 
         if purged == 8:
             with pytest.raises(Conflict, match=f"import {name} wrote"):
-                await data.purges.start(stored.record, "later", ids, delete)
+                await Purges(data).start(stored.record, "later", ids, delete)
         else:
-            await data.purges.start(stored.record, "later", ids, delete)
-            assert (await data.purges.get(stored.record.uid, "later")).ids == 1
+            await Purges(data).start(stored.record, "later", ids, delete)
+            assert (await Purges(data).get(stored.record.uid, "later")).ids == 1
             assert (len(claims), bool(claims[0] & claims[1]), written.await_count) == (2, True, 3)
 
 

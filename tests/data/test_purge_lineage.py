@@ -11,8 +11,8 @@ from medoid.api.results import outline_of, reissued
 from medoid.catalog.data import UNTIMED_RECEIPTS
 from medoid.catalog.jobs import JOBS, driving, job_blob
 from medoid.catalog.segment_names import is_segment
-from medoid.coordinator.data.purge_watch import PurgeWatch
-from medoid.coordinator.steward.garbage import Garbage
+from medoid.coordinator.purge.downloads import PurgeWatch
+from medoid.coordinator.upkeep.garbage import Garbage
 from medoid.errors import BadRequest, NotFound
 from medoid.rows.annotating import is_among
 from medoid.rows.ipc import decode_table, encode_table

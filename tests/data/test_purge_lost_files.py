@@ -8,7 +8,7 @@ import pytest
 from medoid.catalog import backups, etcd, records
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.purges import erased_by, marked
-from medoid.coordinator.steward.held import HeldFiles
+from medoid.coordinator.upkeep.held import HeldFiles
 from medoid.errors import Conflict, Error
 from tests.data.helpers import copies
 from tests.support.backups import back_up

@@ -5,7 +5,8 @@ import asyncio
 import pyarrow as pa
 
 from medoid.api.collections import Write
-from medoid.coordinator.data import purges
+from medoid.coordinator.purge import service as purges
+from medoid.coordinator.purge.service import Purges
 from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import coordinator
 from tests.support.backups import BACKUPS, ask_for_backup
@@ -24,7 +25,7 @@ def test_it_waits_for_the_oldest_backups_and_ends_once_those_are_released(cluste
     async def purge():
         async with coordinator(cluster) as data:
             stored = await data.collections.get("daily")
-            async with data.purges.starting(stored.record, "p", ids) as along:
+            async with Purges(data).starting(stored.record, "p", ids) as along:
                 await data.intake.write(stored, Write(), IdsToDelete(ids), 0, "", along=along)
 
     asyncio.run(purge())

@@ -19,10 +19,11 @@ from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.holds import UNKNOWN, Label
 from medoid.catalog.purges import PURGES, UNHELD, Purge
 from medoid.catalog.tables import Stored
-from medoid.coordinator.backups import Backups
-from medoid.coordinator.steward import garbage
-from medoid.coordinator.steward.remnants import Remnants
-from medoid.coordinator.steward.survey import Holdings, Listing
+from medoid.coordinator.purge.remnants import Remnants
+from medoid.coordinator.purge.service import Purges
+from medoid.coordinator.recovery.backups import Backups
+from medoid.coordinator.upkeep import garbage
+from medoid.coordinator.upkeep.survey import Holdings, Listing
 from medoid.errors import BadRequest, NotFound
 from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import coordinator, copies
@@ -48,7 +49,7 @@ def test_a_row_that_is_written_before_the_purge_commits_is_erased(cluster, stewa
     async def purge_with_a_pause():
         async with coordinator(cluster) as data:
             stored = await data.collections.get(crowd.name)
-            async with data.purges.starting(stored.record, "paused", ids) as along:
+            async with Purges(data).starting(stored.record, "paused", ids) as along:
                 await asyncio.to_thread(
                     lambda: (crowd.write(crowd.names[:1]), crowd.points.snapshot("between"))
                 )
@@ -385,7 +386,7 @@ def test_a_backup_whose_partitions_share_files_is_mended_wave_by_wave(
         for _, _, step in work[:1]:
             await step()
 
-    monkeypatch.setattr("medoid.coordinator.steward.rewriting.in_waves", one_item)
+    monkeypatch.setattr("medoid.coordinator.purge.rewriting.in_waves", one_item)
     steward.until()
     assert not crowd.left_of(purged)
     digest = crowd.points.snapshot().digest

@@ -8,8 +8,8 @@ import pytest
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import PURGES
-from medoid.coordinator.data.builds import Builds
-from medoid.coordinator.steward.erasure import Erasure
+from medoid.coordinator.data.writes.builds import Builds
+from medoid.coordinator.purge.erasure import Erasure
 from medoid.errors import Unavailable
 from medoid.net.peers import Peers
 from medoid.protocol.files import ERASE

@@ -10,7 +10,7 @@ import pytest
 import urllib3
 
 from medoid.api.jobs import ARROW
-from medoid.coordinator.data import purge_watch
+from medoid.coordinator.purge import downloads as purge_watch
 from medoid.errors import BadRequest
 from tests.support.backups import back_up
 from tests.support.cluster import team_client

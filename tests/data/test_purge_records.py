@@ -9,7 +9,8 @@ import pytest
 
 from medoid.catalog.data import COLLECTIONS
 from medoid.catalog.purges import PURGED_LISTS
-from medoid.coordinator.data import purges
+from medoid.coordinator.purge import service as purges
+from medoid.coordinator.purge.service import Purges
 from medoid.errors import BadRequest, Unavailable
 from tests.data.helpers import coordinator
 from tests.support.annotating import annotated
@@ -113,9 +114,9 @@ def test_only_a_teams_latest_lists_are_remembered(cluster, monkeypatch):
         async with coordinator(cluster) as data:
             for name in "abac":
                 await data.context.etcd.txn(
-                    (), await data.purges.remembering(stored.record, pa.array([name]))
+                    (), await Purges(data).remembering(stored.record, pa.array([name]))
                 )
-            return [name for name in "abc" if await data.purges.is_repeat(stored.record, pa.array([name]))]
+            return [name for name in "abc" if await Purges(data).is_repeat(stored.record, pa.array([name]))]
 
     assert (asyncio.run(remembered()), len(scan(cluster, PURGED_LISTS))) == (["a", "c"], 2)
 

@@ -11,7 +11,7 @@ from medoid.catalog import backups, etcd
 from medoid.catalog.purges import ERASED_BY, PURGES
 from medoid.catalog.rolls import PUBLISHED
 from medoid.catalog.tokens import Tokens
-from medoid.coordinator.restoring import restore as restore_into
+from medoid.coordinator.recovery.restoring import restore as restore_into
 from medoid.errors import Conflict, NotFound, Unauthorized
 from tests.data.helpers import coordinator, copies
 from tests.support.backups import back_up, backups_held, lose_catalog

@@ -7,8 +7,8 @@ from unittest.mock import patch
 import pytest
 
 from medoid.catalog.segment_names import OLD_SEGMENTS
-from medoid.coordinator.data import builds
-from medoid.coordinator.steward.migration import MIGRATED
+from medoid.coordinator.data.writes import builds
+from medoid.coordinator.migration import MIGRATED
 from tests.data.helpers import coordinator, copies
 from tests.support.backups import back_up
 from tests.support.leases import lease_held

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from medoid.catalog.jobs import JOBS
-from medoid.coordinator.data.purge_watch import PurgeWatch
+from medoid.coordinator.purge.downloads import PurgeWatch
 from tests.support.annotating import annotated, begin_purge, entries
 from tests.support.backups import BACKUPS, back_up
 from tests.support.purging import Crowd

@@ -9,9 +9,9 @@ import pytest
 from medoid.catalog.data import SEALERS
 from medoid.catalog.layout import decode_layout
 from medoid.catalog.losses import CONTENTS
-from medoid.coordinator.data import tail
-from medoid.coordinator.data.whereabouts import read_named, whereabouts
-from medoid.coordinator.steward.held import HeldFiles
+from medoid.coordinator.data.fencing.whereabouts import read_named, whereabouts
+from medoid.coordinator.data.writes import tail
+from medoid.coordinator.upkeep.held import HeldFiles
 from medoid.errors import NotFound
 from medoid.rows.placement import hash_ids, partition_of
 from tests.data.helpers import coordinator, copies

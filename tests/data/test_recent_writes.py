@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from medoid.coordinator.data import recent_writes
-from medoid.coordinator.data.recent_writes import RecentWrites
+from medoid.coordinator.data.writes import recent_writes
+from medoid.coordinator.data.writes.recent_writes import RecentWrites
 
 
 def hashes(*ids):

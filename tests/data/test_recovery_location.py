@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from medoid.coordinator.data.recovery import folder_of, own_folder
+from medoid.coordinator.data.fencing.location import folder_of, own_folder
 from medoid.errors import Unavailable
 from medoid.storage.location import Location
 from tests.data.helpers import coordinator

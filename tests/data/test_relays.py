@@ -7,7 +7,7 @@ import pytest
 
 from medoid.catalog.data import SEALERS
 from medoid.catalog.layout import Layout, Tablet
-from medoid.coordinator.data import epochs, relays
+from medoid.coordinator.data.writes import epochs, relays
 from medoid.errors import Unavailable
 from medoid.protocol.files import DROP_LOT, GATHER, READ_LOT, SEAL_SPAN, BulkBatch, FileRef
 from medoid.rows.placement import Span

@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 
-from medoid.coordinator.steward.steward import STEWARD
+from medoid.coordinator.steward import STEWARD
 from medoid.errors import Unavailable
 from tests.data.helpers import Tracked, copies, flip
 from tests.support.cluster import eventually

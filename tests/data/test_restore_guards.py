@@ -73,7 +73,7 @@ def test_nothing_else_acts_until_a_restore_is_finished(cluster, steward, tmp_pat
         ("/v1/catalog/abandon", {"catalog": lost}),
     ]:
         assert_waits(cluster, target, message)
-    with patch("medoid.coordinator.steward.compaction._QUIET_AFTER", -1):
+    with patch("medoid.coordinator.upkeep.compaction._QUIET_AFTER", -1):
         steward.do("compact", "mend", "purge")
     assert (set(copies(cluster, "segment")), scan(cluster, HEADS)) == (segments, heads)
 

@@ -9,7 +9,7 @@ import pytest
 from medoid.api.operations import RestoreOptions
 from medoid.catalog.data import BLOBS
 from medoid.catalog.purges import PURGES
-from medoid.coordinator import restoring as restores
+from medoid.coordinator.recovery import restoring as restores
 from medoid.errors import Unavailable
 from medoid.storage.location import Location
 from tests.data.helpers import coordinator, copies

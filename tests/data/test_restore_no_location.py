@@ -12,9 +12,9 @@ from medoid.catalog import backups, etcd, records
 from medoid.catalog.data import BLOBS
 from medoid.catalog.rolls import Roll
 from medoid.cli.launcher.planning import Wishes, plan
-from medoid.coordinator import restoring as restores
-from medoid.coordinator.data.whereabouts import Whereabouts, whereabouts
+from medoid.coordinator.data.fencing.whereabouts import Whereabouts, whereabouts
 from medoid.coordinator.members import CHANGED, NODES
+from medoid.coordinator.recovery import restoring as restores
 from medoid.errors import Conflict, Unavailable
 from medoid.protocol.nodes import NodeInfo
 from medoid.storage.container import pack

@@ -9,7 +9,7 @@ import pytest
 import medoid
 from medoid.api.operations import RestoreOptions
 from medoid.catalog.tokens import id_of
-from medoid.coordinator import restoring
+from medoid.coordinator.recovery import restoring
 from tests.data.helpers import coordinator
 from tests.support.backups import back_up
 from tests.support.purging import lose_catalog_without, refusal

@@ -8,8 +8,8 @@ import pyarrow as pa
 import pytest
 
 from medoid.catalog.data import HEADS, SnapshotRecord
-from medoid.coordinator.steward import compaction
-from medoid.coordinator.steward.ledger import _Count, kept_by_others
+from medoid.coordinator.upkeep import compaction
+from medoid.coordinator.upkeep.ledger import _Count, kept_by_others
 from medoid.protocol.copies import COPIES
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import writes

@@ -9,7 +9,7 @@ import pytest
 
 from medoid.catalog.data import SEALERS
 from medoid.catalog.usage import LEDGER, Ledger
-from medoid.coordinator.data import sealer
+from medoid.coordinator.data.writes import sealer
 from medoid.errors import Unavailable
 from medoid.storage import disk
 from tests.data.helpers import Tracked, coordinator

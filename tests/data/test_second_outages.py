@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from medoid.coordinator.steward.repair import Repair
+from medoid.coordinator.upkeep.repair import Repair
 from tests.data.helpers import Tracked
 from tests.support.losses import accept, forget, losses, start_purge, waiting
 from tests.support.outages import files_of, listed, lose_disks, stepped

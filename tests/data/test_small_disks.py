@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from medoid.coordinator.steward import garbage, survey
+from medoid.coordinator.upkeep import garbage, survey
 from medoid.protocol.files import Space
 from tests.data.helpers import Tracked, copies, shares_files
 from tests.support.cluster import eventually

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from medoid.coordinator.steward.survey import Survey
+from medoid.coordinator.upkeep.survey import Survey
 
 
 @pytest.mark.parametrize(

@@ -5,9 +5,10 @@ import asyncio
 import numpy as np
 import pytest
 
-from medoid.coordinator.data import epochs, splits, tablets, tiers
-from medoid.coordinator.steward import compaction
-from medoid.coordinator.steward.migration import MIGRATED, migrate
+from medoid.coordinator.data import tablets, tiers
+from medoid.coordinator.data.writes import epochs, splits
+from medoid.coordinator.migration import MIGRATED, migrate
+from medoid.coordinator.upkeep import compaction
 from tests.data.helpers import Tracked, coordinator, shares_files
 from tests.support.backups import lose_catalog
 from tests.support.leases import lease_held

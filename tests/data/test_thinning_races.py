@@ -5,10 +5,10 @@ import asyncio
 import pyarrow as pa
 import pytest
 
-from medoid.coordinator.data import fallbacks
-from medoid.coordinator.steward import compaction
-from medoid.coordinator.steward.disk_room import DiskRoom
-from medoid.coordinator.steward.thinning import Thinning
+from medoid.coordinator.data.replicas import fallbacks
+from medoid.coordinator.upkeep import compaction
+from medoid.coordinator.upkeep.disk_room import DiskRoom
+from medoid.coordinator.upkeep.thinning import Thinning
 from medoid.rows.placement import hash_ids
 from medoid.storage.recounting import among
 from tests.data.helpers import Tracked, copies

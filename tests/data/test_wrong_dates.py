@@ -5,7 +5,7 @@ from unittest import mock
 
 from medoid.catalog.jobs import JOBS
 from medoid.coordinator.jobs.run import age
-from medoid.coordinator.steward.steward import Steward
+from medoid.coordinator.steward import Steward
 from tests.data.helpers import Tracked, coordinator
 
 DAY = 86_400
@@ -22,7 +22,7 @@ async def test_a_result_goes_by_the_clusters_clock_alone(cluster):
 
         async def is_kept_after(days):
             await data.clock.advance(days * DAY, 3600)
-            with mock.patch("medoid.coordinator.steward.steward._rest_since", return_value=0):
+            with mock.patch("medoid.coordinator.steward._rest_since", return_value=0):
                 await steward._expire()
             return bool(await JOBS.get(data.context.etcd, job))
 

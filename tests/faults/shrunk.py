@@ -9,7 +9,7 @@ from unittest import mock
 
 from medoid.greedy import settle
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import avoid
+from medoid.jobs.options import avoid
 from medoid.tree import merge
 from medoid.tree.costs import Costs
 from medoid.tree.tuning import TUNING

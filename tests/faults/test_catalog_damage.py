@@ -14,14 +14,14 @@ from msgspec.structs import replace
 import medoid
 from medoid.catalog.data import HEADS, SEALERS
 from medoid.catalog.etcd import delete, put, read
-from medoid.catalog.member import audit
-from medoid.catalog.member.admission import STANCE
 from medoid.catalog.member.config import keeper_address, name_of
 from medoid.catalog.member.notice import BUSY
-from medoid.catalog.member.originals import open_catalog
-from medoid.catalog.member.program import find_etcd
-from medoid.catalog.member.seats import COMMIT, PROGRESS
 from medoid.errors import Unavailable
+from medoid.keeper import audit
+from medoid.keeper.admission import STANCE
+from medoid.keeper.originals import open_catalog
+from medoid.keeper.program import find_etcd
+from medoid.keeper.seats import COMMIT, PROGRESS
 from medoid.net.addresses import Address
 from medoid.net.peers import Peers
 from medoid.net.security import load_security

@@ -201,7 +201,7 @@ def test_under_auto_a_refusal_is_due_just_if_no_candidate_reaches_its_number(mon
         refusals += [rows] * is_refused
     assert 0 < len(refusals) < 24
     # A number that no candidate could have reached, even one to avoid, excuses nothing.
-    monkeypatch.setattr("medoid.jobs.parameter.number_for", lambda *_: 1e30)
+    monkeypatch.setattr("medoid.jobs.auto.parameter.number_for", lambda *_: 1e30)
     rows = dataclasses.replace(rows, vectors=rows.vectors + rows.numbers[:, None].astype("f4"))
     faint = {"objective": "rbf", "gamma": "auto", "k": 30, "represent": "day < 15", "candidates": "@rest"}
     assert list(check_refusal(shape, rows, op | {"request": faint}))

@@ -11,7 +11,7 @@ from unittest import mock
 import numpy as np
 
 import medoid
-from medoid.jobs import avoid
+from medoid.jobs.options import avoid
 from medoid.jobs.plan import ALGORITHM_VERSION
 from tests.golden.inputs import draw, vectors
 

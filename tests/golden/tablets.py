@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 
 from medoid.catalog.data import BATCHES
 from medoid.catalog.purges import PURGES
-from medoid.coordinator.automatic_backups import AutomaticBackups
+from medoid.coordinator.recovery.automatic_backups import AutomaticBackups
 from tests.data.helpers import copies
 from tests.golden import folder, history, write
 from tests.golden.inputs import vectors

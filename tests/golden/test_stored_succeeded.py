@@ -7,7 +7,7 @@ import pytest
 
 from medoid.catalog import backups
 from medoid.catalog.data import COLLECTIONS, SNAPSHOTS
-from medoid.coordinator.data.generations import TAKEN_BY_RELEASE_4
+from medoid.coordinator.data.fencing.generations import TAKEN_BY_RELEASE_4
 from tests.golden import folder, succeeded
 from tests.support.bare_http import plain
 from tests.support.fenced_node import node, served, status_for_release_3

@@ -6,8 +6,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 import medoid
-from medoid.jobs.projection import draw_map
 from medoid.jobs.request import objective_of
+from medoid.jobs.score.projection import draw_map
 from medoid.kernels.exact import cover
 from tests.support import plain
 from tests.support.snapshot import Snapshot, summary_of

@@ -6,7 +6,7 @@ import pytest
 import medoid
 from medoid.greedy.evidence import Hubs
 from medoid.greedy.urn import Urn
-from medoid.jobs import avoid
+from medoid.jobs.options import avoid
 from medoid.jobs.request import Request
 from medoid.kernels.codes import Space
 from medoid.kernels.exact import cosines

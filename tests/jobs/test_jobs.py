@@ -7,8 +7,9 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from medoid.errors import BadRequest
-from medoid.jobs import local, plan, score
+from medoid.jobs import local, plan
 from medoid.jobs.parts import pack
+from medoid.jobs.score import scoring
 from medoid.jobs.tasks import Inputs, Output, Task
 from medoid.kernels._native import KERNELS
 from medoid.rows.describe import Description
@@ -117,7 +118,7 @@ def test_the_best_finalist_wins():
     finalists = {name: share[3 * i : 3 * i + 3] for i, name in enumerate(["root", "merger", "leaf"])}
     vectors = {name: data.vectors[data.rows_of(table[ID])] for name, table in finalists.items()}
     values = {name: plain.gains(job.request, data.vectors, picks).sum() for name, picks in vectors.items()}
-    params = msgspec.msgpack.encode(score.Round(candidates=500, picks=3, finalists=3))
+    params = msgspec.msgpack.encode(scoring.Round(candidates=500, picks=3, finalists=3))
     for order in sorted(values, key=values.get), sorted(values, key=values.get, reverse=True):
         pulled = {"finalists": [[pack({name: finalists[name] for name in order})]]}
         task = Task(index=0, partition=0, params=params)

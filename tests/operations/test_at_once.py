@@ -14,11 +14,12 @@ from medoid.api.jobs import Submit
 from medoid.api.operations import Health, NodeNames
 from medoid.catalog.jobs import MAX_JOBS_OF_TEAM
 from medoid.catalog.usage import LEDGER
-from medoid.coordinator.data import purges
-from medoid.coordinator.data.imports import MAX_UNFINISHED
+from medoid.coordinator.data.imports.service import MAX_UNFINISHED
 from medoid.coordinator.data.quota import COLLECTION_BYTES
 from medoid.coordinator.http.nodes import NodeRoutes
 from medoid.coordinator.jobs.service import Jobs
+from medoid.coordinator.purge import service as purges
+from medoid.coordinator.purge.service import Purges
 from medoid.errors import Busy, Conflict
 from tests.data.helpers import Tracked, coordinator
 from tests.operations.load import fill
@@ -70,7 +71,7 @@ async def test_purges_that_have_yet_to_commit(cluster, monkeypatch):
         collection = (await one.collections.get(name)).record
 
         def starting(data, purge):
-            return data.purges.starting(collection, purge, pa.array([1]))
+            return Purges(data).starting(collection, purge, pa.array([1]))
 
         async with contextlib.AsyncExitStack() as begun:
             for data, purge in (one, "a"), (other, "b"), (one, "b"):  # the last is a copy of a request

@@ -10,10 +10,10 @@ from medoid.catalog import coordinators
 from medoid.catalog.coordinators import CoordinatorInfo
 from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.holds import Holds
-from medoid.coordinator.automatic_backups import AutomaticBackups
-from medoid.coordinator.backups import Backups
-from medoid.coordinator.data.recovery import own_folder
-from medoid.coordinator.data.recovery_watch import RecoveryWatch
+from medoid.coordinator.data.fencing.location import own_folder
+from medoid.coordinator.recovery.automatic_backups import AutomaticBackups
+from medoid.coordinator.recovery.backups import Backups
+from medoid.coordinator.recovery.watch import RecoveryWatch
 from medoid.errors import Unavailable
 from medoid.storage.location import Location
 from tests.data.helpers import coordinator, copies

@@ -5,7 +5,8 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from medoid.catalog.member.admission import (
+from medoid.catalog.member.roster import Roster
+from medoid.keeper.admission import (
     Stance,
     founding_token,
     latest_roster,
@@ -13,9 +14,8 @@ from medoid.catalog.member.admission import (
     next_step,
     step_among,
 )
-from medoid.catalog.member.disk import NOWHERE, UNUSABLE, Disk, Position, _records
-from medoid.catalog.member.program import environment
-from medoid.catalog.member.roster import Roster
+from medoid.keeper.disk import NOWHERE, UNUSABLE, Disk, Position, _records
+from medoid.keeper.program import environment
 from medoid.net.addresses import Address
 from tests.support.cluster import eventually
 

@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from medoid.catalog.member.disk import Disk
-from medoid.catalog.member.upkeep import Upkeep
+from medoid.keeper.disk import Disk
+from medoid.keeper.upkeep import Upkeep
 from medoid.net.addresses import Address
 
 APPLIED = 0x120

@@ -11,8 +11,8 @@ import pytest
 
 import medoid
 from medoid.catalog import coordinators, etcd
-from medoid.catalog.member.program import find_etcd
 from medoid.catalog.member.roster import ROSTER
+from medoid.keeper.program import find_etcd
 from tests.support.cluster import eventually, run_medoid, until
 from tests.support.etcd_members import assert_all_hold, copy_disk, member_ids, write
 from tests.support.foreground import Machines

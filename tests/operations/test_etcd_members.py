@@ -13,10 +13,10 @@ import pytest
 from medoid.catalog import etcd, records
 from medoid.catalog.member import roster
 from medoid.catalog.member.config import name_of
-from medoid.catalog.member.disk import Disk
 from medoid.catalog.member.notice import BUSY, Notices
-from medoid.catalog.member.seats import PROGRESS
 from medoid.errors import Unavailable
+from medoid.keeper.disk import Disk
+from medoid.keeper.seats import PROGRESS
 from medoid.net.loops import running
 from tests.support.cluster import eventually, until
 from tests.support.etcd_members import assert_all_hold, copy_disk, member_ids, write

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from medoid.catalog import etcd
 from medoid.catalog.least_release import shut_out_before
 from medoid.catalog.member import roster
-from medoid.catalog.member.deputies import Reach, are_vouched_for
-from medoid.catalog.member.deputies import Testimony as Word
-from medoid.catalog.member.disk import NOWHERE, Disk, Position, read_checked, write_checked
-from medoid.catalog.member.originals import open_catalog
 from medoid.errors import Unavailable
+from medoid.keeper.deputies import Reach, are_vouched_for
+from medoid.keeper.deputies import Testimony as Word
+from medoid.keeper.disk import NOWHERE, Disk, Position, read_checked, write_checked
+from medoid.keeper.originals import open_catalog
 from medoid.net.addresses import Address
 from medoid.net.security import load_security
 from medoid.protocol.release import RELEASE

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from medoid.catalog.member.program import find_etcd
+from medoid.keeper.program import find_etcd
 from tests.support.cluster import Cluster, eventually
 
 # Claims a version, records how it was started, and has the real etcd do the work.

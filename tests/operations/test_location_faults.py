@@ -3,8 +3,8 @@
 import pytest
 
 from medoid.catalog.backups import RESTORE
-from medoid.coordinator.data.recovery import CHOSEN
-from medoid.coordinator.data.recovery_watch import _FAULTS
+from medoid.coordinator.data.fencing.location import CHOSEN
+from medoid.coordinator.recovery.watch import _FAULTS
 from medoid.errors import Unavailable
 from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually, until

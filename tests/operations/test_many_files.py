@@ -3,7 +3,7 @@
 import asyncio
 
 from medoid.catalog.data import BLOBS, File
-from medoid.coordinator.steward.health import MANY_BLOBS
+from medoid.coordinator.upkeep.health import MANY_BLOBS
 from tests.support.cluster import eventually
 
 

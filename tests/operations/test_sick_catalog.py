@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 
 import medoid
-from medoid.catalog.member.leading import LeaderWatch
-from medoid.coordinator.data.generations import CONFIRMED_FOR
+from medoid.coordinator.data.fencing.generations import CONFIRMED_FOR
+from medoid.keeper.leading import LeaderWatch
 from medoid.net.addresses import Address
 from tests.support.cluster import eventually, until
 from tests.support.etcd_members import member_ids

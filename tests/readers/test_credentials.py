@@ -15,7 +15,7 @@ from msgspec.structs import replace
 import medoid
 from medoid.api.collections import BeginImport, ImportInfo
 from medoid.catalog.data import IMPORTS
-from medoid.coordinator.steward.migration import MIGRATED, migrate
+from medoid.coordinator.migration import MIGRATED, migrate
 from medoid.errors import without_credentials
 from medoid.readers import ReadOptions, open_source
 from tests.client.helpers import attempt, cli, cli_json

@@ -18,7 +18,7 @@ from medoid.errors import BadRequest, Unavailable
 from medoid.exporting.stores import store_errors
 from medoid.readers.files import find_files
 from medoid.readers.known import marks_of, version_known
-from medoid.readers.source import ReadOptions
+from medoid.readers.options import ReadOptions
 from medoid.rows.schema import ID
 from tests.readers.saving import IDS, X, npy, parquet, read, shards
 from tests.support.stores import web_server

@@ -10,7 +10,7 @@ import pytest
 import medoid
 from medoid.catalog import records
 from medoid.catalog.data import BATCHES
-from medoid.coordinator.steward.steward import STEWARD
+from medoid.coordinator.steward import STEWARD
 from tests.data.helpers import Tracked, copies
 from tests.golden import folder, sparse
 from tests.operations.load import answer, fill

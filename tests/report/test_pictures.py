@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from medoid.jobs import examples, groups
+from medoid.jobs.score import examples, groups
 from tests.client.helpers import cli, cli_json, clusters, refusal, write_parquet
 
 COLOURS = ["red", "green", "blue", "orange"]

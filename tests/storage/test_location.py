@@ -10,7 +10,7 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.registry import _registry
 from fsspec.utils import infer_storage_options
 
-from medoid.coordinator.data.recovery import folder_of
+from medoid.coordinator.data.fencing.location import folder_of
 from medoid.errors import BadRequest, Unavailable
 from medoid.storage import location as module
 from medoid.storage.location import Location

@@ -15,8 +15,8 @@ from medoid.api.operations import RestoreOptions
 from medoid.catalog import backups
 from medoid.catalog.data import BLOBS, USED_NAMES
 from medoid.catalog.holds import HOLDS, decode_hold, encode_hold
-from medoid.coordinator import restoring as restores
-from medoid.coordinator.steward.steward import STEWARD
+from medoid.coordinator.recovery import restoring as restores
+from medoid.coordinator.steward import STEWARD
 from medoid.errors import Unavailable
 from tests.data.helpers import coordinator, copies
 from tests.support.cluster import eventually

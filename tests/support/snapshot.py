@@ -7,7 +7,7 @@ import pyarrow as pa
 from medoid.jobs import local
 from medoid.jobs.kinds import resolve
 from medoid.jobs.request import Request
-from medoid.jobs.summary import Summary
+from medoid.jobs.score.summary import Summary
 from medoid.jobs.tasks import Job
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, arrange
 from medoid.rows.schema import ARROW_TYPES, ID, VECTOR, Schema, from_matrix

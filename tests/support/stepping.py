@@ -15,7 +15,8 @@ from unittest import mock
 
 from medoid.catalog.backups import is_being_restored
 from medoid.catalog.purges import PURGES
-from medoid.coordinator.steward import garbage, steward
+from medoid.coordinator import steward
+from medoid.coordinator.upkeep import garbage
 from medoid.errors import NotFound, Unavailable
 from tests.data.helpers import coordinator
 from tests.support.leases import lease_held

@@ -3,8 +3,8 @@
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from medoid.jobs import lookup
 from medoid.jobs.kind import Kind
+from medoid.jobs.shares import lookup
 from medoid.jobs.tasks import Output, Pull, Stage, Task
 
 

@@ -11,7 +11,7 @@ import medoid
 from medoid.api.collections import Write
 from medoid.catalog.data import BLOBS
 from medoid.catalog.purges import BAR_FILES, BARS
-from medoid.coordinator.data import bars
+from medoid.coordinator.data.imports import bars
 from medoid.rows.schema import ID, VECTOR, from_matrix
 from tests.data.helpers import coordinator
 from tests.support.cluster import eventually

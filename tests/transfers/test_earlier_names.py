@@ -15,7 +15,7 @@ from medoid.readers import planning, source
 from medoid.readers.earlier_names import keep_spelling, mark_in_0_5
 from medoid.readers.files import find_files
 from medoid.readers.known import digest
-from medoid.readers.source import ReadOptions
+from medoid.readers.options import ReadOptions
 from tests.support.importing import by_either, column
 from tests.support.stores import write_points
 

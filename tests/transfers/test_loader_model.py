@@ -5,8 +5,8 @@ import random
 import pytest
 
 from medoid.pool import Pool
+from medoid.readers.options import ReadOptions
 from medoid.readers.planning import Earlier, plan_import
-from medoid.readers.source import ReadOptions
 from tests.faults.loader import Loader, has_repeats, rows_due
 from tests.faults.model import Shape
 from tests.support.stores import write_points

@@ -14,8 +14,9 @@ from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import Graph
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import by_group, sweep
+from medoid.jobs import sweep
 from medoid.jobs.select import common
+from medoid.jobs.select.groups import by_group
 from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Coverage
 from medoid.tree import costs, flat, target

@@ -7,7 +7,10 @@ import pytest
 
 import medoid
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import avoid, idle_picks, parameter, sweep
+from medoid.jobs import sweep
+from medoid.jobs.auto import parameter
+from medoid.jobs.options import avoid
+from medoid.jobs.select import idle_picks
 from medoid.jobs.select.common import problem_of
 from medoid.jobs.tasks import Inputs
 from medoid.protocol.memory import fits

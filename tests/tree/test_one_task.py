@@ -10,8 +10,8 @@ import pytest
 import medoid
 from bench.generators.stream import unit
 from bench.planted import plant
-from medoid.jobs import idle_picks, plan
-from medoid.jobs.select import folded, leaves, route, stored
+from medoid.jobs import plan
+from medoid.jobs.select import folded, idle_picks, leaves, route, stored
 from medoid.jobs.select.common import problem_of, sizes_of
 from medoid.jobs.tasks import Inputs
 from medoid.tree import idle, kept, merge

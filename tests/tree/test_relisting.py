@@ -10,7 +10,8 @@ import medoid
 from bench.generators.stream import unit
 from bench.generators.topics import LongTail
 from bench.oracles.greedy import greedy
-from medoid.jobs import avoid, sweep
+from medoid.jobs import sweep
+from medoid.jobs.options import avoid
 from medoid.tree import flat, relisting
 from medoid.tree.tuning import TUNING
 from tests.support.tuning import tuned

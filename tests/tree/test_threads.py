@@ -12,8 +12,9 @@ import numpy as np
 import pytest
 
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import by_group, plan
+from medoid.jobs import plan
 from medoid.jobs.select import leaves
+from medoid.jobs.select.groups import by_group
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import VECTOR, from_matrix
 from medoid.tree import target

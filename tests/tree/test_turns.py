@@ -5,9 +5,10 @@ import numpy as np
 import pytest
 
 import medoid
-from medoid.jobs import lookup, plan
+from medoid.jobs import plan
 from medoid.jobs.select.leaves import LeafOrder, LeafReport
 from medoid.jobs.select.mergers import MergeOrder, MergeReport
+from medoid.jobs.shares import lookup
 from medoid.protocol.memory import fits
 from medoid.tree.costs import USUAL_MEMORY, Costs
 from medoid.tree.tuning import TUNING

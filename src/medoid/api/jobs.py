@@ -18,7 +18,7 @@ from msgspec import UNSET, UnsetType
 
 from medoid.api.collections import Name
 from medoid.jobs.request import Request
-from medoid.jobs.summary import Examples, Group, MapPoints
+from medoid.jobs.score.summary import Examples, Group, MapPoints
 from medoid.jobs.tasks import Stage
 
 ARROW = "application/vnd.apache.arrow.stream"

@@ -30,7 +30,7 @@ from medoid.jobs.request import (
     with_default_parameter,
     with_numbers,
 )
-from medoid.jobs.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
+from medoid.jobs.score.summary import RESULT_COLUMNS, Examples, MapPoints, Summary
 from medoid.jobs.tasks import Job, Output
 from medoid.rows.attributes import Column, as_list
 from medoid.rows.filters import columns_in

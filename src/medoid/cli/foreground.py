@@ -17,7 +17,6 @@ import click
 import uvloop
 
 from medoid.catalog.member.config import MEMBERS, QUOTA, TAKEOVER_AFTER, MemberConfig, client_url, name_of
-from medoid.catalog.member.program import find_etcd
 from medoid.cli.launcher import box
 from medoid.cli.launcher.forks import supervise
 from medoid.cli.launcher.logs import start_logging
@@ -25,6 +24,7 @@ from medoid.cli.launcher.names import take_folders
 from medoid.cli.options import F, together
 from medoid.cli.settings import Size, box_options, retention_options, take_retention
 from medoid.errors import BadRequest
+from medoid.keeper.program import find_etcd
 from medoid.net.addresses import LOOPBACK, Address
 from medoid.net.security import AUTHORITY, load_security
 from medoid.storage.location import Location
@@ -147,7 +147,7 @@ def etcd(members: str, replaces: str | None, **options: Any) -> None:
     is gone, which is a spare itself if it comes back.
     """
     box.prepare_process()
-    from medoid.catalog.member.keeper import run_member
+    from medoid.keeper.keeper import run_member
 
     place = _take_place(options)
     config = MemberConfig(

@@ -29,7 +29,8 @@ from medoid.client.transfer import Transfer, for_nodes, let_earlier_ones_begin
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from medoid.readers.files import PathLike, shown
-from medoid.readers.source import Source, read_options
+from medoid.readers.options import read_options
+from medoid.readers.source import Source
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 

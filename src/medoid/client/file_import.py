@@ -26,8 +26,9 @@ from medoid.errors import Conflict, NotFound
 from medoid.pool import Pool
 from medoid.readers.cutting import feeds_of, parts_of
 from medoid.readers.files import shown
+from medoid.readers.options import read_options
 from medoid.readers.planning import AllKnown, Earlier, plan_import
-from medoid.readers.source import THREADS, Source, read_options
+from medoid.readers.source import THREADS, Source
 from medoid.rows.schema import Schema
 
 Target = Callable[[Source], Collection]

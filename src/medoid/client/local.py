@@ -35,13 +35,16 @@ from medoid.client.result import Result
 from medoid.client.ticking import ticking
 from medoid.client.verdicts import Verdicts
 from medoid.errors import BadRequest, Unavailable
-from medoid.jobs import id_filter, id_lists, local, parameter
-from medoid.jobs.eligible import has_id
+from medoid.jobs import local
+from medoid.jobs.auto import parameter
 from medoid.jobs.kinds import accept, accept_options
 from medoid.jobs.match.against import piece_name
 from medoid.jobs.plan import ALGORITHM_VERSION
+from medoid.jobs.queries import id_filter
 from medoid.jobs.request import filters, is_picking
-from medoid.jobs.summary import Summary
+from medoid.jobs.score.summary import Summary
+from medoid.jobs.shares import id_lists
+from medoid.jobs.shares.eligible import has_id
 from medoid.jobs.tasks import Job, Output, Stage
 from medoid.kernels.threads import map_in_threads
 from medoid.readers import read_ids

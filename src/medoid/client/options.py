@@ -15,7 +15,7 @@ from medoid.errors import BadRequest
 from medoid.jobs.request import ID_LISTS, ObjectiveName, Request, Routing
 from medoid.readers import Source, open_source
 from medoid.readers.files import shown
-from medoid.readers.source import read_options
+from medoid.readers.options import read_options
 from medoid.rows.filters import all_of
 from medoid.rows.foreign import is_dataset, native
 from medoid.rows.ids import are_padded, cast_ids

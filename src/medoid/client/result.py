@@ -15,9 +15,9 @@ from medoid.api.results import json_values, list_size, read_result, reissued, to
 from medoid.client.pages import write_page
 from medoid.client.writers import PathLike, write_tables
 from medoid.errors import BadRequest
-from medoid.jobs.projection import MAP_PICKS
 from medoid.jobs.request import allotted_by, has_target
-from medoid.jobs.summary import Examples
+from medoid.jobs.score.projection import MAP_PICKS
+from medoid.jobs.score.summary import Examples
 
 _PICKS = b"medoid.picks"
 _CHANGED = "was changed after medoid wrote it, so its figures no longer hold"

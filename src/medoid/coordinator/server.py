@@ -5,11 +5,8 @@ from functools import partial
 
 from medoid.catalog import history
 from medoid.catalog.lease import Lease
-from medoid.catalog.member.originals import open_catalog
-from medoid.coordinator.automatic_backups import AutomaticBackups
 from medoid.coordinator.context import Context, CoordinatorConfig
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.recovery_watch import RecoveryWatch
 from medoid.coordinator.http.collections import collection_routes
 from medoid.coordinator.http.downloads import DownloadRoutes
 from medoid.coordinator.http.jobs import JobRoutes
@@ -21,8 +18,11 @@ from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import collect_seldom, keep_freed_pages
-from medoid.coordinator.steward.steward import Steward
+from medoid.coordinator.recovery.automatic_backups import AutomaticBackups
+from medoid.coordinator.recovery.watch import RecoveryWatch
+from medoid.coordinator.steward import Steward
 from medoid.coordinator.transfers.service import Transfers
+from medoid.keeper.originals import open_catalog
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled, serve

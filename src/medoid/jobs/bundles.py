@@ -15,8 +15,8 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import eligible
 from medoid.jobs.request import ID_LISTS
+from medoid.jobs.shares import eligible
 from medoid.jobs.slicing import BUCKET, SOURCE, sorted_by
 from medoid.jobs.sweep import apart, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Task, by_name

@@ -6,12 +6,14 @@ from typing import Any
 import msgspec
 
 from medoid.errors import BadRequest
-from medoid.jobs import counting, describe, framing, id_filter, on_ids, spacing
+from medoid.jobs.auto import spacing
 from medoid.jobs.dedup import plan as dedup
 from medoid.jobs.downsample import plan as downsample
 from medoid.jobs.kind import Kind
 from medoid.jobs.match import against
 from medoid.jobs.match import plan as match
+from medoid.jobs.queries import counting, describe, id_filter, on_ids
+from medoid.jobs.regions import framing
 from medoid.jobs.request import Request, checked, with_roles
 from medoid.jobs.select import plan as select
 from medoid.rows.schema import Schema

@@ -6,8 +6,9 @@ A stage whose size follows from an earlier one's counts is taken at the least th
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from medoid.jobs import lookup, score
-from medoid.jobs.estimates import is_plain
+from medoid.jobs.score import scoring
+from medoid.jobs.score.estimates import is_plain
+from medoid.jobs.shares import lookup
 from medoid.jobs.tasks import Job, Reports, Stage
 
 
@@ -16,8 +17,8 @@ def of_scoring(job: Job) -> Iterator[Stage]:
     if job.attachments.get("given") or "ids" in job.attachments:
         yield from _sweep(partial(lookup.next_stage, job, round=0))
     candidates = sure_candidates(job)
-    round = score.Round(candidates=candidates, picks=min(job.request.k, candidates))
-    yield from _sweep(partial(score.next_stage, job, round=round, pulls=()))
+    round = scoring.Round(candidates=candidates, picks=min(job.request.k, candidates))
+    yield from _sweep(partial(scoring.next_stage, job, round=round, pulls=()))
 
 
 def sure_candidates(job: Job) -> int:

@@ -9,7 +9,6 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs.groups import can_group
 from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
 from medoid.rows.filters import check_filter, columns_in
 from medoid.rows.schema import Schema
@@ -291,3 +290,8 @@ def for_picking(request: Request) -> Request:
     return msgspec.structs.replace(
         request, routing=request.routing or DEFAULT_ROUTING, merge_capacity=capacity, min_gain=min_gain
     )
+
+
+def can_group(kind: str) -> bool:
+    """Floats too: pandas makes them of any column of integers that has a gap."""
+    return kind != "timestamp"

@@ -10,8 +10,8 @@ from medoid.errors import HIDDEN
 from medoid.readers.files import File, shown
 from medoid.readers.known import Known, digest, ids_key, place_key, version_of
 from medoid.readers.listing import uncached
+from medoid.readers.options import ReadOptions
 from medoid.readers.shard import Shard
-from medoid.readers.source import ReadOptions
 
 _FIRST_REAL_TIME = 1e9  # in 2001
 _HALF_AN_HOUR = 1800

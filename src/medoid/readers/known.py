@@ -1,21 +1,18 @@
 """How a collection knows a file that it has imported, for `--skip-known`."""
 
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING
 
 import xxhash
 
 from medoid.errors import HIDDEN
 from medoid.readers.files import File, name_of
-
-if TYPE_CHECKING:
-    from medoid.readers.source import ReadOptions
+from medoid.readers.options import ReadOptions
 
 Known = Mapping[str, str]
 """For the digest of each file's place, and of the IDs that its name makes, that of its version."""
 
 
-def marks_of(files: Sequence[File], options: "ReadOptions", stem: str = "") -> dict[str, str]:
+def marks_of(files: Sequence[File], options: ReadOptions, stem: str = "") -> dict[str, str]:
     """The entries of a file of vectors, which is followed by any file of its metadata."""
     # Loading machines may keep different shares under one path, and a URL may hide what tells files apart.
     starts = [(file.is_local or HIDDEN in file.name) and file.start for file in files]
@@ -34,7 +31,7 @@ def ids_key(prefix: str, stem: str) -> str:
     return digest([prefix, stem])
 
 
-def version_of(versions: list[tuple[int, str]], starts: Sequence[object], options: "ReadOptions") -> str:
+def version_of(versions: list[tuple[int, str]], starts: Sequence[object], options: ReadOptions) -> str:
     kept = None if options.attributes is None else sorted(options.attributes)
     how = options.id_column, options.vector_column, options.id_from_path, kept
     return digest([(versions, starts), how])

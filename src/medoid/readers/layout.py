@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Executor
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from medoid.api.export import MARKER, UNFINISHED
 from medoid.errors import BadRequest
@@ -26,15 +26,13 @@ from medoid.readers.files import (
 )
 from medoid.readers.formats import FORMATS, Open, format_of
 from medoid.readers.json_rows import is_json
+from medoid.readers.options import ReadOptions
 from medoid.readers.reader import Reader
 from medoid.readers.shard import Shard
 from medoid.readers.table_logs import refuse_logged_table
 from medoid.readers.typed_tables import refuse_cut_streams
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
-
-if TYPE_CHECKING:
-    from medoid.readers.source import ReadOptions
 
 _LAION_FOLDERS = ("img_emb", "text_emb")
 _NO_FILE = f"holds no file of rows whose name ends in one of {', '.join(FORMATS)}"
@@ -49,7 +47,7 @@ class Layout:
         self,
         paths: Paths,
         metadata: Paths,
-        options: "ReadOptions",
+        options: ReadOptions,
         pool: Executor,
         confinement: UrlToFs | None,
         has_vectors: bool = True,

@@ -13,11 +13,12 @@ from medoid.readers.formats import Open
 from medoid.readers.guessed_types import Check, FirstOdd, LooksNarrower
 from medoid.readers.headers import Header, ShardHeader
 from medoid.readers.known import digest
+from medoid.readers.options import ReadOptions
 from medoid.readers.outdated import Stems
 from medoid.readers.overlaps import Hashes, Keys
 from medoid.readers.recipe import Recipe
 from medoid.readers.repeats import Sample
-from medoid.readers.source import Content, ReadOptions
+from medoid.readers.source import Content
 from medoid.rows.schema import Schema
 
 

@@ -17,10 +17,11 @@ from medoid.readers.earlier_names import adopted_marks, keep_spelling
 from medoid.readers.files import PathLike, UrlToFs
 from medoid.readers.guessed_types import refuse_types_of_bad_rows
 from medoid.readers.known import Known, digest, half_written, marks_of, version_known
+from medoid.readers.options import ReadOptions
 from medoid.readers.overlaps import Overlaps
 from medoid.readers.recipe import Recipe
 from medoid.readers.shard import LeftOut, Shard
-from medoid.readers.source import ReadOptions, Source, checked_source, lay_out
+from medoid.readers.source import Source, checked_source, lay_out
 from medoid.rows.schema import Schema
 
 

@@ -6,8 +6,8 @@ from urllib.parse import quote
 
 from medoid.api.jobs import Result
 from medoid.errors import BadRequest
-from medoid.jobs.examples import CUT, SHOWN_LETTERS, TOP_PICKS
-from medoid.jobs.summary import Example, Group
+from medoid.jobs.score.examples import CUT, SHOWN_LETTERS, TOP_PICKS
+from medoid.jobs.score.summary import Example, Group
 from medoid.rows.columns import listed
 
 _SHOWN_GROUPS = 30

@@ -1,1 +1,1 @@
-"""The keeper of one etcd member: it decides when the member may vote, and keeps it in shape."""
+"""What any process may know of etcd's members: their addresses, their roster, and what they must hold."""

@@ -7,7 +7,7 @@ vouch for a copy of that file while the third member is away.
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import aiohttp
 import msgspec
@@ -15,11 +15,11 @@ from xxhash import xxh3_64_intdigest
 
 from medoid.catalog.etcd import Refused
 from medoid.catalog.member.config import client_url
-from medoid.catalog.member.disk import Disk
-from medoid.catalog.member.vetting import EVERY_KEY, Json, Vetting
 from medoid.errors import Unavailable
 from medoid.net.addresses import Address
 
+Json = dict[str, Any]
+EVERY_KEY = "AA=="
 _MODULUS = 1 << 64
 _REST = 10  # times as long as a start took, if that was in vain
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=30)
@@ -31,10 +31,22 @@ class Account(NamedTuple):
     """Of the hashes of all records, with their revisions."""
 
 
+class Records(Protocol):
+    """Reads one member's own records."""
+
+    async def revision(self, member: Address) -> int: ...
+
+    def pages(self, member: Address, revision: int) -> AsyncIterator[tuple[Json, Json]]: ...
+
+
+class Disk(Protocol):
+    def is_uncompared(self) -> bool: ...
+
+
 class Witness:
-    def __init__(self, member: Address, vetting: Vetting, disk: Disk, session: aiohttp.ClientSession) -> None:
+    def __init__(self, member: Address, records: Records, disk: Disk, session: aiohttp.ClientSession) -> None:
         self._member = member
-        self._vetting = vetting
+        self._records = records
         self._disk = disk
         self._session = session
         self._hashes: dict[int, int] = {}
@@ -64,7 +76,7 @@ class Witness:
         clock, rest = asyncio.get_running_loop().time, 0.0
         for other in others:
             with contextlib.suppress(Unavailable):
-                revision = min([await self._vetting.revision(each) for each in (self._member, other)])
+                revision = min([await self._records.revision(each) for each in (self._member, other)])
                 began, own = clock(), await self._read(self._member, revision)
                 rest = _REST * (clock() - began)
                 if own == await self._read(other, revision):
@@ -74,7 +86,7 @@ class Witness:
         return False
 
     async def _read(self, member: Address, revision: int) -> dict[int, int]:
-        pages = self._vetting.pages(member, revision)
+        pages = self._records.pages(member, revision)
         return {_key_hash(pair): _hash(pair) async for _, page in pages for pair in page.get("kvs", ())}
 
     async def _follow(self) -> None:

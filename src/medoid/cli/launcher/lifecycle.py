@@ -8,13 +8,13 @@ import time
 from collections.abc import Sequence
 
 from medoid.api.operations import Status
-from medoid.catalog.member.program import find_etcd
 from medoid.cli.launcher import pids
 from medoid.cli.launcher.planning import Wishes, plan, record
 from medoid.cli.launcher.ports import is_free, span
 from medoid.client.discovery import connect_local
 from medoid.client.layout import Home, Layout, Slot
 from medoid.errors import Conflict, Unavailable
+from medoid.keeper.program import find_etcd
 from medoid.net.addresses import LOOPBACK
 from medoid.net.security import CERTIFICATE
 from medoid.storage.private import locked, make_folder_for_secrets, make_private_folder

@@ -77,7 +77,7 @@ def _stop_if_moved(folder: Path, opened: int) -> None:
 
 def _members(home: Home, layout: Layout) -> Runner:
     from medoid.catalog.member.config import MemberConfig
-    from medoid.catalog.member.keeper import run_member
+    from medoid.keeper.keeper import run_member
 
     def run(slot: Slot, claim: Claim) -> None:
         config = MemberConfig(

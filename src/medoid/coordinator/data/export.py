@@ -9,7 +9,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.export import Contents
-from medoid.coordinator.data.locating import as_one, place_of
+from medoid.coordinator.data.replicas.locating import as_one, place_of
 from medoid.coordinator.data.snapshots import Snapshot, Snapshots
 from medoid.errors import NotFound, Unavailable
 from medoid.net.hedging import Hedges

@@ -16,10 +16,10 @@ from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.layout import Layout, Manifest, decode_layout, empty_layout, encode_layout, manifest_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.fallbacks import Fallbacks
-from medoid.coordinator.data.outdated_lists import OutdatedLists
-from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.data.spare_layouts import staged_spare
+from medoid.coordinator.data.replicas.fallbacks import Fallbacks
+from medoid.coordinator.data.replicas.files import Replicas
+from medoid.coordinator.data.replicas.outdated_lists import OutdatedLists
+from medoid.coordinator.data.replicas.spare_layouts import staged_spare
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import NotFound, Unavailable
 from medoid.net.loops import SingleFlight, all_of

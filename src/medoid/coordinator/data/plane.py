@@ -6,22 +6,21 @@ from medoid.api.operations import Health
 from medoid.catalog.clock import Clock
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.backlog import Backlog
-from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.collections import Collections
-from medoid.coordinator.data.import_order import ImportOrder
-from medoid.coordinator.data.imports import Imports
-from medoid.coordinator.data.intake import Intake
-from medoid.coordinator.data.known_files import KnownFiles
+from medoid.coordinator.data.fencing.roll import Rolls
+from medoid.coordinator.data.imports.import_order import ImportOrder
+from medoid.coordinator.data.imports.known_files import KnownFiles
+from medoid.coordinator.data.imports.service import Imports
 from medoid.coordinator.data.layouts import Layouts
-from medoid.coordinator.data.purges import Purges
 from medoid.coordinator.data.quota import Quota
-from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.data.roll import Rolls
-from medoid.coordinator.data.sealer import Sealer
+from medoid.coordinator.data.replicas.blobs import Blobs
+from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.search import Search
 from medoid.coordinator.data.snapshots import Snapshots
 from medoid.coordinator.data.usage import RECORD_EVERY, Usage
+from medoid.coordinator.data.writes.backlog import Backlog
+from medoid.coordinator.data.writes.intake import Intake
+from medoid.coordinator.data.writes.sealer import Sealer
 from medoid.net.loops import every
 
 
@@ -44,9 +43,8 @@ class Data:
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
-        self.import_order = order = ImportOrder(context, replicas, self.layouts, self.sealer, self.search)
+        self.import_order = ImportOrder(context, replicas, self.layouts, self.sealer, self.search)
         self.rolls = Rolls(context, clock, replicas)
-        self.purges = Purges(context, self.blobs, quota, order, self.rolls)
 
     async def health(self) -> Health:
         doubts = await self.context.members.doubts() + await upgrade.shut_out(self.context)

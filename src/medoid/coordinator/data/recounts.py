@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from medoid.catalog.layout import Tablet
-from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.replicas.files import Replicas
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers

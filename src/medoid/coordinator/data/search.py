@@ -14,7 +14,7 @@ import pyarrow as pa
 from medoid.catalog.data import Collection, Head
 from medoid.catalog.layout import Layout, Segment, Tablet
 from medoid.coordinator.data.layouts import Layouts
-from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.replicas.files import Replicas
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.net.loops import all_of

@@ -39,15 +39,15 @@ from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.annotated import with_joins
-from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.collections import Collections
-from medoid.coordinator.data.half_saved import refuse_half_saved
+from medoid.coordinator.data.imports.half_saved import refuse_half_saved
 from medoid.coordinator.data.layouts import Layouts
-from medoid.coordinator.data.locating import locate
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
-from medoid.coordinator.data.replicas import Replicas
-from medoid.coordinator.data.sealer import Sealer
+from medoid.coordinator.data.replicas.blobs import Blobs
+from medoid.coordinator.data.replicas.files import Replicas
+from medoid.coordinator.data.replicas.locating import locate
+from medoid.coordinator.data.writes.sealer import Sealer
 from medoid.coordinator.upgrade import is_known_finished, require_finished
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from medoid.catalog.layout import Layout, Segment, Tablet, empty_layout
-from medoid.coordinator.data.replicas import Replicas
+from medoid.coordinator.data.replicas.files import Replicas
 from medoid.rows.placement import Span
 
 USUAL_SIZE = 256 << 20

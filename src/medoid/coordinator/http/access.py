@@ -15,7 +15,7 @@ from medoid.catalog.etcd import permitted_by
 from medoid.catalog.tokens import PREFIX, RIGHTS_CHANGED, Tokens, digest, id_of
 from medoid.catalog.turns import Turns
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.roll import Rolls
+from medoid.coordinator.data.fencing.roll import Rolls
 from medoid.coordinator.http.routes import Call, Caller, Route
 from medoid.errors import Forbidden, Unauthorized
 

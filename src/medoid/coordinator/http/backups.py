@@ -14,12 +14,12 @@ from medoid.api.operations import (
     Restored,
     RestoreOptions,
 )
-from medoid.coordinator.automatic_backups import AutomaticBackups
-from medoid.coordinator.backups import Backups
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.recovery_watch import RecoveryWatch
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.restoring import restore
+from medoid.coordinator.recovery.automatic_backups import AutomaticBackups
+from medoid.coordinator.recovery.backups import Backups
+from medoid.coordinator.recovery.restoring import restore
+from medoid.coordinator.recovery.watch import RecoveryWatch
 
 _LARGEST_BACKUP = 64 << 30  # eight times the largest catalog that etcd is made for
 

@@ -30,18 +30,19 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.tables import Stored
 from medoid.coordinator import members
-from medoid.coordinator.data.arbiter import UNSAID
 from medoid.coordinator.data.dropped import stand_ins
-from medoid.coordinator.data.half_saved import refuse_half_saved
-from medoid.coordinator.data.intake import is_handed_over
+from medoid.coordinator.data.imports.half_saved import refuse_half_saved
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.purges import Along, CheckOutdated, purge_id
 from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.data.writes.arbiter import UNSAID
+from medoid.coordinator.data.writes.intake import is_handed_over
+from medoid.coordinator.data.writes.yielding import CheckOutdated
 from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.bodies import UPLOAD_SECONDS
 from medoid.coordinator.http.meaning import collection_to_change, is_untimed
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.purge.service import Along, Purges, purge_id
 from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
@@ -122,6 +123,7 @@ class _Handlers:
     def __init__(self, data: Data, prepare: Prepare, dry_run: DryRun, accept: Accept) -> None:
         self._accept = accept
         self._data = data
+        self._purges = Purges(data)
         self._prepare = prepare
         self._dry_run = dry_run
 
@@ -227,7 +229,7 @@ class _Handlers:
     async def delete_rows(self, call: Call) -> api.Deleted:
         """Delete rows by ID. Without `purge`, snapshots keep them, and the reply names those that do."""
         found = await (self._or_dropped(call, self._find_own) if call.body.purge else self._find_own(call))
-        collection, purges = found if isinstance(found, Collection) else found.record, self._data.purges
+        collection, purges = found if isinstance(found, Collection) else found.record, self._purges
         _refuse_column_names(call.query)
         if call.query.import_id is not None:
             raise BadRequest("an import cannot delete rows")
@@ -282,7 +284,7 @@ class _Handlers:
         return info
 
     async def _purge(self, call: Call) -> PurgeInfo:
-        purges, purge = self._data.purges, call.path["purge"]
+        purges, purge = self._purges, call.path["purge"]
         if call.uid:
             return await purges.get(call.uid, purge)
         try:
@@ -396,7 +398,7 @@ class _Handlers:
 
     async def _dropped(self, call: Call) -> Collection:
         name, caller = call.path["collection"], call.caller
-        found = await stand_ins(self._data.context.etcd, name, await self._data.purges.labels())
+        found = await stand_ins(self._data.context.etcd, name, await self._purges.labels())
         found = [each for each in found if call.uid in (None, each.uid)]
         own = [each for each in found if each.owner == caller.team]
         if len(found := own or found * (caller.role == "admin")) > 1:

@@ -11,11 +11,11 @@ from medoid.api.collections import Export
 from medoid.api.export import Contents, Selecting, listed, no_row_passes
 from medoid.coordinator.data.export import EVERYTHING, contents_of, export_memory, export_rows
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
 from medoid.coordinator.http.allowance import DOWNLOADS
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import Guard, rows_to_skip, stream_parquet, stream_tables
+from medoid.coordinator.purge.downloads import PurgeWatch
 from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest
 from medoid.rows.filters import all_of

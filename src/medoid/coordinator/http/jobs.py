@@ -15,7 +15,6 @@ from medoid.api.results import outline_of, read_result, reissued, rescored, with
 from medoid.api.verdicts import VERDICTS_KEY, SubmitMatch
 from medoid.catalog.jobs import DELETED_JOBS, JOBS, OUTLINES, JobRecord, job_blob, snapshot_keys
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.http.allowance import DOWNLOADS
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
@@ -26,6 +25,7 @@ from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import for_the_record
 from medoid.coordinator.jobs.service import Jobs
+from medoid.coordinator.purge.downloads import PurgeWatch
 from medoid.errors import BadRequest, Forbidden, NotFound, Unavailable
 from medoid.jobs.tasks import Output
 from medoid.net.loops import all_of

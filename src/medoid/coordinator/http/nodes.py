@@ -8,7 +8,7 @@ from medoid.api.operations import NodeNames, NodeState, Removal
 from medoid.catalog import coordinators
 from medoid.coordinator import members
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.generations import unseat
+from medoid.coordinator.data.fencing.generations import unseat
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.looks import Check
 from medoid.errors import Conflict, NotFound, Unavailable

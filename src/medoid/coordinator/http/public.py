@@ -12,9 +12,9 @@ from medoid.api.operations import ALGORITHM_HEADER, Status, StatusQuery
 from medoid.api.usage import TeamUsage, UsageQuery
 from medoid.catalog import coordinators
 from medoid.catalog.member import roster
-from medoid.coordinator.data.overtaking import ARBITRATE, SUCCEED
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.usage import RECORD_USAGE
+from medoid.coordinator.data.writes.overtaking import ARBITRATE, SUCCEED
 from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access, StopWork
 from medoid.coordinator.http.backups import BackupRoutes

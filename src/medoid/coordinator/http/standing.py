@@ -14,10 +14,10 @@ from aiohttp.typedefs import Handler
 
 from medoid.catalog.clock import Clock
 from medoid.coordinator.context import Context
-from medoid.coordinator.data import generations
-from medoid.coordinator.data.generations import CONFIRMED_FOR, PATIENCE, Held
-from medoid.coordinator.data.recovery import own_folder
-from medoid.coordinator.data.roll import is_only_on_nodes
+from medoid.coordinator.data.fencing import generations
+from medoid.coordinator.data.fencing.generations import CONFIRMED_FOR, PATIENCE, Held
+from medoid.coordinator.data.fencing.location import own_folder
+from medoid.coordinator.data.fencing.roll import is_only_on_nodes
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges

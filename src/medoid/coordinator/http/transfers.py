@@ -11,7 +11,7 @@ from medoid.api.collections import NAME_PATTERN, ImportsSeen
 from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
 from medoid.catalog.data import DROPPED
 from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, TRANSFERS, Transfer
-from medoid.coordinator.data.claims import claimed_names
+from medoid.coordinator.data.imports.claims import claimed_names
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import owned
 from medoid.coordinator.http.downloads import chosen
@@ -22,7 +22,7 @@ from medoid.coordinator.transfers.twins import ImportRequest
 from medoid.coordinator.upgrade import is_finished
 from medoid.errors import BadRequest, Forbidden, NotFound
 from medoid.exporting.stores import refuse_unwritable
-from medoid.readers.source import read_options
+from medoid.readers.options import read_options
 
 
 class TransferRoutes:

@@ -21,12 +21,12 @@ from medoid.api.verdicts import (
 from medoid.catalog.data import BLOBS
 from medoid.catalog.jobs import ROWS, JobRecord, job_blob, part_name, still_running
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.purge_watch import PurgeWatch
 from medoid.coordinator.http.allowance import DOWNLOADS, UNFOLDING
 from medoid.coordinator.http.messages import read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
 from medoid.coordinator.jobs.service import Jobs
+from medoid.coordinator.purge.downloads import PurgeWatch
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.jobs.match import against
 from medoid.net.wire import UNREADABLE

@@ -11,7 +11,7 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from medoid.coordinator.data.locating import place_of
+from medoid.coordinator.data.replicas.locating import place_of
 from medoid.coordinator.jobs.hops import Hops, parts
 from medoid.jobs.tasks import Reports, Stage, Task
 from medoid.protocol.files import PartitionRef

@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from medoid.api.jobs import StageTrace
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.locating import as_one
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.replicas.locating import as_one
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.bundling import Bundler, Runs
 from medoid.coordinator.jobs.crews import Crews

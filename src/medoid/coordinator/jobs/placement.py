@@ -10,7 +10,7 @@ from functools import cache, partial
 
 from xxhash import xxh3_64_intdigest
 
-from medoid.coordinator.data.levelling import level
+from medoid.coordinator.data.replicas.levelling import level
 from medoid.jobs.tasks import Stage, Task
 from medoid.protocol.grid import Grid
 from medoid.protocol.memory import fits, never_fits

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache
 
-from medoid.coordinator.data.levelling import level
+from medoid.coordinator.data.replicas.levelling import level
 from medoid.coordinator.jobs.state import Slot, StageRun, State
 from medoid.protocol.nodes import NodeInfo
 

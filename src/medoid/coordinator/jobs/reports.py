@@ -3,7 +3,7 @@
 import msgspec
 
 from medoid.api.jobs import Result
-from medoid.jobs import groups
+from medoid.jobs.request import can_group
 from medoid.rows.schema import Schema
 
 _TRIED_FOR_GROUPS = 16
@@ -14,9 +14,7 @@ def columns_for(result: Result, schema: Schema, named: list[str], has_groups: bo
     """If no column says what the groups are, likely ones are tried."""
     named = [name for name in named if name != "id" or name in schema.attributes]
     if not (has_groups or result.groups):
-        named += [name for name, kind in schema.attributes.items() if groups.can_group(kind)][
-            :_TRIED_FOR_GROUPS
-        ]
+        named += [name for name, kind in schema.attributes.items() if can_group(kind)][:_TRIED_FOR_GROUPS]
     return (*result.request.columns, *named)
 
 

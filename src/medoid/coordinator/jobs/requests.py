@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from medoid.api.jobs import Failure, JobInfo
 from medoid.catalog.jobs import REASON, REQUEST, JobRecord, job_blob
-from medoid.coordinator.data.blobs import Blobs
 from medoid.coordinator.data.cache import Cache
+from medoid.coordinator.data.replicas.blobs import Blobs
 from medoid.errors import BadRequest, NotFound, Unavailable
 from medoid.jobs.request import Request
 

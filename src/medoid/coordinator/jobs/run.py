@@ -47,10 +47,10 @@ from medoid.errors import (
     Unavailable,
     is_shortage,
 )
-from medoid.jobs import parameter
+from medoid.jobs.auto import parameter
 from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.match.against import AGAINST
-from medoid.jobs.summary import Summary
+from medoid.jobs.score.summary import Summary
 from medoid.jobs.tasks import NO_FRAME, Job, Output
 from medoid.net.loops import running
 from medoid.rows.ipc import decode_table, encode_table

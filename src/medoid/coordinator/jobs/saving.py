@@ -15,10 +15,10 @@ from medoid.catalog.jobs import JOBS, JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.catalog.tokens import permit_of
-from medoid.coordinator.data.half_saved import unfinished_save
-from medoid.coordinator.data.imports import import_id_of
-from medoid.coordinator.data.intake import ByNode
+from medoid.coordinator.data.imports.half_saved import unfinished_save
+from medoid.coordinator.data.imports.service import import_id_of
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.writes.intake import ByNode
 from medoid.coordinator.jobs.adopting import is_adopted
 from medoid.coordinator.jobs.execution import Execution
 from medoid.errors import Conflict, NotFound, Unavailable

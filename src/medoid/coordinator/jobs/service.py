@@ -46,11 +46,11 @@ from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, se
 from medoid.coordinator.jobs.verdict_run import VerdictRun
 from medoid.coordinator.upgrade import is_known_finished, require_finished
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable, from_status
-from medoid.jobs import id_lists
+from medoid.jobs.auto.parameter import with_number
 from medoid.jobs.kinds import accept
-from medoid.jobs.parameter import with_number
 from medoid.jobs.plan import ALGORITHM_VERSION, largest_sure_stage
 from medoid.jobs.request import ID_LISTS, Request, filters
+from medoid.jobs.shares import id_lists
 from medoid.jobs.tasks import Job
 from medoid.net.wire import Rpc
 from medoid.rows.annotating import NEAREST, names_of

@@ -13,9 +13,9 @@ from medoid.api.importing import PARTS_A_FEED, other_files
 from medoid.api.transfers import MAX_LISTED
 from medoid.catalog.data import PARTS, Collection, Receipt
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data import repeats
-from medoid.coordinator.data.imports import NAMED
-from medoid.coordinator.data.intake import ByNode
+from medoid.coordinator.data.imports import repeats
+from medoid.coordinator.data.imports.service import NAMED
+from medoid.coordinator.data.writes.intake import ByNode
 from medoid.coordinator.transfers.pace import Pace
 from medoid.coordinator.transfers.run import Run
 from medoid.coordinator.transfers.waves import Waves

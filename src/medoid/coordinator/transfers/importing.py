@@ -23,9 +23,9 @@ from medoid.catalog.data import COLLECTIONS, DROPPED, FINISHED_IMPORTS, IMPORT_E
 from medoid.catalog.etcd import Fence, Fenced
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import RUNNING, TRANSFERS, Transfer, transfer_blob
-from medoid.coordinator.data import claims, reruns
 from medoid.coordinator.data.export import export_rows
-from medoid.coordinator.data.imports import still_writing
+from medoid.coordinator.data.imports import claims, reruns
+from medoid.coordinator.data.imports.service import still_writing
 from medoid.coordinator.transfers.feeds import Feeds, part_bytes_for
 from medoid.coordinator.transfers.run import Run
 from medoid.coordinator.transfers.twins import ImportRequest, beside, with_same_request
@@ -34,9 +34,9 @@ from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooL
 from medoid.net.peers import patiently
 from medoid.protocol.grid import WIDE
 from medoid.protocol.transfers import Reach
+from medoid.readers.options import read_options
 from medoid.readers.orders import EXAMINE, Examine, Examined, Input
 from medoid.readers.outdated import Outdated
-from medoid.readers.source import read_options
 from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete
 

@@ -23,7 +23,7 @@ from medoid.catalog.layout import digest_of
 from medoid.catalog.tokens import RIGHTS_CHANGED
 from medoid.catalog.transfers import FORMER, LOCATIONS, REVOCATIONS, UNRESTORED, Location
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.roll import Rolls
+from medoid.coordinator.data.fencing.roll import Rolls
 from medoid.coordinator.upgrade import is_known_finished, require_finished
 from medoid.errors import Error, Forbidden, NotFound, without_credentials
 from medoid.net.loops import all_of

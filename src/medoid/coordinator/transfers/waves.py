@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 
-from medoid.coordinator.data.backlog import MOST_UNSEALED, stored_twice
+from medoid.coordinator.data.writes.backlog import MOST_UNSEALED, stored_twice
 from medoid.errors import Unavailable
 from medoid.net.dealing import GivenUp
 from medoid.storage.disk import is_for_room

@@ -8,12 +8,12 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import eligible
 from medoid.jobs.kind import Kind
 from medoid.jobs.match import against
 from medoid.jobs.match.options import Options
 from medoid.jobs.regions.sampling import on_shares
 from medoid.jobs.request import with_seed
+from medoid.jobs.shares import eligible
 from medoid.jobs.tasks import OUTPUT_COPIES, Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
 from medoid.kernels import exact
 from medoid.rows.schema import ID, VECTOR, to_matrix

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import eligible
+from medoid.jobs.shares import eligible
 from medoid.jobs.tasks import Inputs, Job, Output, Task
 from medoid.kernels.search import sort_by_cell
 from medoid.rows.placement import mix

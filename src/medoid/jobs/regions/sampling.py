@@ -6,9 +6,9 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs import eligible
 from medoid.jobs.regions import numbering
 from medoid.jobs.regions.numbering import ROW
+from medoid.jobs.shares import eligible
 from medoid.jobs.sweep import USUAL_ID, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
 from medoid.rows.placement import gather

@@ -11,10 +11,10 @@ import pyarrow as pa
 
 from medoid.errors import Conflict
 from medoid.greedy.evidence import Evidence
-from medoid.jobs import eligible, lookup
 from medoid.jobs.parts import pack
 from medoid.jobs.request import has_target, objective_of
-from medoid.jobs.score import Round
+from medoid.jobs.score.scoring import Round
+from medoid.jobs.shares import eligible, lookup
 from medoid.jobs.sweep import check_whole, share_bytes
 from medoid.jobs.tasks import NO_FRAME, Inputs, Job, Output, Pull, Task
 from medoid.rows.schema import VECTOR, to_matrix

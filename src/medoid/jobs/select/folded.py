@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.jobs.score import Round
+from medoid.jobs.score.scoring import Round
 from medoid.jobs.select import by_hash, by_region
 from medoid.jobs.select.common import sizes_of, task_of
 from medoid.jobs.select.leaves import LeafReport, Leaves

@@ -22,11 +22,11 @@ import pyarrow as pa
 from medoid.errors import TooLarge
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.jobs import avoid, eligible, idle_picks, least_gain
+from medoid.jobs.options import avoid, least_gain
 from medoid.jobs.parts import pack, unpack
 from medoid.jobs.request import has_target
-from medoid.jobs.score import Round
-from medoid.jobs.select import stored
+from medoid.jobs.score.scoring import Round
+from medoid.jobs.select import idle_picks, stored
 from medoid.jobs.select.common import (
     Scan,
     costs_of,
@@ -39,6 +39,7 @@ from medoid.jobs.select.common import (
     task_of,
 )
 from medoid.jobs.select.leaves import Leaves, Part, check_intake, is_uneven, must_keep_rows, stand_in_count
+from medoid.jobs.shares import eligible
 from medoid.jobs.sweep import pieces, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.rows.schema import ID, VECTOR, from_matrix, to_matrix

@@ -12,9 +12,9 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.greedy.evidence import Evidence
-from medoid.jobs import avoid, eligible, idle_picks
+from medoid.jobs.options import avoid
 from medoid.jobs.request import has_target
-from medoid.jobs.select import stored
+from medoid.jobs.select import idle_picks, stored
 from medoid.jobs.select.common import (
     Scan,
     costs_of,
@@ -26,6 +26,7 @@ from medoid.jobs.select.common import (
     scans,
     sizes_of,
 )
+from medoid.jobs.shares import eligible
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import Codes, spread, total
 from medoid.kernels.objectives import FAINT, Rbf

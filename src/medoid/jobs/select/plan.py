@@ -1,6 +1,6 @@
 """The kind "select", whose stages are:
 
-    [find ... find.end,] [avoid ... avoid.end,] [trial,] leaf, [merge,] root, score ... score.end
+    [find ... find.end,] [avoid ... avoid.end,] [trial,] leaf, [merge,] root, score ... scoring.end
     [, rescore ... rescore.end]
 
 With a target or groups, the stages up to root are those of `for_target` or `by_group`. `rescaling` may add
@@ -11,15 +11,20 @@ from collections.abc import Iterator
 from functools import partial
 from types import ModuleType
 
-from medoid.jobs import avoid, by_group, census, eligible, framing, lookup, needs, rescaling, score, strata
-from medoid.jobs.estimates import is_plain
+from medoid.jobs import needs
 from medoid.jobs.kind import Kind
+from medoid.jobs.options import avoid, rescaling
+from medoid.jobs.regions import framing
 from medoid.jobs.request import allotted_by, for_picking
+from medoid.jobs.score import scoring
+from medoid.jobs.score.estimates import is_plain
 from medoid.jobs.select import common, route
+from medoid.jobs.select.groups import by_group, census
+from medoid.jobs.shares import eligible, lookup, strata
 from medoid.jobs.sweep import sweep_of
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 
-_SWEEPS = (score.AGAIN, census.AGAIN, *(each.SWEEP for each in (rescaling, lookup, avoid, score, census)))
+_SWEEPS = (scoring.AGAIN, census.AGAIN, *(each.SWEEP for each in (rescaling, lookup, avoid, scoring, census)))
 
 
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -43,9 +48,9 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
         eligible.check_matched(job, round.candidates)
     if job.request.avoid and not round.picks:
         raise avoid.nothing_left(job)
-    scoring = score.next_stage(job, reports, round, (finalists, *given))
+    stage = scoring.next_stage(job, reports, round, (finalists, *given))
     is_checking = job.request.avoid and job.request.min_gain  # for `cut_short`
-    return avoid.supplied(job, reports, scoring) if scoring and is_checking else scoring
+    return avoid.supplied(job, reports, stage) if stage and is_checking else stage
 
 
 def _run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:

@@ -13,11 +13,21 @@ from functools import partial
 
 import msgspec
 
-from medoid.jobs import avoid, idle_picks
+from medoid.jobs.options import avoid
 from medoid.jobs.parts import unpack
 from medoid.jobs.request import has_target
-from medoid.jobs.score import Round
-from medoid.jobs.select import by_hash, by_region, direct, folded, for_target, leaves, mergers, stored
+from medoid.jobs.score.scoring import Round
+from medoid.jobs.select import (
+    by_hash,
+    by_region,
+    direct,
+    folded,
+    for_target,
+    idle_picks,
+    leaves,
+    mergers,
+    stored,
+)
 from medoid.jobs.select.common import LEADS, costs_of, for_scoring, problem_of, relisting_memory, sizes_of
 from medoid.jobs.select.leaves import Leaves
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task

@@ -10,7 +10,8 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
-from medoid.jobs import eligible, idle_picks, strata
+from medoid.jobs.select import idle_picks
+from medoid.jobs.shares import eligible, strata
 from medoid.jobs.tasks import Inputs, Job, Task
 from medoid.tree import kept
 

@@ -1,0 +1,348 @@
+"""Publishing the roll. A purge erases nothing, and is not acknowledged, until a roll names it."""
+
+import asyncio
+import contextlib
+import re
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from medoid.api.operations import some_of
+from medoid.catalog import etcd, records
+from medoid.catalog.backups import RESTORE
+from medoid.catalog.clock import TIME, Clock, floor_allows
+from medoid.catalog.data import BLOBS, COLLECTIONS, File
+from medoid.catalog.foreign import ABANDONED
+from medoid.catalog.holds import HOLDS, LEDGER
+from medoid.catalog.layout import digest_of
+from medoid.catalog.mends import MENDS
+from medoid.catalog.purges import ERASED_BY, PURGED_LISTS, PURGES, ids_name
+from medoid.catalog.revocations import Rights
+from medoid.catalog.rolls import (
+    ASK_AGAIN,
+    ELECTORATE,
+    GAPS,
+    MISSED,
+    PUBLISHED,
+    ROLL_KIND,
+    Electorate,
+    Published,
+    Roll,
+)
+from medoid.catalog.tables import Stored, Table
+from medoid.catalog.tokens import RIGHTS_CHANGED
+from medoid.coordinator import upgrade
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.fencing.generations import confirm, vouching
+from medoid.coordinator.data.fencing.location import own_folder
+from medoid.coordinator.data.replicas.files import Replicas
+from medoid.coordinator.members import CHANGED, NODES
+from medoid.errors import Unavailable
+from medoid.protocol.copies import QUORUM
+from medoid.protocol.files import Target
+from medoid.storage.container import Container, Damaged, pack
+from medoid.storage.location import Location
+
+T = TypeVar("T")
+
+ROLLS = "rolls"
+"""A folder of the recovery location. Each roll has its own name, so a late write replaces no later one."""
+COPIES = "files"
+"""Another, with a copy of each hold, mend and list of IDs that the latest roll names."""
+_ROLL_NAME = re.compile(r"\d{16}-\d{16}")
+_ON_NODES = "roll/"  # one blob, followed by the roll's digest
+_MOVED = _ON_NODES + "moved/{:016}"  # or by the revision of one in the location, which sorts after any digest
+
+
+class _Draft(NamedTuple):
+    roll: Roll
+    """As yet without its nodes, its rights and its purged lists, which are many."""
+    digest: str
+    files: dict[str, File]
+    """By the blob's name, all that it names."""
+    published: Stored[Published] | None
+    on_nodes: Stored[File] | None
+    is_lost: bool
+    """No node has shown that file, so the roll is published anew."""
+    last_news: int
+    """The revision at which the latest unfinished purge began, or the rights changed."""
+    is_seated: bool
+    """It is committed with its electorate. Release 0.5.0 would not keep that up to date."""
+    electorate: Electorate | None
+    """That of the last roll, if that lies only on the nodes."""
+
+
+async def latest_roll(location: Location) -> tuple[str, Roll] | None:
+    """With its name. Raises Damaged rather than give an earlier one."""
+    while names := await _rolls_in(location):
+        if (content := await read_checked(location, f"{ROLLS}/{names[-1]}")) is not None:
+            return names[-1], records.decode(content, Roll)
+    return None
+
+
+async def read_checked(location: Location, name: str) -> bytes | None:
+    """A roll or a copy. They have digests as the nodes' files do: a changed list would purge other rows."""
+    if (content := await location.read(name)) is None:
+        return None
+    try:
+        data = memoryview(content)
+        return bytes(Container(lambda at, size: data[at : at + size], len(data), None).section(0))
+    except Damaged:
+        raise Damaged(f"{name} is damaged in the recovery location {location}") from None
+
+
+async def _write_checked(location: Location, name: str, content: bytes | memoryview) -> None:
+    await location.write(name, bytes((await asyncio.to_thread(pack, [content])).data))
+
+
+async def _rolls_in(location: Location) -> list[str]:
+    return list(filter(_ROLL_NAME.fullmatch, await location.names(ROLLS)))
+
+
+async def is_only_on_nodes(store: etcd.Etcd) -> bool:
+    """Whether there is a roll, and a restore would follow it with no look at a recovery location."""
+    on_nodes, published = (await store.txn((), [BLOBS.read_under(_ON_NODES), PUBLISHED.read("")])).reads
+    return bool(on_nodes) and not published
+
+
+class Rolls:
+    def __init__(self, context: Context, clock: Clock, replicas: Replicas) -> None:
+        self._context = context
+        self._etcd = context.etcd
+        self._clock = clock
+        self._replicas = replicas
+        self._lost = ""
+
+    def note_lost(self, name: str) -> None:
+        self._lost = name
+
+    async def location(self) -> Location | None:
+        """Where the rolls go. An earlier release purges without telling it, so not before the upgrade."""
+        if not await upgrade.is_finished(self._context, to=5):
+            return None
+        await self._clock.refresh()
+        folder = await own_folder(self._context, self._clock.time.catalog)
+        return folder and folder.files
+
+    async def whereabouts(self) -> str | None:
+        """For a backup's `recovery`."""
+        return str(await self.location() or "") if await upgrade.is_finished(self._context, to=5) else None
+
+    async def publish(self, purge: str = "") -> None:
+        """Afterwards a restore finds a roll that is no older than this call, and the lists of that purge."""
+        # In a task of its own, since it is no write of a request that may be fenced.
+        await asyncio.create_task(self._publish(purge))
+
+    async def publish_changes(self) -> None:
+        """The same, on the catalog's word for what the location has."""
+        if (draft := await self._draft()) and not (draft.published and _is_out(draft, draft.published)):
+            await self._publish("")
+
+    async def publish_revocation(self, revision: int) -> None:
+        """Afterwards no restore undoes what was revoked up to that revision."""
+        draft = await self._draft()
+        if draft and not (draft.published and draft.published.record.revision >= revision):
+            try:
+                await self.publish()
+            except Unavailable as error:
+                raise Unavailable(
+                    f"it is revoked, but a restore would bring it back until that is recorded: {error}"
+                ) from None
+
+    async def bring_back(self, blob: Stored[File]) -> bool:
+        """Write a hold or a mend to the nodes again, from its copy. False if the location has none."""
+        location, name, content = await self.location(), blob.record.name, None
+        with contextlib.suppress(Damaged):
+            content = await read_checked(location, f"{COPIES}/{name}") if location else None
+        if content is None:
+            return False
+        async with self._clock.stamp() as stamp:
+            file = await self._replicas.write(name.split("-")[1], content, stamp)
+            when = [BLOBS.unchanged(blob), floor_allows(stamp)]
+            return (await self._etcd.txn(when, [BLOBS.put(blob.key, file)])).succeeded
+
+    async def _publish(self, purge: str) -> None:
+        location = await self.location()
+        while not await (self._to_location(location, purge) if location else self._to_nodes()):
+            location = await self.location()
+
+    async def _to_nodes(self) -> bool:
+        if (draft := await self._draft()) is None or (draft.on_nodes and _is_on(draft, draft.on_nodes)):
+            return True
+        roll = await self._completed(draft.roll)
+        # Only then does the next roll go to its machines, whether or not this one is committed.
+        if draft.electorate == Electorate.of(roll.nodes, False):
+            roll = replace(roll, may_be_away=_may_be_away(draft.electorate))
+        # If the location has been chosen meanwhile, this roll must not follow the one that says so.
+        return await self._put_on_nodes(draft, roll, [PUBLISHED.absent("")], _seating(draft, roll, False))
+
+    async def _to_location(self, location: Location, purge: str) -> bool:
+        # Listed before the catalog is read: whatever is there and is not on the roll is then out of date.
+        rolls, copies = await _rolls_in(location), set(await location.names(COPIES))
+        if (draft := await self._draft()) is None:
+            return True
+        roll, published = draft.roll, draft.published
+        for key, file in draft.files.items():
+            if file.name not in copies:
+                await self._copy(location, file, is_needed=bool(purge) and key.endswith(f"/{purge}"))
+        is_out = published and _is_out(draft, published) and [published.record.name] == rolls[-1:]
+        name = published.record.name if published and is_out else _name_of(roll)
+        if not is_out:
+            await confirm(self._context, roll.catalog)
+            roll = await self._completed(roll)
+            await _write_checked(location, f"{ROLLS}/{name}", records.encode(roll))
+        # A restore takes its generation and then reads. So it sees this roll, or this call sees the restore.
+        await confirm(self._context, roll.catalog)
+        if not is_out:
+            same = PUBLISHED.unchanged(published) if published else PUBLISHED.absent("")
+            notes = [
+                PUBLISHED.put("", Published(name, draft.digest, roll.at[1])),
+                *_seating(draft, roll, True),
+            ]
+            # The nodes hear of each purge and revocation too, so no old copy of the location can pass for it.
+            have_heard = draft.on_nodes and draft.on_nodes.key >= _MOVED.format(draft.last_news)
+            if published and have_heard and not draft.is_lost:
+                await self._etcd.txn([same], notes)
+            else:
+                short = replace(roll, moved_to=str(location), nodes=[], purged_lists=[])
+                if not await self._put_on_nodes(draft, short, [same], notes):
+                    return False
+        for unneeded in copies - {file.name for file in draft.files.values()}:
+            await location.delete(f"{COPIES}/{unneeded}")
+        # A restore that went without the location may have set the clock behind the rolls there.
+        for earlier in (each for each in rolls if each != name):
+            await location.delete(f"{ROLLS}/{earlier}")
+        return True
+
+    async def _copy(self, location: Location, file: File, is_needed: bool) -> None:
+        """A file that is out of reach must not stop other purges and backups. A restore seeks it on nodes."""
+        content = None
+        with contextlib.suppress(*() if is_needed else (Unavailable,)):
+            content = await self._replicas.read(file)
+        if content is not None:
+            await _write_checked(location, f"{COPIES}/{file.name}", content)
+
+    async def _put_on_nodes(
+        self, draft: _Draft, roll: Roll, when: list[etcd.Compare], ops: list[etcd.Op]
+    ) -> bool:
+        machines = len({node.machine for node in self._context.members.nodes.values()})
+        old, key = draft.on_nodes, _MOVED.format(roll.at[1]) if roll.moved_to else _ON_NODES + draft.digest
+        await self._clock.refresh()
+        async with self._clock.stamp() as stamp:
+            file = await self._replicas.write(ROLL_KIND, records.encode(roll), stamp)
+            if draft.electorate:
+                await self._hand_down(file, stamp, draft.electorate)
+            await self._replicas.scatter(
+                file, stamp, machines if roll.moved_to else vouching(machines, False)
+            )
+            same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ON_NODES)
+            named = [BLOBS.put(key, file), *([BLOBS.delete(old.key)] if old and old.key != key else [])]
+            return (await self._etcd.txn([same, *when, floor_allows(stamp)], [*ops, *named])).succeeded
+
+    async def _hand_down(self, file: File, stamp: int, before: Electorate) -> None:
+        """A restore that finds the roll before this one looks at, and fences, only the disks that it names.
+
+        So as many of those as can vouch must take it. Or a lost catalog could seat new machines of its own.
+        """
+        await (members := self._context.members).refresh()
+        named = [node for node in members.nodes.values() if node in before]
+        seats = len({node.machine for node in named})
+        needed = min(seats, vouching(seats, False))
+        targets = [Target(node.name, node.machine, node.url) for node in named if members.is_up(node.name)]
+        if not await self._replicas.copy_to_some(file, stamp, targets, needed):
+            which = some_of([node.name for node in named])
+            raise Unavailable(
+                f"a restore would look for purges only on {which}: start {needed} of their machines, or "
+                "remove those that are gone"
+            )
+
+    async def _draft(self) -> _Draft | None:
+        """None while there is nothing to tell, or the catalog is half restored."""
+        single = TIME, RESTORE, PUBLISHED, LEDGER, GAPS
+        asked = [*(table.read("") for table in single), BLOBS.read_under(_ON_NODES), etcd.read(CHANGED)]
+        found = await self._etcd.txn((), [*asked, RIGHTS_CHANGED.read("")])
+        time, restore, published, ledger, gaps, on_nodes, changed, rights = found.reads
+        now, progress = TIME.one(time), RESTORE.one(restore)
+        if now is None or (progress and progress.record.finished_by is None):
+            return None
+
+        async def scan(table: Table[T], under: str = "") -> dict[str, T]:
+            return {each.key: each.record for each in await table.scan(self._etcd, under, found.revision)}
+
+        blobs, mends = await scan(BLOBS, HOLDS) | await scan(BLOBS, ids_name("")), await scan(BLOBS, MENDS)
+        if not (blobs or on_nodes or await self._could_outlive_abandon()):
+            return None
+        purges = await PURGES.scan(self._etcd, revision=found.revision)
+        is_seated = await upgrade.is_finished(self._context)
+        roll = Roll(
+            catalog=now.record.catalog,
+            at=(now.record.now, found.revision),
+            blobs={key: replace(file, holders=()) for key, file in blobs.items()},
+            mends={key: file.name for key, file in mends.items()},
+            ledger=[each for entry in ledger for each in LEDGER.decode(entry).record],
+            watching=[each.record for each in purges if each.record.ids_file],
+            erased_by=await scan(ERASED_BY),
+            stand_ins=list(await scan(ABANDONED)),
+            gaps=[each for entry in gaps for each in GAPS.decode(entry).record],
+            ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
+        )
+        electorate = None if published else (await scan(ELECTORATE)).get("")
+        # After a change of members, a second roll says again that some may be away.
+        disks = sorted(electorate.disks) if electorate and _may_be_away(electorate) else []
+        revisions = [entry.revision for entry in changed + rights]
+        digest = digest_of(replace(roll, at=(0, 0)), revisions, is_seated, *disks)
+        last_news = max([0, *(each.created for each in purges), *(each.revision for each in rights)])
+        last = BLOBS.one(on_nodes)
+        is_lost = bool(last and last.record.name == self._lost)
+        return _Draft(
+            roll,
+            digest,
+            blobs | mends,
+            PUBLISHED.one(published),
+            last,
+            is_lost,
+            last_news,
+            is_seated,
+            electorate,
+        )
+
+    async def _could_outlive_abandon(self) -> bool:
+        """Whether its machines could form two sides. With no location, only a roll tells one of the other."""
+        context = self._context
+        machines = {node.machine for node in context.members.nodes.values()}
+        if context.config.recovery or len(machines) < 2 * QUORUM or not await upgrade.is_finished(context):
+            return False
+        return any((await self._etcd.txn((), [COLLECTIONS.read_under("", limit=1)])).reads)
+
+    async def _completed(self, roll: Roll) -> Roll:
+        nodes = await NODES.scan(self._etcd, revision=roll.at[1])
+        lists = sorted(await PURGED_LISTS.scan(self._etcd, revision=roll.at[1]), key=lambda it: it.revision)
+        return replace(
+            roll,
+            nodes=[each.record for each in nodes],
+            purged_lists=[each.key for each in lists],
+            rights=await Rights.at(self._etcd, roll.at[1]),
+        )
+
+
+def _may_be_away(electorate: Electorate) -> int:
+    """One or a sixteenth, if that leaves two of those to which the next roll is handed down."""
+    machines = len(electorate.machines)
+    return min(max(1, machines // 16), vouching(machines, False) - 2)
+
+
+def _seating(draft: _Draft, roll: Roll, has_location: bool) -> list[etcd.Op]:
+    return [ELECTORATE.put("", Electorate.of(roll.nodes, has_location))] if draft.is_seated else []
+
+
+def _name_of(roll: Roll) -> str:
+    """A restore puts the clock forward, so names sort by age across restores too."""
+    return f"{int(roll.at[0]):016}-{roll.at[1]:016}"
+
+
+def _is_out(draft: _Draft, published: Stored[Published]) -> bool:
+    return published.record.digest == draft.digest and not draft.is_lost
+
+
+def _is_on(draft: _Draft, on_nodes: Stored[File]) -> bool:
+    return on_nodes.key == _ON_NODES + draft.digest and not draft.is_lost

@@ -1,0 +1,1 @@
+"""Imports: writes in numbered parts, which can be resumed."""

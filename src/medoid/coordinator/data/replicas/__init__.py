@@ -1,0 +1,1 @@
+"""Where a file's copies lie, and how a coordinator writes and reads them."""

@@ -1,0 +1,1 @@
+"""A write's way from its request to a sealed segment."""

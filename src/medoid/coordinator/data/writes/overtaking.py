@@ -1,0 +1,181 @@
+"""Taking each write to its collection's arbiter, which keeps a late one from undoing those that overtook it.
+
+The first coordinator to commit becomes the arbiter, and any that cannot reach it has it replaced. That is
+safe at any moment: it stops the commits of the earlier term, and all that those wrote counts as any ID. But a
+slow write lands only in a term that lasts, so two that are cut off from each other must not take turns.
+"""
+
+import asyncio
+import contextlib
+import math
+import secrets
+import time
+from collections.abc import Sequence
+from weakref import WeakValueDictionary
+
+import msgspec
+
+from medoid.api import headers
+from medoid.catalog import coordinators, etcd
+from medoid.catalog.data import HEADS
+from medoid.catalog.etcd import Compare, Entry, Op, conditions_of_this_task, traces_of_this_task
+from medoid.catalog.tables import Stored
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.writes.arbiter import (
+    ARBITERS,
+    LAST_WRITES,
+    Arbiter,
+    Commit,
+    Mark,
+    Term,
+    Verdict,
+    Wait,
+)
+from medoid.coordinator.data.writes.recent_writes import RecentWrites
+from medoid.errors import Stale, Unavailable
+from medoid.net.loops import for_callers
+from medoid.net.wire import Rpc
+
+_COMMIT_WITHIN = 5.0  # seconds, since an arbiter that is cut off from etcd still answers pings
+_ATTEMPTS = 10
+_SEIZE_EVERY = 15.0  # seconds, for a coordinator that reaches no other
+_NO_CHANGE = etcd.delete("never-written")  # a write, so its task's fence and permit apply
+
+
+class Case(msgspec.Struct, frozen=True):
+    uid: str
+    term: Term
+    order: Commit | Wait
+
+
+ARBITRATE: Rpc[Case, Verdict | None] = Rpc("arbitrate", Case, Verdict | None)  # type: ignore[arg-type]
+SUCCEED = Rpc("succeed-arbiter", tuple[str, int], type(None))  # a uid, and the revision of its term
+
+
+class Hindered(Exception):
+    """Only other writes of its IDs stand in this one's way. It must `await_turn`."""
+
+    def __init__(self, mark: Mark) -> None:
+        self.mark = mark
+
+
+class Overtaking:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._etcd = context.etcd
+        self._recent = RecentWrites()
+        self._terms: dict[str, Stored[Term]] = {}
+        self._own: dict[str, Arbiter] = {}
+        self._seized_at: dict[str, float] = {}
+        self._changing = WeakValueDictionary[str, asyncio.Task[None]]()
+
+    async def commit_alone(
+        self,
+        uid: str,
+        mark: Mark | None,
+        when: Sequence[Compare],
+        then: Sequence[Op],
+        otherwise: Sequence[Op],
+    ) -> list[list[Entry]] | None:
+        """This task's transaction: None if it succeeds, or else what it reads. Only rows have a mark."""
+        if mark is None:
+            outcome = await self._etcd.txn(when, then, otherwise)
+            return None if outcome.succeeded else outcome.reads
+        verdict = await self.commit(
+            uid, [mark], [*when, *conditions_of_this_task()], [*then, *traces_of_this_task()]
+        )
+        if verdict.is_committed:
+            return None
+        outcome = await self._etcd.txn(when, [_NO_CHANGE], otherwise)
+        if outcome.succeeded:
+            raise Hindered(mark)
+        return outcome.reads
+
+    async def commit(
+        self, uid: str, marks: Sequence[Mark], when: Sequence[Compare], then: Sequence[Op]
+    ) -> Verdict:
+        """The transaction of these writes, unless any of them is hindered."""
+        return await self._ask(uid, Commit(list(marks), list(when), list(then)), _COMMIT_WITHIN)
+
+    async def await_turn(self, uid: str, mark: Mark) -> bool:
+        """Whether the write is still to be committed. If it may be late, its sender has the turn."""
+        verdict = await self._ask(uid, Wait(mark), None)
+        if any(verdict.hindered):
+            raise Stale(
+                "some of its IDs may have been written since this request was sent, so it may be late, and "
+                f"was not carried out: if it is still wanted, send it with a new {headers.REQUEST}"
+            )
+        return not verdict.is_committed
+
+    async def arbitrate(self, case: Case, _: object = None) -> Verdict | None:
+        """None if that is not this process's term."""
+        if (changing := self._changing.get(case.uid)) and not changing.done():
+            await asyncio.shield(changing)  # others may learn of a new term first
+        if (arbiter := self._own.get(case.uid)) and arbiter.term.record == case.term:
+            return await asyncio.shield(for_callers(arbiter.decide(case.order)))
+        return None
+
+    async def succeed(self, term: tuple[str, int], _: object = None) -> None:
+        """Replace an arbiter that the caller cannot reach."""
+        uid, revision = term
+        if not (changing := self._changing.get(uid)) or changing.done():  # or it may wait for that caller
+            await self._change_term(uid, revision, is_out_of_reach=False)
+
+    async def _ask(self, uid: str, order: Commit | Wait, timeout: float | None) -> Verdict:
+        term, is_out_of_reach, peers = None, False, self._context.peers
+        for _ in range(_ATTEMPTS):
+            if self._terms.get(uid) == term:
+                await self._change_term(uid, term.revision if term else 0, is_out_of_reach)
+            if not (term := self._terms.get(uid)):  # the collection has been dropped
+                return Verdict(self._etcd.revision, [])
+            case, url, verdict = Case(uid, term.record, order), term.record.url, None
+            if not (is_out_of_reach := url != self._context.config.url):
+                verdict = await self.arbitrate(case)
+            elif peers.is_up(url):
+                with contextlib.suppress(Unavailable):
+                    verdict, is_out_of_reach = await peers.call(url, ARBITRATE, case, timeout=timeout), False
+            if verdict:
+                self._etcd.revision = max(self._etcd.revision, verdict.revision)  # the reply names it
+                return verdict
+        raise Unavailable("the coordinators keep losing touch with each other: try again")
+
+    async def _change_term(self, uid: str, revision: int, is_out_of_reach: bool) -> None:
+        """End the term that began at that revision, unless it has ended, and learn of the next."""
+        if not (changing := self._changing.get(uid)) or changing.done():
+            change = self._hand_over if is_out_of_reach else self._take_over
+            changing = self._changing[uid] = for_callers(change(uid, revision))
+        await asyncio.shield(changing)
+
+    async def _hand_over(self, uid: str, revision: int) -> None:
+        """To a third coordinator if possible, which the last arbiter may reach as well."""
+        peers, parted = self._context.peers, (self._context.config.url, self._terms[uid].record.url)
+        for other in await coordinators.list_all(self._etcd):
+            if other.url not in parted and peers.is_up(other.url):
+                try:
+                    await peers.call(other.url, SUCCEED, (uid, revision), timeout=_COMMIT_WITHIN)
+                except Unavailable:
+                    continue
+                return await self._take_over(uid, revision)  # which then only learns of that term
+        if time.monotonic() > self._seized_at.get(uid, -math.inf) + _SEIZE_EVERY:
+            await self._take_over(uid, revision)
+            if uid in self._own:
+                self._seized_at[uid] = time.monotonic()
+        elif (term := await ARBITERS.get(self._etcd, uid + "/")) and term.revision == revision:
+            raise Unavailable(
+                "this coordinator reaches no other, and one of them commits these writes: try again"
+            )
+        else:
+            await self._take_over(uid, revision)
+
+    async def _take_over(self, uid: str, revision: int) -> None:
+        key, own = uid + "/", Term(secrets.token_hex(8), self._context.config.url)
+        reads = [ARBITERS.read(key), LAST_WRITES.read(key)]
+        same = ARBITERS.not_written_after(key, revision)
+        outcome = await self._etcd.txn([same, HEADS.exists(uid)], [ARBITERS.put(key, own), *reads], reads)
+        if (term := ARBITERS.one(outcome.reads[0])) != self._terms.pop(uid, None):
+            self._own.pop(uid, None)
+        if term:
+            self._terms[uid] = term
+            if term.record == own:
+                last_write = sum(entry.revision for entry in outcome.reads[1])
+                self._own[uid] = Arbiter(self._etcd, self._recent, term, last_write)

@@ -1,0 +1,224 @@
+"""When to seal, and who does it: whichever coordinator first needs it, while the others wait."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import takewhile
+
+from msgspec.structs import replace
+
+from medoid.catalog import etcd
+from medoid.catalog.backups import is_being_restored
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, IMPORTS, SEALERS, Batch, Collection, Head
+from medoid.catalog.fallbacks import FALLBACKS
+from medoid.catalog.losses import BLOCKED, CONTENTS
+from medoid.catalog.purges import PURGES, Purge
+from medoid.catalog.tables import Stored
+from medoid.catalog.usage import LEDGER
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.layouts import Layouts
+from medoid.coordinator.data.replicas.files import Replicas
+from medoid.coordinator.data.writes.backlog import Backlog, next_epoch
+from medoid.coordinator.data.writes.epochs import Epochs
+from medoid.errors import Error, Unavailable
+from medoid.protocol.copies import COPIES
+from medoid.storage.disk import is_for_room
+
+log = logging.getLogger(__name__)
+
+_POLL = 0.01
+_LONGEST_POLL = 0.1
+_ATTEMPTS = 3
+_REST_AFTER_FAILURE = 3.0  # in which a coordinator that reaches the nodes can take over
+_OF_FREE_DISK = 1 / 8  # for an epoch: writes since the steward's count may have taken four fifths
+_IN_RESERVE = 1 << 20  # which the count leaves out, so small writes are still sealed together
+_SMALLER = 4  # times, after an epoch has found no room
+_SMALLER_FOR = 60.0  # seconds, or under steady writes small epochs might never catch up
+
+
+class Sealer:
+    def __init__(
+        self, context: Context, clock: Clock, backlog: Backlog, replicas: Replicas, layouts: Layouts
+    ) -> None:
+        self._context = context
+        self._etcd = context.etcd
+        self._clock = clock
+        self._backlog = backlog
+        self._layouts = layouts
+        self._replicas = replicas
+        self._epochs = Epochs(context, clock, replicas, layouts)
+        self._steps: dict[str, asyncio.Task[None]] = {}
+        self._resting: dict[str, float] = {}
+        self._room: dict[str, tuple[float, float]] = {}
+        """For a collection whose seal has found no room, the bytes of its epochs, and until when."""
+
+    async def seal(self, collection: Collection) -> Stored[Head]:
+        """A head that holds every write acknowledged before this call."""
+        # Batches first: one that is gone by then is in the head that is read afterwards.
+        last = max(
+            (batch.created for batch in await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")),
+            default=0,
+        )
+        head, failures = await self._head(collection), 0
+        while head.record.sealed_through < last:
+            try:
+                await asyncio.shield(self._start(collection))
+            except Unavailable as error:
+                if blocked := await BLOCKED.get(self._etcd, collection.uid + "/"):
+                    raise Unavailable(f"{blocked.record.why} The seal failed: {error}") from None
+                if (failures := failures + 1) == _ATTEMPTS:
+                    raise
+            head = await self._head(collection)
+        return head
+
+    async def seal_before(self, collection: Collection, revision: int) -> Stored[Head]:
+        """A head that holds the writes which were committed before that revision. It seals no later one."""
+        batches = await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")
+        last = max((batch.created for batch in batches if batch.created < revision), default=0)
+        while (head := await self._head(collection)).record.sealed_through < last:
+            await asyncio.create_task(self._seal_epoch(collection, last))  # no write of a fenced request
+        return head
+
+    async def _head(self, collection: Collection) -> Stored[Head]:
+        """Under release 0.3.0, a damaged member could leave one that takes future batches for sealed."""
+        while (head := await self._layouts.head(collection)).record.sealed_through > head.revision:
+            log.error("%s may have lost writes to a damaged etcd member", collection.name)
+            mended = HEADS.put(head.key, replace(head.record, sealed_through=0))
+            await self._etcd.txn([HEADS.unchanged(head)], [mended])
+        return head
+
+    async def seal_what_is_due(self) -> None:
+        await self._backlog.refresh(len(self._context.members.nodes))
+        self._resting = {uid: until for uid, until in self._resting.items() if until > time.monotonic()}
+        if self._backlog.batches and not await is_being_restored(self._etcd):
+            now = await self._clock.now()
+            for stored in await COLLECTIONS.scan(self._etcd):
+                if self._backlog.is_due(stored.record, now) and stored.record.uid not in self._resting:
+                    self._start(stored.record)
+
+    def _start(self, collection: Collection) -> asyncio.Task[None]:
+        """The step in progress, which outlives a caller that gives up."""
+
+        def finished(task: asyncio.Task[None]) -> None:
+            if self._steps.get(collection.uid) is task:
+                del self._steps[collection.uid]
+            if not task.cancelled() and (error := task.exception()):
+                self._resting[collection.uid] = time.monotonic() + _REST_AFTER_FAILURE
+                trace = None if isinstance(error, Error) else error
+                log.warning("%s is not sealed: %s", collection.name, error, exc_info=trace)
+
+        step = self._steps.get(collection.uid)
+        if step is None or step.done():
+            step = self._steps[collection.uid] = asyncio.create_task(self._step(collection))
+            step.add_done_callback(finished)
+        return step
+
+    async def _step(self, collection: Collection) -> None:
+        """Seal one epoch, or wait while another coordinator does. The lock only saves work."""
+        uid, lease = collection.uid, self._context.lease.id
+        take = SEALERS.put(uid, self._context.config.name, lease)
+        try:
+            if not lease:
+                raise etcd.LeaseEnded
+            outcome = await self._etcd.txn(
+                [SEALERS.absent(uid)], [take, SEALERS.read(uid)], [SEALERS.read(uid)]
+            )
+        except etcd.LeaseEnded:
+            return await asyncio.sleep(_LONGEST_POLL)
+        (lock,) = outcome.reads[0]
+        if lock.lease != lease:
+            poll = _POLL
+            while (now := await self._etcd.get(lock.key)) and now.revision == lock.revision:
+                await asyncio.sleep(poll := min(1.2 * poll, _LONGEST_POLL))
+            return
+        try:
+            await self._seal_epoch(collection)
+        finally:
+            await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [SEALERS.delete(uid)])
+
+    async def _seal_epoch(self, collection: Collection, through: float = math.inf) -> None:
+        uid = collection.uid
+        head = await self._head(collection)
+        batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
+        batches = [batch for batch in batches if batch.created <= through]
+        sealed = [batch for batch in batches if batch.created <= head.record.sealed_through]
+        nodes, weights = self._context.members.nodes.values(), head.record.weights
+        memory = min((node.memory for node in nodes if node.memory), default=0)
+        sizes = weights.live if weights else 0, self._backlog.expected_bytes(collection)
+        room = await self._room_for(uid) if len(batches) > len(sealed) + 1 else math.inf
+        if waiting := next_epoch(collection, batches[len(sealed) :], memory, len(nodes), *sizes, room):
+            asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
+            (*_, reads), unfinished = await asyncio.gather(
+                self._etcd.txn((), asked), PURGES.scan(self._etcd, uid + "/")
+            )
+            latest = COLLECTIONS.one(reads[0])
+            imports = {IMPORTS.decode(entry).record.number for entry in reads[1]}
+            purges = {purge.created: purge for purge in unfinished}
+            # A purge's delete starts an epoch, so that epochs tell the rows before it from those after.
+            waiting = [waiting[0], *takewhile(lambda batch: batch.created not in purges, waiting[1:])]
+            if is_purge := waiting[0].created in purges:
+                # It erases that epoch's tombstones, and a part's must stay to outrank lower parts.
+                waiting = list(takewhile(lambda batch: not batch.record.origin, waiting))
+            if (
+                latest
+                and latest.record.uid == uid
+                and await self._bound(purges.get(waiting[0].created), head)
+            ):
+                with self._learning_room(uid, sum(batch.record.file.size for batch in waiting)):
+                    is_sealed = await self._epochs.seal(
+                        latest.record, head.record, waiting, imports, is_purge
+                    )
+                if is_sealed:
+                    sealed += waiting
+                else:
+                    await self._clock.refresh()
+        if len(sealed) == len(batches):
+            self._room.pop(uid, None)
+        await self._retire(uid, sealed)
+
+    async def _room_for(self, uid: str) -> float:
+        """The most bytes of an epoch, which are on the disks twice until it is published."""
+        ledger = await LEDGER.get(self._etcd, "")
+        free = math.inf if ledger is None or ledger.record.free_disk is None else ledger.record.free_disk
+        found, until = self._room.get(uid, (math.inf, 0.0))
+        room = min(_OF_FREE_DISK * free / COPIES, found if time.monotonic() < until else math.inf)
+        return max(room, _IN_RESERVE)
+
+    @contextlib.contextmanager
+    def _learning_room(self, uid: str, size: int) -> Iterator[None]:
+        """The sum of all disks says little of the fullest, so a seal that finds no room takes less."""
+        try:
+            yield
+        except Unavailable as error:
+            if is_for_room(error):
+                self._room[uid] = size / _SMALLER, time.monotonic() + _SMALLER_FOR
+            raise
+
+    async def _bound(self, purge: Stored[Purge] | None, head: Stored[Head]) -> bool:
+        """Tell the purge whose delete comes next how far it reaches. False if the head has changed."""
+        if purge is None or purge.record.bounded:
+            return True
+        bounded = PURGES.put(purge.key, replace(purge.record, through=head.record.epoch, bounded=True))
+        return (await self._etcd.txn([PURGES.unchanged(purge), HEADS.unchanged(head)], [bounded])).succeeded
+
+    async def _retire(self, uid: str, sealed: Sequence[Stored[Batch]]) -> None:
+        """Drop sealed batches. Their receipts keep them from being committed again."""
+        ops = [table.delete(batch.key) for batch in sealed for table in (CONTENTS, BATCHES)]
+        await asyncio.gather(
+            *(
+                self._etcd.txn((), ops[start : start + etcd.MAX_OPS])
+                for start in range(0, len(ops), etcd.MAX_OPS)
+            )
+        )
+        if sealed and await FALLBACKS.get(self._etcd, uid + "/"):  # it may need those that have every copy
+            sealed = [batch for batch in sealed if len(batch.record.file.holders) < COPIES]
+        by_node = defaultdict(list)
+        for batch in sealed:
+            for holder in batch.record.file.holders:
+                by_node[holder].append(batch.record.file.name)
+        self._replicas.remove_soon(by_node)

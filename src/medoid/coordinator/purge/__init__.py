@@ -1,0 +1,1 @@
+"""Purges: erasing rows from every file, record, backup and result."""

@@ -1,0 +1,1 @@
+"""Backups of the catalog, and restores from them."""

@@ -1,0 +1,1 @@
+"""Measuring gamma or the threshold for a request that says `auto`."""

@@ -1,0 +1,1 @@
+"""The small kinds of job that count, describe or look up rows."""

@@ -1,0 +1,1 @@
+"""A select with `balance` or `stratify`."""

@@ -1,0 +1,1 @@
+"""Finding, in one partition's share, the rows that a request means."""

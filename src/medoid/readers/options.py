@@ -1,0 +1,36 @@
+"""The options that say how files are read."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from medoid.errors import BadRequest
+
+
+class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
+    id_column: str | None = None
+    vector_column: str | None = None
+    metadata: str | Sequence[str] | None = None  # files or folders to pair with files of bare vectors
+    id_from_path: str | None = None  # IDs are "PREFIX/file name/row"
+    row_numbers: bool = False  # without an ID column, number the rows through all the files
+    attributes: Sequence[str] | None = None  # the columns to keep; by default every scalar one
+    skip_bad_rows: bool = False
+    as_given: bool = False  # go on although rows may be missing, deleted, or known by other IDs
+    is_share: bool = False  # other importers bring the other shards
+
+
+def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOptions:
+    """From the options of an import, by the names that users know."""
+    if (on_bad_row := given.get("on_bad_row", "refuse")) not in ("refuse", "skip"):
+        raise BadRequest(f"on_bad_row is 'refuse' or 'skip', not {on_bad_row!r}")
+    if given.get("partitions") is not None and given.get("expected_rows") is not None:
+        raise BadRequest("--expected-rows only sets the number of partitions: give it or --partitions")
+    same = "id_column", "vector_column", "metadata", "attributes", "id_from_path"
+    return ReadOptions(
+        **{name: given.get(name) for name in same},
+        row_numbers=row_numbers,
+        skip_bad_rows=on_bad_row == "skip",
+        as_given=given.get("as_given", False),
+        is_share=given.get("expected_rows") is not None,
+    )
