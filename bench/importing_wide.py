@@ -72,7 +72,7 @@ class StandIn:
         )
         handlers = {ASK_CREW: crew.answer, WHICH_RELEASE: tell_release, calls.INVENTORY: self.inventory}
         handlers |= {calls.PUT: self.put, calls.SPREAD: self.spread, calls.READ: self.read}
-        handlers |= {calls.REMOVE: self.remove, calls.SEAL_SPAN: self.seal, calls.COMPACT_SPAN: self.merge}
+        handlers |= {calls.REMOVE: self.remove, calls.SEAL: self.seal, calls.COMPACT: self.merge}
         handlers |= {orders.EXAMINE: self.examine, orders.READ_PART: self.read_part}
         handlers |= {calls.GATHER: self.gather, calls.DROP_LOT: self.drop}
         if self.config.name == "m0":

@@ -2,24 +2,18 @@
 
 import asyncio
 import json
-from unittest import mock
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from click.testing import CliRunner
 from msgspec.structs import replace
 
-from medoid.api.jobs import JobInfo
-from medoid.api.operations import NodeState
 from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS, IMPORTS, Import
 from medoid.catalog.jobs import ROWS, JobCatalog, job_blob
 from medoid.catalog.layout import digest_of
-from medoid.cli import admin
 from medoid.coordinator.data.imports.service import import_id_of
 from medoid.coordinator.members import CHANGED, NODES
-from medoid.errors import Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.ipc import encode_table
@@ -58,36 +52,6 @@ def days(cluster):
     points.insert(range(300), VECTORS, day=np.arange(300) % 7)
     points.snapshot("v1")
     return points
-
-
-@pytest.mark.parametrize(("objective", "name"), [("rbf", "gamma"), ("coverage", "threshold")])
-@pytest.mark.parametrize(
-    "body",
-    [
-        {"k": 5},
-        {"k": 5, "snapshot": "v1", "routing": "region", "seed": 3, "timeout": 600, "balance": "day"},
-        {"k": 5, "where": ["day > 0", "day < 6"], "given": [4, 2], "exclude": [], "stratify": None},
-        {"k": 5, "where": "day > 0", "partial": True, "recompute": True, "allow_missing_given": False},
-        {"ids": [9, 1, 30], "exclude": [7]},
-    ],
-)
-def test_an_adopted_job_has_this_release_s_auto_or_its_sender_s_number(cluster, days, body, objective, name):
-    """The earlier release records both as a number."""
-    values = set()
-    for asked in "auto", 0.7:
-        message = body | {"collection": "days", "objective": objective, name: asked}
-        job = cluster.transport().call("POST", "/v1/jobs", JobInfo, message).job
-        expected = cluster.client().job(job).wait()
-        result = leave_running(cluster, expected, f"adopted-{job}", 2, **{name: 0.7}).wait()
-        assert (result.request, result.ids, result.value) == (expected.request, expected.ids, expected.value)
-        values.add(result.value)
-    assert len(values) == 2
-
-
-def test_a_number_whose_origin_cannot_be_told_is_not_adopted(cluster, days):
-    scored = days.score([1, 2], objective="rbf", gamma="auto", seed=5)  # a score's record has no seed
-    with pytest.raises(Unavailable, match="submit it again"):
-        leave_running(cluster, scored, "of-unknown-origin", 2, gamma=0.7).wait()
 
 
 def test_a_job_that_the_earlier_release_accepted_is_run_by_this_one(cluster):
@@ -168,7 +132,7 @@ def test_a_coordinator_that_was_upgraded_before_any_node_says_so(start_cluster):
     cluster.wait_healthy()
 
 
-async def test_a_node_that_a_coordinator_of_0_3_has_let_in_is_not_used(start_cluster):
+async def test_a_node_whose_record_is_of_too_early_a_release_is_not_used(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1)
     rows = Tracked(cluster)
     rows.insert([1, 2])
@@ -181,15 +145,7 @@ async def test_a_node_that_a_coordinator_of_0_3_has_let_in_is_not_used(start_clu
         )
         await members.refresh()
         assert not members.nodes["node-0"].url
-        assert await members.is_displaced(node)  # so one of this release joins again
     assert "last ran on node-0: upgrade it" in cluster.run("status", code=3).stdout
     cluster.start("node-0")
     cluster.wait_healthy()
     rows.check()
-
-
-def test_a_drain_does_not_end_on_an_earlier_coordinators_word():
-    state = NodeState(name="node-0", machine="m", url="", up=True, draining=True, copies_to_move=0)
-    earlier = mock.Mock(**{"call.side_effect": [["node-0"], [state]]})
-    with mock.patch.object(admin, "connect", lambda: earlier):
-        assert "earlier release" in str(CliRunner().invoke(admin.drain, ["node-0"]).exception)

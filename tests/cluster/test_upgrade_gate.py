@@ -17,11 +17,12 @@ from medoid.coordinator.steward import STEWARD, Steward
 from medoid.errors import Conflict, Error
 from medoid.net.wire import Rpc
 from medoid.protocol.nodes import Join
+from medoid.protocol.release import LEAST_BESIDE as LAST
 from medoid.protocol.release import RELEASE
 from tests.data.helpers import coordinator
 from tests.support.leases import lease_held
 
-EARLIER = coordinators.CoordinatorInfo("laggard", "gone", "", algorithm=4)
+EARLIER = coordinators.CoordinatorInfo("laggard", "gone", "", algorithm=LAST, release=LAST)
 
 
 @pytest.fixture(scope="module")
@@ -32,13 +33,12 @@ def idle(cluster):
 
 @pytest.fixture
 async def context(idle):
-    """With the records as 0.4.0 leaves them, which state no release."""
+    """Every node is upgraded, and the gate has yet to be passed."""
     async with idle.etcd() as store:
-        writes = [etcd.put(CHANGED, b""), etcd.put(LEAST_RELEASE.prefix, records.encode(4))]
+        writes = [etcd.put(CHANGED, b""), etcd.put(LEAST_RELEASE.prefix, records.encode(LAST, LAST))]
         for node in await NODES.scan(store):
-            fields = msgspec.to_builtins(node.record) | {"url": idle.node_url(node.key), "algorithm": 4}
-            del fields["release"]
-            writes.append(etcd.put(NODES.prefix + node.key, records.encode(fields)))
+            record = msgspec.structs.replace(node.record, url=idle.node_url(node.key), release=RELEASE)
+            writes.append(NODES.put(node.key, record))
         await store.txn((), [*writes, EARLIER_STEWARD.delete(""), etcd.delete("drivers/")])
         await store.txn((), setting(Time("abcdef")))
         await coordinators.forget(store, EARLIER.name)
@@ -56,7 +56,7 @@ def test_a_new_cluster_has_passed_the_gate_by_itself(start_cluster):
 
     async def is_known():
         async with coordinator(cluster) as data:
-            return upgrade.is_known_finished(data.context)
+            return upgrade.is_known_finished(data.context, to=RELEASE)
 
     assert asyncio.run(is_known())
 
@@ -64,41 +64,34 @@ def test_a_new_cluster_has_passed_the_gate_by_itself(start_cluster):
 async def test_a_coordinator_that_is_down_holds_the_gate_until_it_is_removed(context):
     await coordinators.announce(context.etcd, EARLIER)
     with pytest.raises(Conflict, match=r"a purge must wait .* laggard"):
-        await upgrade.require_finished(context, "a purge")
-    assert await format_of(context.etcd, TIME) == 4
+        await upgrade.require_finished(context, "a purge", to=RELEASE)
+    assert await format_of(context.etcd, TIME) == LAST
     await coordinators.forget(context.etcd, EARLIER.name)
-    assert await upgrade.is_finished(context)
+    assert await upgrade.is_finished(context, to=RELEASE)
 
 
-async def test_nodes_whose_release_was_dropped_are_asked(context):
-    assert {node.release for node in context.members.nodes.values()} == {4}
-    assert await upgrade.is_finished(context)
-    assert {node.release for node in context.members.nodes.values()} == {RELEASE}
-
-
-async def test_a_node_that_cannot_be_asked_holds_the_gate(context):
-    node = msgspec.structs.replace(context.members.nodes["node-0"], url="")
+async def test_a_node_that_is_down_holds_the_gate(context):
+    node = msgspec.structs.replace(context.members.nodes["node-0"], url="", release=LAST)
     await context.etcd.txn((), [NODES.put(node.name, node), etcd.put(CHANGED, b"")])
     with pytest.raises(Conflict, match="still runs on node-0\\."):
-        await upgrade.require_finished(context, "a purge")
-    assert not upgrade.is_known_finished(context)
+        await upgrade.require_finished(context, "a purge", to=RELEASE)
+    assert not upgrade.is_known_finished(context, to=RELEASE)
 
 
 async def test_an_earlier_coordinator_that_starts_at_the_last_moment_holds_the_gate(context):
-    learn = context.members.learn_releases
+    refresh = context.members.refresh
 
     async def meanwhile():
-        await learn()
+        await refresh()
         await coordinators.announce(context.etcd, EARLIER)
 
-    with mock.patch.object(context.members, "learn_releases", meanwhile):
-        assert not await upgrade.is_finished(context)
-    assert (await LEAST_RELEASE.get(context.etcd, "")).record == 4
+    with mock.patch.object(context.members, "refresh", meanwhile):
+        assert not await upgrade.is_finished(context, to=RELEASE)
+    assert (await LEAST_RELEASE.get(context.etcd, "")).record == LAST
 
 
-@pytest.mark.parametrize("gate", [5, 6])
-async def test_behind_the_gate_an_earlier_coordinator_can_do_nothing(context, gate):
-    store = context.etcd
+async def test_behind_the_gate_an_earlier_coordinator_can_do_nothing(context):
+    store, gate = context.etcd, RELEASE
     await coordinators.announce(store, msgspec.structs.replace(EARLIER, release=gate))
     assert await upgrade.is_finished(context, to=gate)
     assert await format_of(store, TIME) == gate  # at once, and after the next tick
@@ -112,29 +105,15 @@ async def test_behind_the_gate_an_earlier_coordinator_can_do_nothing(context, ga
     assert not (await store.txn([etcd.leased_to(EARLIER_STEWARD.prefix, 0)], ())).succeeded
 
 
-async def test_beside_release_5_its_format_is_written_and_release_4_is_shut_out(context):
-    store = context.etcd
-    await coordinators.announce(store, msgspec.structs.replace(EARLIER, release=5))
-    with pytest.raises(Conflict, match="still runs on laggard"):
-        await upgrade.require_finished(context, "this")
-    assert upgrade.is_known_finished(context, to=5)
-    await upgrade.require_finished(context, "an annotation", to=5)
-    await store.txn((), setting(Time("abcdef", 1)))
-    assert await format_of(store, TIME) == 5
-    await coordinators.forget(store, EARLIER.name)
-    assert await upgrade.is_finished(context)
-    assert await format_of(store, TIME) == 6
-
-
-async def test_a_steward_of_release_5_is_replaced_once_it_is_shut_out(idle, context):
-    store, laggard = context.etcd, msgspec.structs.replace(EARLIER, release=5)
+async def test_a_steward_of_the_last_release_is_replaced_once_it_is_shut_out(idle, context):
+    store, laggard = context.etcd, EARLIER
     await coordinators.announce(store, laggard)
     await store.txn((), [STEWARD.put("", laggard.name)])
     async with coordinator(idle) as data, lease_held(data):
         await (steward := Steward(data))._tick()
         assert not steward.elected
         await coordinators.forget(store, laggard.name)
-        assert await upgrade.is_finished(data.context)
+        assert await upgrade.is_finished(data.context, to=RELEASE)
         await coordinators.announce(store, laggard)
         await steward._tick()
         assert steward.elected
@@ -157,21 +136,17 @@ async def test_an_upgraded_process_is_not_taken_for_its_old_record(start_cluster
         await as_release_3_left_it(context)
         (running,) = await coordinators.list_all(context.etcd)
         outdated = msgspec.structs.replace(running, release=3)
-        with (
-            mock.patch.object(coordinators, "list_all", mock.AsyncMock(return_value=[outdated])),
-            mock.patch.object(upgrade, "is_finished", mock.AsyncMock(return_value=False)),
-            mock.patch.object(context.members, "least_release", 0),
-        ):
-            assert await upgrade._shut_out_the_earliest(context) == []
+        with mock.patch.object(coordinators, "list_all", mock.AsyncMock(return_value=[outdated])):
+            assert await upgrade._too_early(context) == []
 
 
 async def test_a_coordinator_does_not_start_beside_release_3(idle, context, monkeypatch):
     monkeypatch.setattr(upgrade, "WHICH_RELEASE", Rpc("unknown-to-the-nodes", type(None), int))
     await as_release_3_left_it(context)
     async with coordinator(idle) as data:
-        with pytest.raises(Conflict, match=r"before 0.4.0 still runs on node-0, .* Stop every process"):
-            await upgrade.watch(data.context)
-    assert await format_of(context.etcd, TIME) == 1  # so that release goes on
+        with pytest.raises(Conflict, match=r"before 0.6.0 still runs on node-0, .* Stop every process"):
+            await upgrade.shut_out_the_earliest(data.context, cancel := mock.AsyncMock())
+    assert (await LEAST_RELEASE.get(context.etcd, ""), cancel.called) == (None, False), "so that it goes on"
 
 
 async def test_release_3_is_shut_out_once_it_has_stopped_though_a_node_stays_away(idle, context):
@@ -179,16 +154,15 @@ async def test_release_3_is_shut_out_once_it_has_stopped_though_a_node_stays_awa
     gone = msgspec.structs.replace(node, release=3, url=node.origin)  # where no later node answers
     await context.etcd.txn((), [NODES.put(node.name, gone), etcd.put(CHANGED, b"")])
     async with coordinator(idle) as data:
-        with mock.patch.object(upgrade, "every", mock.AsyncMock()):
-            await upgrade.watch(data.context)
-        assert not await upgrade.is_finished(data.context)
-    assert await format_of(context.etcd, TIME) == 4
-    assert not (await context.etcd.get(EARLIER_STEWARD.prefix)).lease  # 0.4.0 may still be the steward
+        await upgrade.shut_out_the_earliest(data.context, cancel := mock.AsyncMock())
+        assert cancel.called
+        assert not await upgrade.is_finished(data.context, to=RELEASE)
+    assert (await LEAST_RELEASE.get(context.etcd, "")).record == LAST
 
 
 async def test_a_node_that_goes_back_is_refused_and_counts_as_down(context):
-    assert await upgrade.is_finished(context)
-    fields = msgspec.structs.asdict(context.members.nodes["node-0"]) | {"release": 0, "algorithm": 4}
+    assert await upgrade.is_finished(context, to=RELEASE)
+    fields = msgspec.structs.asdict(context.members.nodes["node-0"]) | {"release": LAST}
     with pytest.raises(Conflict, match=r"node-0 .* earlier release"):
         await context.members.join(Join(**fields, as_of=context.etcd.revision), memoryview(b""))
     assert "last ran on node-0" in "".join(await upgrade.shut_out(context))

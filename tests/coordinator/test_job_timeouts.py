@@ -27,9 +27,7 @@ CASES = pytest.mark.parametrize(
 
 @CASES
 async def test_a_run_ends_with_the_true_cause(limit, work, said, monkeypatch):
-    monkeypatch.setattr(
-        run, "adopting", mock.AsyncMock(under_this_algorithm=lambda it: it, may_hide_auto=bool)
-    )
+    monkeypatch.setattr(run, "adopting", mock.AsyncMock(under_this_algorithm=lambda it: it))
     monkeypatch.setattr(run, "age", lambda *_: 0)
     monkeypatch.setattr(run, "driven_by", mock.Mock())
     monkeypatch.setattr(run, "end_job", end_job := mock.AsyncMock())

@@ -29,7 +29,6 @@ from medoid.coordinator.recovery.last_roll import LastRoll
 from medoid.coordinator.recovery.lost_catalogs import lost_catalogs, may_run_on
 from medoid.errors import Conflict, Unavailable
 from medoid.net.security import Security
-from medoid.protocol.generations import SUCCESSIONS, Succession
 from medoid.protocol.nodes import NodeInfo
 from medoid.storage.location import Location
 from tests.data.helpers import coordinator, copies
@@ -204,24 +203,6 @@ async def test_of_many_machines_few_are_asked_to_vouch_unless_those_fail(answeri
     context.etcd.txn = AsyncMock(return_value=Mock(reads=[[]]))
     assert await generations.is_current_on_nodes(context, generations.Held("", {}), "a", vouch=True) is word
     assert context.peers.call.call_count <= most_asked
-
-
-async def test_nodes_of_release_4_are_witnesses_too(cluster, name, monkeypatch):
-    """Two nodes are upgraded, and one of those is down."""
-    tell = generations.tell
-
-    async def tell_the_upgraded(context, own, nodes):
-        return await tell(context, own, [node for node in nodes if node.release > 4])
-
-    monkeypatch.setattr(generations, "tell", tell_the_upgraded)
-    async with reaching(cluster, [1, 2, 3], recovery=None) as data:
-        nodes = data.context.members.nodes
-        for node in list(nodes.values())[2:]:
-            nodes[node.name] = msgspec.structs.replace(node, release=4)
-        assert await answers(data, name, CHANGES[0]) == ["served"]
-        for node in list(nodes.values())[2:]:
-            await data.context.peers.call(node.url, SUCCESSIONS, [Succession(name, "another")])
-        assert await answers(data, name, CHANGES[0]) == ["given up"]
 
 
 async def test_of_restores_at_once_only_one_gets_the_generation(cluster, name, monkeypatch):

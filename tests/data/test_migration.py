@@ -7,7 +7,6 @@ import pytest
 from medoid.catalog.backups import RESTORE, Progress
 from medoid.catalog.data import IMPORTS, Import
 from medoid.catalog.segment_names import OLD_SEGMENTS
-from medoid.coordinator import upgrade
 from medoid.coordinator.migration import MIGRATED, migrate
 from medoid.errors import Unavailable
 from tests.data.helpers import coordinator
@@ -49,12 +48,6 @@ async def test_it_runs_once_and_again_after_a_restore(data, uid):
 
 async def test_it_is_not_done_while_a_layout_is_out_of_reach(data, uid):
     with mock.patch.object(data.layouts, "load", side_effect=Unavailable("no copy")):
-        assert await migrates(data, uid)
-    assert await migrates(data, uid)
-
-
-async def test_it_is_not_done_while_an_earlier_release_may_store_more(data, uid):
-    with mock.patch.object(upgrade, "is_known_finished", lambda *_, **__: False):
         assert await migrates(data, uid)
     assert await migrates(data, uid)
 

@@ -72,10 +72,9 @@ def test_machines_that_come_or_go_move_about_their_share(large, count):
     assert fullest(new, set(range(count))) == 13
 
 
-def test_random_homes_become_runs_once_the_upgrade_is_finished():
+def test_the_random_homes_of_an_earlier_release_become_runs():
     nodes, draw = nodes_of(list(range(12)), 1, 0), random.Random(0)
     old = [tuple(node.name for node in draw.sample(nodes, 3)) for _ in range(240)]
-    assert Placement(nodes, is_binding=False).deal(old, "old") == old
     assert len(list(itertools.groupby(Placement(nodes).deal(old, "old")))) == 12
 
 

@@ -9,7 +9,7 @@ from medoid.catalog.data import SEALERS
 from medoid.catalog.layout import Layout, Tablet
 from medoid.coordinator.data.writes import epochs, relays
 from medoid.errors import Unavailable
-from medoid.protocol.files import DROP_LOT, GATHER, READ_LOT, SEAL_SPAN, BulkBatch, FileRef
+from medoid.protocol.files import DROP_LOT, GATHER, READ_LOT, SEAL, BulkBatch, FileRef
 from medoid.rows.placement import Span
 from tests.data.helpers import Tracked, coordinator
 
@@ -45,12 +45,12 @@ def test_the_rows_are_those_that_were_written_last(cluster, monkeypatch, fault):
 
     async def seal():
         async def call(url, rpc, message, *rest, **named):
-            {GATHER: gathers, SEAL_SPAN: seals}.get(rpc, []).append((url, message))
+            {GATHER: gathers, SEAL: seals}.get(rpc, []).append((url, message))
             is_first_relay = rpc is GATHER and len(gathers) == 1
             if (fault == "relay is down" and is_first_relay) or (fault == "no relay is up" and rpc is GATHER):
                 raise Unavailable("it is down")
             attempts = sum(not order.span.first for _, order in seals)
-            if fault == "tablet fails" and rpc is SEAL_SPAN and not message.span.first and attempts <= 4:
+            if fault == "tablet fails" and rpc is SEAL and not message.span.first and attempts <= 4:
                 raise Unavailable("it timed out")
             reply = await real(url, rpc, message, *rest, **named)
             if fault == "relay forgets" and is_first_relay:

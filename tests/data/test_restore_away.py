@@ -218,7 +218,7 @@ def test_a_released_backup_of_a_purged_collections_namesake_is_refused(cluster, 
 def test_a_restore_is_refused_beside_a_coordinator_of_an_earlier_release(cluster, steward, tmp_path):
     crowd, file = Crowd(cluster), tmp_path / "backup.json"
     back_up(cluster, file)
-    old = coordinators.CoordinatorInfo("old", "old", "", algorithm=4)
+    old = coordinators.CoordinatorInfo("old", "old", "", algorithm=6, release=6)
     lose_catalog_without(cluster, first=lambda store: coordinators.announce(store, old))
     assert "earlier release still runs on old" in cluster.run("catalog", "restore", file, code=2).stderr
     cluster.run("nodes", "remove", "old")

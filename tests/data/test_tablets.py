@@ -1,10 +1,12 @@
 """Tablets are cut and joined, and a trickle goes to the tail, while every snapshot keeps its rows."""
 
 import asyncio
+from unittest import mock
 
 import numpy as np
 import pytest
 
+from medoid.catalog.layout import empty_layout
 from medoid.coordinator.data import tablets, tiers
 from medoid.coordinator.data.writes import epochs, splits
 from medoid.coordinator.migration import MIGRATED, migrate
@@ -84,7 +86,7 @@ def test_whatever_is_written_cut_joined_and_split_every_snapshot_keeps_its_rows(
     check(points)
 
 
-def test_a_collection_of_the_last_release_moves_to_tablets(cluster, steward, monkeypatch):
+def test_a_collection_of_release_4_moves_to_tablets(cluster, steward, monkeypatch):
     async def seal():
         async with coordinator(cluster) as data, lease_held(data):
             await data.sealer.seal((await data.collections.get(points.name)).record)
@@ -97,8 +99,8 @@ def test_a_collection_of_the_last_release_moves_to_tablets(cluster, steward, mon
     points = Tracked(cluster, partitions=30)
     points.insert(range(ROWS))
     with monkeypatch.context() as patch:
-        for module in epochs, splits:
-            patch.setattr(module, "is_known_finished", lambda *_, **__: False)
+        patch.setattr(epochs, "first_tablets", lambda partitions: empty_layout(partitions).tablets)
+        patch.setattr(splits.Splits, "plan", mock.AsyncMock(return_value=None))
         asyncio.run(seal())
     points.snapshot("first")
     assert (len(points.layout().tablets), points.layout().has_checksums) == (30, False)

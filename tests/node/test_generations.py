@@ -5,7 +5,7 @@ import pytest
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.security import Security
 from medoid.protocol.files import REMOVE, Remove
-from medoid.protocol.generations import SUCCESSIONS, Generation, Succession, from_successions
+from medoid.protocol.generations import Generation, Succession, from_successions
 from tests.support.fenced_node import SECURITY, node, served, status_for_release_3
 
 FIRST, SECOND = {"c": Generation(10, "first")}, {"c": Generation(20, "second")}
@@ -24,16 +24,6 @@ async def test_lower_generations_of_a_name_are_refused_also_after_a_restart(tmp_
 async def test_calls_of_release_3_are_refused_after_a_restore(tmp_path, told, status):
     async with node(tmp_path, told) as url:
         assert await status_for_release_3(url) == status
-
-
-async def test_a_coordinator_of_release_4_is_served_until_it_is_replaced_and_then_learns_it(tmp_path):
-    its = [Succession("c", "heir", frozenset({"earlier"}))]
-    async with node(tmp_path, {"c": Generation(1, "earlier")}) as url, Peers(SECURITY) as peers:
-        assert await peers.call(url, SUCCESSIONS, its) == [Succession("c", "heir")]
-        assert await served(url, "c original", "c earlier", "c heir") == ["c heir"]
-    async with node(tmp_path, FIRST) as url, Peers(SECURITY) as peers:
-        assert await peers.call(url, SUCCESSIONS, its) == [Succession("c", "first", frozenset({"heir"}))]
-        assert await served(url, "c heir") == []
 
 
 def test_two_restores_by_release_4_that_never_met_bar_neither():

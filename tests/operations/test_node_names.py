@@ -7,16 +7,15 @@ import socket
 import pytest
 from msgspec.structs import replace
 
-from medoid.catalog import etcd
 from medoid.catalog.clock import TIME
-from medoid.coordinator.members import CHANGED, NODES, REFUSED
+from medoid.coordinator.members import NODES, REFUSED
 from medoid.net.peers import Peers
 from medoid.net.security import load_security
 from medoid.node import config
 from medoid.protocol.generations import GENERATIONS, Generation
 from medoid.protocol.nodes import Join, NodeInfo
 from tests.operations.load import answer, fill
-from tests.support.cluster import eventually, until
+from tests.support.cluster import eventually
 from tests.support.foreground import Machines
 from tests.support.site import THREE, Site
 
@@ -186,26 +185,6 @@ def test_an_unmounted_path_is_not_taken_for_a_new_disk(site):
     disk.rename(path)
     site.machines.start("node", 3)
     site.wait_for(THREE | {"m3-0": "m3"})
-
-
-def test_a_mount_that_an_earlier_coordinator_dropped_is_recorded_without_a_restart(site):
-    async def drop_and_await():
-        async with site.machines.etcd() as store:
-            node = (await NODES.get(store, "m0-0")).record
-            await store.txn(
-                (),
-                [
-                    NODES.put(node.name, replace(node, mount="", release=node.release - 1)),
-                    etcd.put(CHANGED, b""),
-                ],
-            )
-
-            async def is_back():
-                return (await NODES.get(store, "m0-0")).record == node
-
-            await until(is_back)
-
-    asyncio.run(drop_and_await())
 
 
 def test_one_disk_that_takes_the_catalog_for_replaced_does_not_stop_it(site):

@@ -11,12 +11,12 @@ from medoid.rows.digest import MODULUS, checksums, total
 from medoid.rows.placement import Span, hash_ids, last_writes
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix, to_matrix
 from medoid.storage import segment, writes
-from medoid.storage.batch import pack_batch, read_piece, sections_for
+from medoid.storage.batch import read_piece, sections_for
 from medoid.storage.container import Container
 from medoid.storage.live import Live
 from medoid.storage.part_origins import origin_of, origin_of_deletes, origin_of_repeat
 from medoid.storage.sorted_rows import SortedRows
-from tests.support.old_segments import pack_as_release_3_did
+from tests.support.old_segments import old_batch, pack_as_release_3_did
 
 SCHEMA = Schema(dim=2, id_type="string", attributes={"tag": "int64"})
 IDS = st.lists(st.integers(0, 11), min_size=1, max_size=8, unique=True)
@@ -60,7 +60,7 @@ def batch_of(kind, ids, value):
         rows = rows.append_column(VECTOR, from_matrix(np.full((len(ids), 2), value, np.float32)))
     if kind == "tagged":
         rows = rows.append_column("tag", pa.array([value] * len(ids)))
-    file = pack_batch(last_writes(rows), None)
+    file = old_batch(last_writes(rows))
     return read_piece(Container.over(file.data, file.digest).sections())
 
 
@@ -205,7 +205,7 @@ def test_one_clean_segment_is_not_copied():
 
 def test_a_bulk_batch_has_a_piece_for_each_partition():
     rows = last_writes(keys_of(range(12)))
-    file = pack_batch(rows, np.array([0, 5, 5, 12]))
+    file = old_batch(rows, np.array([0, 5, 5, 12]))
     pieces = [
         read_piece(Container.over(file.data, file.digest).sections(sections_for(p, p))) for p in range(3)
     ]
@@ -225,7 +225,6 @@ def test_the_parts_of_a_split_partition_read_and_count_only_their_own_rows():
     for epoch in (1, 2, 3):
         parts = [share_of(segments, epoch, SCHEMA, Span.of(i, 24)) for i in range(24)]
         assert pa.concat_tables(parts) == share_of(segments, epoch, SCHEMA)
-        assert segment.count_live(keys(segments), epoch, Span(8, 16, 24)) == list(map(len, parts[8:16]))
 
 
 WRITES = st.lists(st.tuples(st.sampled_from(["insert", "delete"]), IDS, st.booleans()), max_size=5)

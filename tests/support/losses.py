@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from medoid.catalog.data import BATCHES, BLOBS, HEADS
 from medoid.catalog.losses import SPARES, spare_name
+from medoid.coordinator.data.replicas.outdated_lists import OutdatedLists
 from medoid.rows.placement import hash_ids, partition_of
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.cluster import eventually
@@ -86,7 +87,10 @@ def forget_fingerprints(tracked):
         async with coordinator(tracked.cluster) as data, lease_held(data), data.clock.stamp() as stamp:
             assert await data.layouts.update((await data.collections.get(tracked.name)).record, bare, stamp)
 
-    with mock.patch("medoid.coordinator.data.layouts.is_known_finished", return_value=False):
+    with (
+        mock.patch("medoid.coordinator.data.layouts.staged_spare", mock.AsyncMock(return_value=[])),
+        mock.patch.object(OutdatedLists, "add", mock.AsyncMock()),
+    ):
         asyncio.run(write())
 
 

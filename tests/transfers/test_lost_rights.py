@@ -6,6 +6,7 @@ import contextlib
 import os
 import secrets
 import threading
+from unittest import mock
 
 import pytest
 
@@ -14,14 +15,16 @@ from medoid.api.jobs import Submit
 from medoid.api.transfers import ImportFiles
 from medoid.catalog.jobs import driving
 from medoid.catalog.layout import digest_of
-from medoid.catalog.tokens import Tokens, digest, id_of
+from medoid.catalog.tokens import digest, id_of
 from medoid.catalog.transfers import DRIVERS, FORMER, LOCATIONS, REVOCATIONS, Location
+from medoid.coordinator.http.old_work import cancel_old_work
 from medoid.coordinator.jobs import run as job_run
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
 from medoid.coordinator.transfers import service
 from medoid.coordinator.transfers.twins import ImportRequest
 from medoid.net.loops import running
+from medoid.protocol.release import LEAST_BESIDE
 from medoid.rows.selection import Selection
 from tests.data.helpers import coordinator
 from tests.support.cluster import eventually
@@ -195,8 +198,8 @@ async def test_a_job_that_is_submitted_again_outlasts_the_first_token(team):
     assert len(team.admin.job(team.name).wait().ids) == 3
 
 
-async def test_a_revocation_cancels_the_teams_work_that_has_no_token_on_record(team):
-    """As release 0.5.0 left it."""
+async def test_work_that_a_release_before_the_last_left_running_is_cancelled(team):
+    """It has no token on record."""
     team.client.collection(team.name).snapshot("v1")
     owners = {team.name: team.name, f"{team.name}-other": "other"}
     async with driver(team) as (data, transfers):
@@ -206,30 +209,11 @@ async def test_a_revocation_cancels_the_teams_work_that_has_no_token_on_record(t
         for job, owner in owners.items():
             await data.context.etcd.txn([], [driving(job, team.cluster.node_url("node-0"), 0)])
             await jobs.submit(Submit(collection=team.name, snapshot="v1", k=3, job=job), owner)
-        team.lose("token")
-        states = [(await jobs.record(job)).info.state for job in owners]
-        team.admin.job(f"{team.name}-other").cancel()
-        assert [(await transfers.get(team.name)).state, *states] == ["cancelled", "cancelled", "running"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-work-outlives-its-token.md")
-@pytest.mark.parametrize("case", ["revoked by 0.5.0", "of the team admin"])
-async def test_so_does_any_revocation_during_an_upgrade(team, case):
-    http, owner = team.cluster.transport(), "admin" if "admin" in case else team.name
-    token = http.call("POST", "/v1/tokens", message={"team": owner, "role": "write"})["token"]
-    team.client.collection(team.name).snapshot("v1")
-    async with coordinator(team.cluster) as data:
-        await data.clock.refresh()
-        await data.context.etcd.txn([], [driving(team.name, team.cluster.node_url("node-0"), 0)])
-        jobs = Jobs(data.context, data, Executor(data.context, data))
-        await jobs.submit(Submit(collection=team.name, snapshot="v1", k=3, job=team.name), owner)
-        if owner == "admin":
-            http.call("DELETE", f"/v1/tokens/{id_of(token)}")
-        else:  # it only marks the token
-            await Tokens(data.context.etcd).revoke(id_of(token))
-        state = (await jobs.record(team.name)).info.state
-    team.admin.job(team.name).cancel()
-    assert state == "cancelled"
+        for least, state in (LEAST_BESIDE, "running"), (LEAST_BESIDE - 1, "cancelled"):
+            with mock.patch.multiple(data.context.members, least_release=least, refresh=mock.AsyncMock()):
+                await cancel_old_work(data.context, jobs, transfers)
+            states = [(await jobs.record(job)).info.state for job in owners]
+            assert [(await transfers.get(team.name)).state, *states] == [state] * 3
 
 
 def test_the_last_of_many_revoked_locations_fences_the_transfers_too(team):

@@ -128,8 +128,7 @@ class NodeState(msgspec.Struct, kw_only=True):
     draining: bool
     copies_to_move: int
     """Of a draining node: it may be removed at 0."""
-    drained: bool | None = None
-    """A coordinator of 0.3.0 does not say, and its `copies_to_move` overlooks writes that are under way."""
+    drained: bool = False
 
 
 DEFAULT_KEEP, MOST_BACKUPS = 2, 100

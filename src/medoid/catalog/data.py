@@ -127,7 +127,7 @@ class Batch(_Splittable, frozen=True, kw_only=True):
     origin: int
     stamp: int
     kind: Literal["rows", "delete"] | None = None
-    """As its file states it. One that release 0.4.0 may have to seal states none."""
+    """As its file states it. Up to release 0.4.0 none did."""
 
     @property
     def least_format(self) -> int:

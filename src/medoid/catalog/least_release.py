@@ -8,7 +8,7 @@ release itself, for any node's join.
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.tables import InBackup, Table
-from medoid.protocol.release import RELEASE
+from medoid.protocol.release import LEAST_BESIDE, RELEASE
 
 LEAST_RELEASE = Table("least-release", int, InBackup.REBUILT)
 EARLIER_STEWARD = Table("steward", str, InBackup.REBUILT)
@@ -19,26 +19,19 @@ _FOR_EVER = 9_000_000_000  # seconds: the longest lease that etcd grants
 
 async def shut_out_before(store: Etcd, release: int, when: list[Compare], also: list[Op]) -> None:
     """Make that release the least, in one step. Its number is that of its format too."""
-    why, lease = records.encode("kept from earlier releases", release), 0
-    if release > 4:
-        lease = int((await store.call("lease/grant", {"TTL": _FOR_EVER}))["ID"])
+    why = records.encode("kept from earlier releases", release)
+    lease = int((await store.call("lease/grant", {"TTL": _FOR_EVER}))["ID"])
     writes = [
         etcd.put(LEAST_RELEASE.prefix, records.encode(release, release)),
         etcd.put(_NO_DRIVER, why),
         etcd.put(EARLIER_STEWARD.prefix, why, lease),
     ]
-    if not (await store.txn(when, [*writes, *also])).succeeded and lease:
+    if not (await store.txn(when, [*writes, *also])).succeeded:
         await store.call("kv/lease/revoke", {"ID": str(lease)})
 
 
 def put_unreadable(key: str, record: object) -> Op:
     """In the format of the least release, so that no earlier coordinator can read it."""
-    put = etcd.only_if(
-        [LEAST_RELEASE.exists("")],
-        [etcd.put(key, records.encode(record, 4))],
-        [etcd.put(key, records.encode(record))],
-    )
-    for release in range(5, RELEASE + 1):
-        is_least = etcd.holds(LEAST_RELEASE.prefix, records.encode(release, release))
-        put = etcd.only_if([is_least], [etcd.put(key, records.encode(record, release))], [put])
-    return put
+    is_finished = etcd.holds(LEAST_RELEASE.prefix, records.encode(RELEASE, RELEASE))
+    new, last = (etcd.put(key, records.encode(record, each)) for each in (RELEASE, LEAST_BESIDE))
+    return etcd.only_if([is_finished], [new], [last])

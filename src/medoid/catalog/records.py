@@ -6,7 +6,7 @@ import msgspec
 
 from medoid.errors import NEWER_RECORD, Error
 
-FORMAT = 6
+FORMAT = 7
 """The latest that this release reads."""
 T = TypeVar("T")
 

@@ -16,7 +16,7 @@ from medoid.cli.status import look
 from medoid.client.discovery import connect
 from medoid.client.layout import Home
 from medoid.client.transport import path_of
-from medoid.errors import Conflict, NotFound, Unavailable
+from medoid.errors import NotFound, Unavailable
 
 _NAMES = click.argument("names", metavar="NODE_OR_MACHINE...", nargs=-1, required=True)
 
@@ -97,11 +97,6 @@ def drain(names: tuple[str, ...], timeout: float | None) -> None:
         states = [node for node in everyone if node.name in draining]
         if stopped := next((node for node in states if not node.draining), None):
             raise Unavailable(f"{stopped.name} has been told to stop draining")
-        if any(node.drained is None for node in states):
-            raise Conflict(
-                "a coordinator of an earlier release has answered, which cannot tell when a drain has ended. "
-                "The drain goes on: upgrade every coordinator, and run this again"
-            )
         if not (left := sum(node.copies_to_move for node in states)):
             return click.echo(f"Drained {len(draining)} nodes. Next: medoid nodes remove {' '.join(names)}")
         silent = [node.name for node in everyone if not (node.up or node.draining)]

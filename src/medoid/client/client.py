@@ -284,10 +284,7 @@ class Client:
         return export(self.collection, self._is_running, name, asked, patience, tell)
 
     def _is_running(self, transfer: str) -> bool:
-        try:
-            return self._transport.call("GET", path_of("transfers", transfer, "running"), bool)
-        except NotFound:  # an earlier release
-            return False
+        return self._transport.call("GET", path_of("transfers", transfer, "running"), bool)
 
     def submit_export(self, name: str, folder: PathLike, **options: Unpack[ExportOptions]) -> Transfer:
         """Start `export` on the nodes, and return at once."""
@@ -386,9 +383,6 @@ class Client:
             raise BadRequest(f"the work is done by 'nodes' or by 'client', not by {by!r}")
         if by or not paths or any(shown(path) != path for path in paths):
             return by == "nodes"
-        try:
-            own = self._transport.call("GET", "/v1/locations", list[LocationInfo], query={"own": True})
-        except NotFound:  # an earlier release
-            return False
+        own = self._transport.call("GET", "/v1/locations", list[LocationInfo], query={"own": True})
         allowed = {unescaped(each.url) for each in own if each.write >= write}
         return all(is_inside(for_nodes(path), allowed) for path in paths)

@@ -245,13 +245,7 @@ class Collection:
         """The purge itself finds out which lists name no row."""
         lists = [each.unique() for each in lists if len(each)]
         joined, sizes = pa.concat_arrays(lists), list(map(len, lists))
-        try:
-            done = self._delete(joined, msgspec.structs.replace(asked, list_sizes=sizes), progress)
-        except BadRequest as refusal:
-            if "unknown field `list_sizes`" not in str(refusal):  # as a coordinator of release 0.5.0 says
-                raise
-            done = self._delete(joined, asked, progress)
-            lists = [joined]
+        done = self._delete(joined, msgspec.structs.replace(asked, list_sizes=sizes), progress)
         missed = set.intersection(*(set(each.unmatched_lists) for each in done.purges))
         if missed or (len(lists) == 1 and done.never_purged and not _count_matches(done)):
             others = ", but the rows that the other lists name have been purged" * bool(_count_matches(done))
@@ -409,12 +403,7 @@ class Collection:
         """For `send_rows` in parts. Most callers want `Client.import_files`."""
         columns = json.dumps(id_columns)
         headers = {ID_COLUMNS: columns} if len(columns) <= MAX_ID_COLUMNS else {}
-        try:
-            return self._call("POST", "imports", reply=ImportInfo, message=begin, headers=headers)
-        except BadRequest as refusal:
-            if "unknown field `plan`" not in str(refusal):  # as a coordinator of release 0.5.0 says
-                raise
-        return self.begin_import(msgspec.structs.replace(begin, plan=None, seen=None), id_columns)
+        return self._call("POST", "imports", reply=ImportInfo, message=begin, headers=headers)
 
     def delete_during(self, import_id: str, ids: list[int | str], patience: float, request_id: str) -> None:
         """One delete, which is refused once that import has ended or another has taken its IDs."""
@@ -576,13 +565,6 @@ class Collection:
             return Job(self._transport, info)
 
         try:
-            try:
-                return send(limit)
-            except BadRequest as error:
-                if "unknown field `list_sizes`" not in str(error):
-                    raise
-            _log.warning("the coordinator is of release 0.4.0, which checks only the union of several lists")
-            message = msgspec.structs.replace(message, list_sizes=msgspec.UNSET)
             return send(limit)
         except KeyboardInterrupt as interrupt:
             # Nobody else knows the job. It may be accepted yet, so it is sent again, and then cancelled.
@@ -611,7 +593,7 @@ class Collection:
 
 
 def _take_annotating(options: dict[str, Any]) -> dict[str, Any]:
-    """Those that are not used are left out, since release 0.4.0 does not know them."""
+    """Those that are not used are left out."""
     taken = {name: options.pop(name, None) for name in ("with_", "given_where", "save_as")}
     taken["given_where"] = all_of(plain(taken["given_where"]))
     if taken["save_as"] is not None:

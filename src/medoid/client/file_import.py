@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain, count
@@ -22,7 +21,7 @@ from medoid.client.importer import Import, Imported, Part, Progress
 from medoid.client.stored_shards import stored_among
 from medoid.client.transfer import rivals_of
 from medoid.client.transport import Transport, path_of
-from medoid.errors import Conflict, NotFound
+from medoid.errors import Conflict
 from medoid.pool import Pool
 from medoid.readers.cutting import feeds_of, parts_of
 from medoid.readers.files import shown
@@ -111,9 +110,7 @@ class FileImport:
         if not (self.found and makes_ids_of_urls(paths, options)):
             return set()
         path = path_of("collections", self.name, "id-claims", claim_digest(options["id_from_path"]))
-        with suppress(NotFound):  # as a coordinator of 0.5.0 answers
-            return self.transport.call("GET", path, set[str])
-        return None
+        return self.transport.call("GET", path, set[str])
 
     def _look_back(self, into: Schema | None, claimed: set[str] | None) -> tuple[ImportsSeen, Earlier]:
         if not self.found:

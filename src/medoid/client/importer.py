@@ -134,7 +134,7 @@ class Import:
     @contextmanager
     def _preparing(self) -> Iterator[None]:
         try:
-            with suppress(NotFound):  # it has ended, or the cluster runs an earlier release
+            with suppress(NotFound):  # it has ended
                 yield
         except (Error, KeyboardInterrupt) as error:
             raise self._explained(error) from None

@@ -26,7 +26,7 @@ from medoid.net.server import PING
 from medoid.protocol.copies import COPIES
 from medoid.protocol.crews import MANY_NODES, roll_call
 from medoid.protocol.nodes import WHO, Join, NodeInfo
-from medoid.protocol.release import LEAST_BESIDE, RELEASE, WHICH_RELEASE
+from medoid.protocol.release import LEAST_BESIDE
 
 T = TypeVar("T")
 
@@ -45,7 +45,6 @@ _MOST_NEWS = 500  # records in one read
 _JOINS_AT_ONCE = 32  # or thousands would crowd out the lease and the requests
 _WARMED_AT_ONCE = 8
 _RUSH, _RUSH_LASTS = 64, 3.0  # new nodes, with no pause of so many seconds
-_ASK_AGAIN = 10.0  # seconds
 
 
 def _twin_key(node: NodeInfo) -> str:
@@ -65,7 +64,6 @@ class Members:
         self._kept_warm: list[str] = []
         self._joins = asyncio.Semaphore(_JOINS_AT_ONCE)
         self._warmed: dict[str, float] = {}
-        self._asked: dict[str, float] = {}
         self._rush = 0, 0.0
         self.least_release = 0
         self._stored: list[Stored[NodeInfo]] = []
@@ -131,7 +129,7 @@ class Members:
         self._kept_warm = [*(map(min, crews.values()) if len(self.nodes) > MANY_NODES else self._peers.kin)]
 
     def _as_used(self, node: NodeInfo) -> NodeInfo:
-        """One of too early a release counts as down. A coordinator of 0.3.0 lets in any."""
+        """One of too early a release counts as down."""
         return replace(node, url="") if node.release < max(self.least_release, LEAST_BESIDE) else node
 
     @property
@@ -212,8 +210,6 @@ class Members:
     async def is_displaced(self, node: NodeInfo, _: object = None) -> bool:
         def seems_so() -> bool:
             known = self.nodes.get(node.name)
-            if known and (known.release < node.release or (node.rack and not known.rack)):
-                return True  # an earlier coordinator has recorded it
             return bool(known and known.url and not known.has_address_of(node))
 
         if seems_so():  # every node asks, so only a yes is worth a read
@@ -252,27 +248,6 @@ class Members:
             lease = await self._etcd.call("lease/grant", {"TTL": _REFUSAL_LASTS})
             await self._etcd.txn((), [REFUSED.put(_twin_key(join), refusal, lease["ID"])])
         return Conflict(refusal)
-
-    async def learn_releases(self) -> None:
-        """A coordinator of 0.4.0 records any node as one of its own release, so ask those."""
-
-        async def learn(name: str) -> None:
-            # Read before the question: a process that joins after the answer writes the record again.
-            if not (stored := await NODES.get(self._etcd, name)):
-                return
-            try:
-                release = await self._peers.call(stored.record.url, WHICH_RELEASE, None, timeout=2)
-            except Error:  # it has no such call, or is away
-                self._asked[name] = time.monotonic()
-                return
-            writes = [NODES.put(name, replace(stored.record, release=release)), etcd.put(CHANGED, b"")]
-            await self._etcd.txn([NODES.unchanged(stored)], writes)
-
-        due = time.monotonic() - _ASK_AGAIN
-        earlier = [name for name, node in self.nodes.items() if node.url and node.release < RELEASE]
-        if unsure := [name for name in earlier if self._asked.get(name, due) <= due]:
-            await asyncio.gather(*map(learn, unsure))
-            await self.refresh()
 
     async def _another_answers(self, known: NodeInfo, process: str) -> bool | None:
         """None if that cannot be told."""

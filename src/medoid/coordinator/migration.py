@@ -14,12 +14,11 @@ from medoid.catalog.etcd import Etcd
 from medoid.catalog.layout import Layout, Tablet
 from medoid.catalog.segment_names import OLD_SEGMENTS, is_old_segment, tail_of
 from medoid.catalog.tables import InBackup, Table
-from medoid.coordinator import upgrade
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.splits import Splits
 from medoid.errors import Error, TooLarge, Unavailable
 from medoid.net.loops import breathing
-from medoid.protocol.release import LEAST_BESIDE, RELEASE
+from medoid.protocol.release import RELEASE
 
 MIGRATED = Table("migrated", tuple[int, str], InBackup.REBUILT)  # by which release, and the catalog's name
 
@@ -27,18 +26,15 @@ MIGRATED = Table("migrated", tuple[int, str], InBackup.REBUILT)  # by which rele
 async def migrate(data: Data) -> None:
     """Every step can be taken again, so one that is cut short or must wait starts over."""
     store = data.context.etcd
-    if data.context.members.least_release < LEAST_BESIDE:  # an old segment may yet be written
-        return
     done, time, restore = (await store.txn((), [MIGRATED.read(""), TIME.read(""), RESTORE.read("")])).reads
     if not (clock := TIME.one(time)):
         return
     mark, restored_at = (RELEASE, clock.record.catalog), restore[0].revision if restore else 0
     if (last := MIGRATED.one(done)) and last.record == mark and last.revision > restored_at:
         return
-    is_last = upgrade.is_known_finished(data.context)  # until then an earlier release may store more
     await _erase_credentials(store)
     is_noted = await _note_old_segments(data)
-    if is_last and await _add_checksums(data) and is_noted:
+    if await _add_checksums(data) and is_noted:
         await store.txn([etcd.at_revision(RESTORE.prefix, restored_at)], [MIGRATED.put("", mark)])
 
 

@@ -5,15 +5,16 @@ from functools import partial
 
 from medoid.catalog import history
 from medoid.catalog.lease import Lease
+from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context, CoordinatorConfig
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import collection_routes
 from medoid.coordinator.http.downloads import DownloadRoutes
 from medoid.coordinator.http.jobs import JobRoutes
+from medoid.coordinator.http.old_work import cancel_old_work
 from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.http.standing import Standing
 from medoid.coordinator.http.transfers import TransferRoutes
-from medoid.coordinator.http.unbound_work import cancel_unbound
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
@@ -75,7 +76,6 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             quick_copies=steward.quick_health,
             last_copies=steward.last_health,
             checks=checks,
-            stop_work=partial(cancel_unbound, context, jobs, transfers),
         )
 
         async def back_up() -> None:
@@ -83,6 +83,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
                 await automatic.make_if_due()
 
         async def work() -> None:
+            await upgrade.shut_out_the_earliest(context, partial(cancel_old_work, context, jobs, transfers))
             async with running(
                 context.lease.keep(config.security),
                 every(history.TELL_EVERY, lambda: history.tell_what_is_read(etcd, context.lease)),

@@ -165,7 +165,7 @@ class Steward:
         claim, read = STEWARD.put("", context.config.name, lease), STEWARD.read("")
         try:
             claims, known = (await context.etcd.txn((), [read, coordinators.read_all()])).reads
-            # Release 0.5.0 stands for steward even when it is shut out, and would then do nothing.
+            # The last release stands for steward even when it is shut out, and would then do nothing.
             least = context.members.least_release
             shut_out = {each.name for each in coordinators.decode_all(known) if each.release < least}
             if not (holder := STEWARD.one(claims)) or holder.record in shut_out:

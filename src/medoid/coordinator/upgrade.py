@@ -1,11 +1,11 @@
 """The gate: nothing is stored in a release's format while a process could not read it.
 
-Each question is about the upgrade `to` a release, by default this one. What an earlier release brought in
-goes on working beside that release.
+Each gate names the release that it waits for, and is deleted in the release after that.
 """
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
 from medoid.api.operations import some_of
 from medoid.catalog import coordinators, etcd, records
@@ -21,17 +21,17 @@ from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.release import LEAST_BESIDE, RELEASE, WHICH_RELEASE
 
 
-def is_known_finished(context: Context, to: int = RELEASE) -> bool:
+def is_known_finished(context: Context, *, to: int) -> bool:
     """Like `is_finished`, without a read. Its yes may come a second late, but never too soon."""
     return context.members.least_release >= to
 
 
-async def is_finished(context: Context, to: int = RELEASE) -> bool:
+async def is_finished(context: Context, *, to: int) -> bool:
     """Whether its format may be written. Once this says so, no earlier release is let in again."""
     return not await _finish(context, to)
 
 
-async def require_finished(context: Context, what: str, to: int = RELEASE) -> None:
+async def require_finished(context: Context, what: str, *, to: int) -> None:
     """For a request that cannot be carried out in the earlier format."""
     if earlier := await _finish(context, to):
         raise Conflict(
@@ -41,34 +41,42 @@ async def require_finished(context: Context, what: str, to: int = RELEASE) -> No
 
 
 async def watch(context: Context) -> None:
-    """A coordinator's part in an upgrade. It raises if that is from too early a release to roll."""
-    while context.members.least_release < LEAST_BESIDE:
+    await every(1, lambda: is_finished(context, to=RELEASE))
+
+
+async def shut_out_the_earliest(context: Context, cancel_work: Callable[[], Awaitable[None]]) -> None:
+    """A coordinator does nothing else until this returns. It raises if the upgrade cannot be a rolling one.
+
+    Releases before the last are shut out only once they have stopped, so a cluster that is rolled by mistake
+    goes on.
+    """
+    while True:
         running = []
         with contextlib.suppress(Error, OSError):  # the catalog may not be up yet
-            running = await _shut_out_the_earliest(context)
+            await context.members.refresh()
+            if is_known_finished(context, to=LEAST_BESIDE):
+                return
+            if not (running := await _too_early(context)):
+                await cancel_work()
+                if not await is_finished(context, to=RELEASE):
+                    await _raise_least(context, LEAST_BESIDE, [])
+                continue
         if running:
             raise Conflict(
-                f"a release before 0.4.0 still runs on {some_of(running)}, and cannot run beside this one. "
-                "Stop every process of the cluster before you start any of this release"
+                f"a release before 0.{LEAST_BESIDE}.0 still runs on {some_of(running)}, and cannot run "
+                "beside this one. Stop every process of the cluster before you start any of this release"
             )
         await asyncio.sleep(0.1)
-    await every(1, lambda: is_finished(context))
 
 
-async def _shut_out_the_earliest(context: Context) -> list[str]:
-    """Only once they have stopped, so a cluster that is rolled by mistake goes on. Else it names them."""
-    store, peers = context.etcd, context.peers
-    if await is_finished(context) or context.members.least_release >= LEAST_BESIDE:
-        return []
+async def _too_early(context: Context) -> list[str]:
     others: list[coordinators.CoordinatorInfo | NodeInfo] = [
-        each for each in await coordinators.list_all(store) if each.url != context.config.url
+        each for each in await coordinators.list_all(context.etcd) if each.url != context.config.url
     ]
-    others += [stored.record for stored in await NODES.scan(store)]
+    others += [stored.record for stored in await NODES.scan(context.etcd)]
     asked = {each.name: each.url for each in others if each.url and each.release < LEAST_BESIDE}
-    answers = await asyncio.gather(*(_runs_an_earlier(peers, url) for url in asked.values()))
-    if not (running := [name for name, answer in zip(asked, answers, strict=True) if answer]):
-        await _raise_least(context, LEAST_BESIDE, [])
-    return running
+    answers = await asyncio.gather(*(_runs_an_earlier(context.peers, url) for url in asked.values()))
+    return [name for name, answer in zip(asked, answers, strict=True) if answer]
 
 
 async def _runs_an_earlier(peers: Peers, url: str) -> bool:
@@ -84,12 +92,11 @@ async def _runs_an_earlier(peers: Peers, url: str) -> bool:
 async def _finish(context: Context, to: int) -> list[str]:
     """Pass every gate that can be, and name who holds this one shut. One that is down may come back."""
     members = context.members
-    while not is_known_finished(context, to):
+    while not is_known_finished(context, to=to):
         _, revision, (known,) = await context.etcd.txn((), [coordinators.read_all()])
         await members.refresh()
-        if is_known_finished(context, to):
+        if is_known_finished(context, to=to):
             break
-        await members.learn_releases()
         processes: list[coordinators.CoordinatorInfo | NodeInfo] = [
             *coordinators.decode_all(known),
             *members.nodes.values(),

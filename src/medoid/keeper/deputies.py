@@ -25,8 +25,8 @@ from medoid.keeper.disk import NOWHERE, Disk, Position, read_checked, write_chec
 from medoid.net.addresses import Address
 from medoid.net.peers import Peers
 from medoid.net.wire import Rpc
+from medoid.protocol.release import LEAST_BESIDE
 
-_TELLS_FROM = 5  # the release; earlier coordinators tell no deputy
 _DROPPED_AFTER = 3  # looks without an answer
 _EAGER_LOOKS = 150  # so that a new cluster has deputies by the time that it has rows
 
@@ -150,7 +150,7 @@ class Naming:
         reads = [ROSTER.read(""), LEAST_RELEASE.read(""), DEPUTIES.read(name := name_of(address))]
         rosters, releases, named = (await self._own.txn((), reads)).reads
         roster, least, stored = ROSTER.one(rosters), LEAST_RELEASE.one(releases), DEPUTIES.one(named)
-        if not roster or not least or least.record < _TELLS_FROM:
+        if not roster or not least or least.record < LEAST_BESIDE:  # earlier coordinators tell no deputy
             return
         handover = roster.record.handover
         is_seated = address in roster.record.members and not (handover and handover.leaving == address)

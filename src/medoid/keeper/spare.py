@@ -11,7 +11,7 @@ from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Etcd, Refused
 from medoid.catalog.lease import Lease
 from medoid.catalog.member.config import MemberConfig, name_of
-from medoid.catalog.member.roster import DEPUTIES, ROSTER, SPARES, Deputies, Roster
+from medoid.catalog.member.roster import DEPUTIES, SPARES, Deputies, Roster
 from medoid.catalog.tables import Stored
 from medoid.errors import Unavailable
 from medoid.keeper.admission import Stance
@@ -95,8 +95,7 @@ class Spare:
             for member, progress in self._claimed.items()
             if member not in self._named or progress == self._progress.get(member)
         }
-        if await self._note(roster):
-            await self._forget_former(roster)
+        await self._note(roster)
         for member, progress in self._progress.items():
             self._still[member] = self._still[member] + 1 if progress == before.get(member) else 0
         stalled = [member for member in roster.members if self._still[member] > _FRESH]
@@ -120,13 +119,6 @@ class Spare:
             for member, mark in self._progress.items()
         ]
         return await self._memory.note(replace(roster, handover=None), reached)
-
-    async def _forget_former(self, roster: Roster) -> None:
-        """A spare of release 0.4.0 takes a seat without deleting its deputies."""
-        for member, named in self._named.items():
-            if member not in roster.members and self._config.address in named.record.spares:
-                same = [DEPUTIES.unchanged(named), etcd.holds(ROSTER.prefix, records.encode(roster))]
-                await self._etcd.txn(same, [DEPUTIES.delete(named.key)])
 
     async def _claim(self, roster: Roster, gone: Address) -> bool:
         """A claim that arrives after the member has come back does nothing.

@@ -84,11 +84,8 @@ class Files:
         serve(app, calls.ERASE, segments.erase)
         serve(app, calls.SEAL, segments.seal)
         serve(app, calls.COMPACT, segments.compact)
-        serve(app, calls.SEAL_SPAN, segments.seal)
-        serve(app, calls.COMPACT_SPAN, segments.compact)
         serve(app, calls.THIN, segments.thin)
         serve(app, calls.ROWS, self._shares.rows)
-        serve(app, calls.COUNT, self._shares.count)
         Recounts(self._shelf).add_routes(app)
 
     async def background(self) -> None:

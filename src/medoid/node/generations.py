@@ -20,7 +20,6 @@ from medoid.net.server import PING, check_secret, serve
 from medoid.protocol.generations import (
     GENERATIONS,
     GIVEN_UP,
-    SUCCESSIONS,
     Generation,
     Generations,
     Succession,
@@ -34,7 +33,7 @@ from medoid.storage.private import write_private
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-_OPEN_TO_ALL = tuple(rpc.path for rpc in (PING, WHO, DISK, WHICH_RELEASE, GENERATIONS, SUCCESSIONS))
+_OPEN_TO_ALL = tuple(rpc.path for rpc in (PING, WHO, DISK, WHICH_RELEASE, GENERATIONS))
 
 
 class Fence:
@@ -54,7 +53,6 @@ class Fence:
 
     def guard(self, app: web.Application) -> None:
         serve(app, GENERATIONS, self._exchange)
-        serve(app, SUCCESSIONS, self._exchange_with_release_4)
         app.middlewares.append(self._admit)
 
     @web.middleware
@@ -82,17 +80,6 @@ class Fence:
                 self._saving = in_background(self._save())
             await asyncio.shield(self._saving)
         return self._known
-
-    async def _exchange_with_release_4(self, told: list[Succession], _: object) -> list[Succession]:
-        """So that its coordinators go on during an upgrade, and stop if their catalog has been replaced."""
-        theirs = from_successions(told)
-
-        def as_succession(name: str, known: Generation) -> Succession:
-            its = theirs.get(name, known)
-            earlier = [its.holder] if known.outdates(its.holder, its.number) else []
-            return Succession(name, known.holder, frozenset(earlier))
-
-        return [as_succession(*each) for each in (await self._exchange(theirs)).items() if each[1].number]
 
     async def _save(self) -> None:
         with contextlib.suppress(OSError):  # they hold while it runs, and the next exchange tries again

@@ -53,7 +53,7 @@ async def stay_joined(
 
 async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool:
     for url in _coordinators(config):
-        with contextlib.suppress(Error):  # it is away, or of an earlier release
+        with contextlib.suppress(Error):  # it is away
             return await peers.call(url, IS_DISPLACED, message)
     return False
 

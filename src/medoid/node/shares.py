@@ -2,17 +2,15 @@
 
 import contextlib
 from collections.abc import AsyncIterator
-from functools import partial
 
 import pyarrow as pa
 
 from medoid.net.wire import WithBulk
 from medoid.node.computing import compute
-from medoid.node.reading import from_keys, reading
+from medoid.node.reading import reading
 from medoid.node.shelf import Shelf
-from medoid.protocol.files import Count, Rows
+from medoid.protocol.files import Rows
 from medoid.rows.ipc import encode_table
-from medoid.storage import segment
 
 
 class Shares:
@@ -22,10 +20,6 @@ class Shares:
     async def rows(self, wanted: Rows, _: memoryview) -> WithBulk[None]:
         async with self._mapped(wanted) as rows:
             return WithBulk(None, [await compute(encode_table, rows)])
-
-    async def count(self, order: Count, _: memoryview) -> list[int]:
-        count = partial(segment.count_live, epoch=order.epoch, span=order.piece.span)
-        return await from_keys(self._shelf, order.piece, count)
 
     @contextlib.asynccontextmanager
     async def _mapped(self, wanted: Rows) -> AsyncIterator[pa.Table]:

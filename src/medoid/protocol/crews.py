@@ -18,7 +18,6 @@ Answers = dict[str, Inventory | None]
 """Of the nodes that answered in time."""
 
 ASK_CREW = Rpc("ask-crew", Questions, Answers)
-_ANSWERS_FROM = 5  # the first release with that call
 MANY_NODES = 1024
 """Up to so many, a coordinator keeps connections to each."""
 _AT_ONCE, _PINGS_AT_ONCE = 64, MANY_NODES
@@ -30,7 +29,7 @@ async def ask_crews(
     """Any node that is not among the answers must be asked itself."""
     crews, turns = defaultdict[int, Questions](dict), asyncio.Semaphore(_AT_ONCE)
     for node in nodes:
-        if node.url and node.release >= _ANSWERS_FROM and peers.answers(node.url):
+        if node.url and peers.answers(node.url):
             crews[node.crew][node.url] = question(node)
     answers: Answers = {}
     are_many = sum(map(len, crews.values())) > MANY_NODES

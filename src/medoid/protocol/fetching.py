@@ -18,13 +18,11 @@ from medoid.protocol.files import READ, ROWS, SLICES, FileRef, Read, Rows, Slice
 from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
-from medoid.storage.segment import ALL_KEYS, KEYS_SECTION
 from medoid.storage.sorted_rows import SortedRows
 
 Sections = tuple[int, ...] | None
 T = TypeVar("T")
 
-_UNKNOWN_CALL = "runs a release that has no"  # as 0.4.0 says it
 _PIECES_AT_ONCE = 4
 _SLOW_RATE = 10e6  # bytes a second below which a transfer counts as stuck
 
@@ -138,16 +136,7 @@ async def fetch_slices(
 
     async def ask(url: str, files: list[FileRef]) -> list[SortedRows]:
         message = Slices([(file.name, file.digest, wanted[file]) for file in files], columns, are_batches)
-        try:
-            sizes, bulk = await peers.fetch(url, SLICES, message, timeout=deadline(size))
-        except Unavailable as error:
-            if _UNKNOWN_CALL not in str(error):
-                raise
-            only_keys = columns is not None and set(ALL_KEYS).issuperset(columns)
-            whole = await _ask(peers, url, files, (KEYS_SECTION,) if only_keys else None, size)
-            return [
-                SortedRows.of(own, file.size, are_batches) for own, file in zip(whole, files, strict=True)
-            ]
+        sizes, bulk = await peers.fetch(url, SLICES, message, timeout=deadline(size))
         return [SortedRows(Ragged.unfolded(decode_table(each))) for each in cut(bulk, sizes)]
 
     return await _from_each(peers, list(wanted), ask, size, turn)

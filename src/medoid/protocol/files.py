@@ -35,13 +35,6 @@ class Rows(msgspec.Struct, frozen=True):
     schema: Schema
 
 
-class Count(msgspec.Struct, frozen=True):
-    """The rows that were live at an epoch, in each partition of the span."""
-
-    piece: Piece
-    epoch: int
-
-
 class Join(msgspec.Struct, frozen=True, array_like=True):
     """Where some of a partition's columns are, if not with its vectors."""
 
@@ -177,7 +170,6 @@ class Space(msgspec.Struct, frozen=True):
     owed: int = 0
     """What is used of the reserve."""
     reserve: int = 1 << 30
-    """Release 0.5.0 does not say."""
 
 
 class Inventory(msgspec.Struct, frozen=True, kw_only=True):
@@ -233,7 +225,7 @@ class Seal(msgspec.Struct, frozen=True, kw_only=True):
     """Make one tablet's segment for an epoch. The bulk holds its writes from the small batches."""
 
     partition: int
-    """The first, for release 0.4.0."""
+    """The first of the span. Release 0.6.0 requires it."""
     span: Span = Span()
     epoch: int
     schema: Schema
@@ -257,8 +249,6 @@ class Seal(msgspec.Struct, frozen=True, kw_only=True):
     """How many of the newest segments the new one takes in."""
     folded_size: int = 0
     """About how many of their bytes are this tablet's, if not all."""
-    ragged: bool = True
-    """Without this, a node of release 0.4.0 writes a segment as 0.3.0 did."""
     name: str
     stamp: int
     targets: list[Target]
@@ -274,9 +264,7 @@ class Compact(msgspec.Struct, frozen=True, kw_only=True):
     epochs: list[int] | None
     """If the segments are the tablet's oldest: the epochs at which it must stay readable."""
     imports: list[int] = []
-    """The numbers of the unfinished ones. Release 0.5.0 would pass over them."""
-    ragged: bool = True
-    """As in `Seal`."""
+    """The numbers of the unfinished ones."""
     name: str
     stamp: int
     targets: list[Target]
@@ -385,11 +373,7 @@ LIFETIMES = Rpc("lifetimes", list[FileRef], dict[int, int])
 MADE_FROM = Rpc("made-from", MadeFrom, list[str])
 TRACE = Rpc("trace-files", Trace, Traces)
 ERASE = Rpc("erase-file", Erase, Built)
-SEAL = Rpc("seal", Seal, Built)
-COMPACT = Rpc("compact", Compact, Built)
-# The same, in a collection that has been split. A node that would ignore `span` does not know these names.
-SEAL_SPAN = Rpc("seal-span", Seal, Built)
-COMPACT_SPAN = Rpc("compact-span", Compact, Built)
+SEAL = Rpc("seal-span", Seal, Built)
+COMPACT = Rpc("compact-span", Compact, Built)
 THIN = Rpc("thin", Thin, Built)
 ROWS = Rpc("rows", Rows, type(None))
-COUNT = Rpc("count", Count, list[int])

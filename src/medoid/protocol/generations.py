@@ -25,7 +25,7 @@ class Generation(msgspec.Struct, frozen=True, order=True):
     """The catalog to which the files under this name belong. A restore leaves them under several names."""
 
     def outdates(self, founding: str, number: int) -> bool:
-        """Not its holder's coordinators, of which some have yet to read it, or are of release 0.4.0."""
+        """Not its holder's coordinators, of which some have yet to read it."""
         return self.number > number and self.holder != founding
 
 
@@ -40,15 +40,12 @@ def highest(*known: Mapping[str, Generation]) -> Generations:
 
 
 class Succession(msgspec.Struct, frozen=True):
-    """What release 0.4.0 stores and sends in place of a generation."""
+    """What release 0.4.0 stored in place of a generation."""
 
     catalog: str
     heir: str
     earlier: frozenset[str] = frozenset()
     """The heirs before it."""
-
-
-SUCCESSIONS = Rpc("successions", list[Succession], list[Succession])
 
 
 def from_successions(known: Collection[Succession]) -> Generations:

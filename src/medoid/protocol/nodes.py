@@ -29,7 +29,6 @@ class NodeInfo(StatesRelease, frozen=True, kw_only=True, dict=True):
     machine: str
     """The unit of failure: copies go on different machines."""
     rack: str = ""
-    """A coordinator of release 0.4.0 drops it. The node then joins again."""
     box: str
     """The unit of cores and memory. It differs from `machine` only where one box plays several machines."""
     cores: int
@@ -80,7 +79,7 @@ JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None, is_rare=True)  # typ
 FORMER_NAME = Rpc("former-name", NodeInfo, str)
 """How the names start that a machine's nodes had at this address, before its disk was emptied; or ""."""
 IS_DISPLACED = Rpc("is-displaced", NodeInfo, bool, is_rare=True)
-"""Whether its name is on record with another address, or with an earlier release. It then joins again."""
+"""Whether its name is on record with another address. It then joins again."""
 WHO = Rpc("who", type(None), str)
 """Tells a node's process from another with the same name and disk ID, such as one on a copy of its folder."""
 DISK = Rpc("disk", type(None), str)

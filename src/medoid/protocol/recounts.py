@@ -28,7 +28,7 @@ class LiveIds(msgspec.Struct, frozen=True):
     fingerprints: bytes | None
     """Only rows with one of these."""
     since: int = 0
-    """Only rows from this epoch on. Release 0.5.0 takes no notice of it."""
+    """Only rows from this epoch on."""
 
 
 class Extent(msgspec.Struct, frozen=True):

@@ -4,16 +4,14 @@ import msgspec
 
 from medoid.net.wire import Rpc
 
-RELEASE = 6
-"""Release 0.6.0. It is raised with `catalog.records.FORMAT`, whether or not the algorithm changes."""
-LEAST_BESIDE = 4
-"""The earliest release whose processes may run beside this one's. The data of all earlier ones opens."""
-KNOWS_GENERATIONS = 5
-"""The first release whose nodes can tell that a catalog has been restored."""
+RELEASE = 7
+"""Release 0.7.0. It is raised with `catalog.records.FORMAT`, whether or not the algorithm changes."""
+LEAST_BESIDE = RELEASE - 1
+"""Only the last release's processes may run beside this one's. The data of all earlier ones opens."""
 _LAST_UNSTATED = 4
 
 WHICH_RELEASE = Rpc("which-release", type(None), int)
-"""A record may be outdated: its process has just been upgraded, or 0.4.0 has dropped its release."""
+"""A record may be outdated: its process may have just been upgraded."""
 
 
 async def tell_release(_: None, __: memoryview) -> int:

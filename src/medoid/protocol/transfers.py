@@ -11,7 +11,6 @@ from medoid.storage.preparing import Shape
 
 RESOLVE = Rpc("transfer.resolve", list[str], list[str])
 """The real path of each folder's URL."""
-RESOLVES_FROM = 6  # the first release whose nodes answer it
 
 
 class Reach(msgspec.Struct, frozen=True):
@@ -22,7 +21,7 @@ class Reach(msgspec.Struct, frozen=True):
     barred: list[str]
     """The cluster's own, even if they lie in an allowed one."""
     folders: list[str] | None = None
-    """Where the allowed folders led when they were allowed. A coordinator of 0.5.0 does not say."""
+    """Where the allowed folders led when they were allowed."""
 
     def at(self, origins: Iterable[str]) -> Self:
         """Only on these hosts, since a team may have a location on each of a thousand."""

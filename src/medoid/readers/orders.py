@@ -37,8 +37,8 @@ class Examine(msgspec.Struct, frozen=True, kw_only=True):
     plans: list[ImportPlan] = []
     unfinished: dict[str, dict[str, str]] = {}
     claimed: set[str] | None = None
-    is_upgraded: bool = False
-    """No process of release 0.5.0 runs, which lacks the `LaterQuestion`s and leaves no rows out."""
+    is_upgraded: bool = True
+    """A node of release 0.6.0 must be told so."""
 
 
 class Input(msgspec.Struct, frozen=True, kw_only=True):
@@ -60,12 +60,9 @@ class Examined(msgspec.Struct, frozen=True):
     new: Input | None = None
 
 
-LaterQuestion = Hashes | Keys | LooksNarrower | FirstOdd | Check
-
-
 class Ask(msgspec.Struct, frozen=True):
     reach: Reach
-    question: Open | FirstRows | Points | Sample | Content | LaterQuestion
+    question: Open | FirstRows | Points | Sample | Content | Hashes | Keys | LooksNarrower | FirstOdd | Check
     subjects: list[Header]
 
 

@@ -8,10 +8,8 @@ schema and a record batch for each partition.
 """
 
 from collections.abc import Sequence
-from itertools import pairwise
 from typing import Literal
 
-import numpy as np
 import pyarrow as pa
 
 from medoid.errors import Error
@@ -29,9 +27,9 @@ _LEAST_PIECE = 1 << 10
 _MANY_TABLETS = 2048
 
 
-def is_bulk(rows: pa.Table, partitions: int, is_ranged: bool) -> bool:
+def is_bulk(rows: pa.Table, partitions: int) -> bool:
     """Whether the rows are worth a pull by each tablet."""
-    pullers = min(partitions, _MANY_TABLETS) if is_ranged else partitions
+    pullers = min(partitions, _MANY_TABLETS)
     return rows.nbytes >= max(_LEAST_BULK, _LEAST_PIECE * pullers)
 
 
@@ -41,14 +39,10 @@ def pack_ranged(rows: pa.Table, kind: BatchKind) -> Packed:
     return pack_parts(with_digests([stream]), _WITH_KIND)
 
 
-def pack_batch(rows: pa.Table, offsets: np.ndarray | None, kind: BatchKind | None = None) -> Packed:
-    """Arranged rows as a small batch, or cut at the partitions' offsets. With no kind, 0.4.0 reads it."""
+def pack_batch(rows: pa.Table, kind: BatchKind) -> Packed:
+    """Arranged rows as a small batch."""
     (whole,) = rows.combine_chunks().to_batches()
-    cuts = [0, len(whole)] if offsets is None else offsets.tolist()
-    pieces = [whole[start:stop].serialize() if stop > start else b"" for start, stop in pairwise(cuts)]
-    if kind is None:
-        return pack([whole.schema.remove_metadata().serialize(), *pieces])
-    return pack([whole.schema.with_metadata({_KIND: kind}).serialize(), *pieces], _WITH_KIND)
+    return pack([whole.schema.with_metadata({_KIND: kind}).serialize(), whole.serialize()], _WITH_KIND)
 
 
 def kind_of(piece: pa.Table) -> BatchKind:

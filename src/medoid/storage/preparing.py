@@ -56,10 +56,10 @@ class Shape(msgspec.Struct, frozen=True):
     splits: int
     """How often the partitions have doubled, as far as is known."""
     placement_key: int
-    states_kind: bool = False
-    """The upgrade from 0.4.0 is finished, which cannot read such a batch."""
+    states_kind: bool = True
+    """A node of release 0.6.0 must be told so."""
     all_fingerprints: bool = False
-    """Otherwise there are none if the catalog could not take them, where release 0.5.0 puts them."""
+    """Otherwise there are none if the catalog could not take them."""
     with_id_set: bool = False
     barred: bytes = b""
     """Digests of the IDs whose rows are counted, but not written."""
@@ -74,7 +74,7 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
     splits: int = 0
     adds_rows: bool = False
     id_set: bytes = b""
-    """As from `id_set_of`. A node of release 0.5.0 does not say."""
+    """As from `id_set_of`."""
     kind: BatchKind | None = None
     """What its file states."""
     fingerprints: bytes | None = None
@@ -101,7 +101,7 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         return Prepared(rows=sent), None
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
     partitions = shape.partitions << shape.splits
-    arranged, offsets = arrange(rows.drop_columns(untyped), partitions, shape.placement_key)
+    arranged, _ = arrange(rows.drop_columns(untyped), partitions, shape.placement_key)
     with_prints = shape.all_fingerprints or len(arranged) <= _MOST_PRINTS[kind]
     prepared = Prepared(
         rows=sent,
@@ -109,12 +109,10 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         attributes=attributes,
         origins=origins_in(rows),
         id_set=id_set_of(arranged[HASH].to_numpy()) if shape.with_id_set else b"",
-        bulk=is_bulk(arranged, partitions, shape.states_kind),
+        bulk=is_bulk(arranged, partitions),
         splits=shape.splits,
         adds_rows=kind == "rows",
-        kind=kind if shape.states_kind else None,
+        kind=kind,
         fingerprints=fingerprints(arranged[HASH].to_numpy()) if with_prints else None,
     )
-    if prepared.bulk and prepared.kind:
-        return prepared, pack_ranged(arranged, prepared.kind)
-    return prepared, pack_batch(arranged, offsets if prepared.bulk else None, prepared.kind)
+    return prepared, (pack_ranged if prepared.bulk else pack_batch)(arranged, kind)

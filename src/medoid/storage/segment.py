@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 from medoid.rows import ragged
 from medoid.rows.digest import Tally
 from medoid.rows.ipc import decode_table, encode_parts
-from medoid.rows.placement import Span, partition_of
+from medoid.rows.placement import Span
 from medoid.rows.ragged import Cells, Ragged
 from medoid.rows.schema import HASH, ID, VECTOR, Schema
 from medoid.storage.container import Packed, pack_parts
@@ -271,16 +271,6 @@ def last_epochs(versions: Sequence[pa.Table]) -> pa.Table:
     """Each ID of the tables, with the latest of its epochs."""
     found = pa.concat_tables(versions).group_by(ID, use_threads=False).aggregate([(EPOCH, "max")])
     return pa.table({ID: found[ID], EPOCH: found[f"{EPOCH}_max"]})
-
-
-def count_live(keys: Sequence[pa.Table], epoch: int, span: Span) -> list[int]:
-    """The rows that were live at `epoch` in each of the span's partitions."""
-    counts = np.zeros(span.stop - span.first, np.int64)
-    if keys := [rows for rows in map(span.cut, keys) if rows.num_rows]:
-        versions = join(keys)
-        hashes = versions[HASH].to_numpy()[live_at(versions, epoch)]
-        np.add.at(counts, partition_of(hashes, span.partitions) - span.first, 1)
-    return counts.tolist()
 
 
 def made_from(keys: Sequence[pa.Table], span: Span, prefix: str, names: Sequence[str]) -> list[str]:

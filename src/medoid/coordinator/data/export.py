@@ -95,7 +95,7 @@ async def export_rows(
         order = selected(located[run], selection)
         if not (files := [file for piece in order.partitions.pieces for file in piece.segments]):
             return none
-        if selection == EVERYTHING and not snapshot.joined:  # which nodes of earlier releases can give too
+        if selection == EVERYTHING and not snapshot.joined:
             return await fetch_rows(peers, order.partitions.wanted)
         what = f"partition {run.start}"
         return decode_table((await ask_holders(peers, files, SELECTED, order, _selections, what))[1])

@@ -20,7 +20,6 @@ from medoid.coordinator.data.replicas.fallbacks import Fallbacks
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.replicas.outdated_lists import OutdatedLists
 from medoid.coordinator.data.replicas.spare_layouts import staged_spare
-from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import NotFound, Unavailable
 from medoid.net.loops import SingleFlight, all_of
 
@@ -79,8 +78,7 @@ class Layouts:
         )
         head = msgspec.structs.replace(head, layout=file, range_checksums=layout.range_checksums())
         ops = [HEADS.put(uid, head)]
-        if is_known_finished(self._context):  # a purge by release 0.5.0 would leave the spare as it is
-            ops += await staged_spare(self._replicas, uid, file, contents["layout"], stamp)
+        ops += await staged_spare(self._replicas, uid, file, contents["layout"], stamp)
         return file, ops + [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
 
     async def update(
@@ -103,14 +101,10 @@ class Layouts:
             if (changed := change(old.record, before)) is None:
                 return False
             head, layout = changed
-            if is_known_finished(self._context):
-                await self.lists.add(uid, layout, stamp, before)
+            await self.lists.add(uid, layout, stamp, before)
             file, ops = await self.staged(uid, old.record, head, layout, stamp)
             added = [file, *_added(before, layout)]
-            may_erase = not (batches and is_known_finished(self._context))  # release 0.5.0 notes nothing
-            when, noting = await self._fallbacks.noting(
-                fallback, old, before, head, layout, added, batches, may_erase
-            )
+            when, noting = await self._fallbacks.noting(fallback, old, before, head, layout, added, batches)
             outcome = await self._etcd.txn(
                 [HEADS.unchanged(old), floor_allows(stamp), unrestored, *when, *only_if],
                 ops + noting,

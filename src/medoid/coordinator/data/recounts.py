@@ -12,7 +12,7 @@ from medoid.net.loops import all_of
 from medoid.net.peers import Peers
 from medoid.net.wire import M, R, Rpc
 from medoid.protocol.fetching import ask_holders
-from medoid.protocol.files import COUNT, Count, Piece
+from medoid.protocol.files import Piece
 from medoid.protocol.recounts import HIDDEN, LIVE_IDS, OUTDATED, RECOUNT, LiveIds, Recount, Totals
 from medoid.rows.digest import Tally
 from medoid.rows.ipc import decode_table
@@ -41,12 +41,6 @@ class Recounter:
         if not tablet.segments:
             return [Totals(*([0] * len(epochs) for _ in range(3)))] * tablet.span.width
         return (await self._ask(piece := self._piece(tablet), RECOUNT, Recount(piece, epochs)))[0]
-
-    async def counts(self, tablet: Tablet, epoch: int) -> tuple[int, ...]:
-        """Only the live rows, which a node of release 0.4.0 can count too."""
-        if not tablet.segments:
-            return (0,) * tablet.span.width
-        return tuple((await self._ask(piece := self._piece(tablet), COUNT, Count(piece, epoch)))[0])
 
     async def hidden(self, tablet: Tablet, epochs: list[int]) -> list[float]:
         return (await self._ask(piece := self._piece(tablet), HIDDEN, Recount(piece, epochs)))[0]

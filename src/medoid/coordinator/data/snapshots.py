@@ -48,7 +48,6 @@ from medoid.coordinator.data.replicas.blobs import Blobs
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.replicas.locating import locate
 from medoid.coordinator.data.writes.sealer import Sealer
-from medoid.coordinator.upgrade import is_known_finished, require_finished
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.protocol.files import PartitionRef
@@ -339,7 +338,6 @@ class Snapshots:
 
     async def let_go(self, collection: Collection, name: str, team: str) -> None:
         """The team no longer pays for an automatic snapshot that it took. It stays for others that did."""
-        await require_finished(self._context, "letting go of a snapshot")  # till then no others are recorded
         while stored := await SNAPSHOTS.get(self._etcd, f"{collection.uid}/{name}"):
             if stored.record.deleted:
                 return
@@ -427,7 +425,7 @@ class Snapshots:
         """An automatic snapshot, taken again. None if its record has changed meanwhile."""
         now, record = await self._clock.now(), stored.record
         takers = [team] if record.deleted else _takers(record)
-        if team and team not in takers and is_known_finished(self._context):
+        if team and team not in takers:
             takers = [*takers, team]
         renewed = _taken_by(record, takers)
         if now - record.used <= self._renew_after and renewed == record:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from medoid.catalog.layout import Layout, Segment, Tablet, empty_layout
+from medoid.catalog.layout import Layout, Segment, Tablet
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.rows.placement import Span
 
@@ -19,10 +19,8 @@ async def homed(replicas: Replicas, uid: str, tablets: Sequence[Tablet]) -> Layo
     return layout.with_homes(*await replicas.homes(uid, layout.partition_homes()))
 
 
-def first_tablets(partitions: int, is_upgraded: bool) -> Sequence[Tablet]:
-    """Before they have homes, which cut them. Release 0.4.0 needs one for each partition."""
-    if not is_upgraded:
-        return empty_layout(partitions).tablets
+def first_tablets(partitions: int) -> Sequence[Tablet]:
+    """Before they have homes, which cut them."""
     return [Tablet(Span(0, partitions, partitions), (0,) * partitions, (0,) * partitions)]
 
 

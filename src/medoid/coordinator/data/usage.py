@@ -18,7 +18,6 @@ from medoid.catalog.tables import InBackup, Table
 from medoid.catalog.turns import Turns
 from medoid.catalog.usage import LEDGER
 from medoid.coordinator.context import Context
-from medoid.coordinator.upgrade import is_known_finished
 from medoid.net.wire import Rpc
 
 RECORD_EVERY = 5.0  # seconds; a coordinator that dies takes that much with it
@@ -66,7 +65,7 @@ class Usage:
 
     async def record(self, *_: object) -> None:
         async with self._recording:
-            while self._changed and is_known_finished(self._context, to=5):
+            while self._changed:
                 store, key = self._context.etcd, f"{(day := self._changed.pop())}/{self._process}"
                 # Not all that are older, or one wrong clock would take the whole history.
                 old = (_USAGE.prefix + _day(ago) for ago in (2 * MOST_DAYS, MOST_DAYS))

@@ -4,14 +4,12 @@ import asyncio
 import hmac
 import secrets
 import time
-from collections.abc import Awaitable, Callable
 from typing import get_args
 
 import msgspec
 from aiohttp import web
 
 from medoid.api.operations import CreateToken, NewToken, Role, TokenInfo
-from medoid.catalog.etcd import permitted_by
 from medoid.catalog.tokens import PREFIX, RIGHTS_CHANGED, Tokens, digest, id_of
 from medoid.catalog.turns import Turns
 from medoid.coordinator.context import Context
@@ -23,14 +21,9 @@ OPERATOR = Caller("admin", "admin")
 _RANKS = get_args(Role)
 _TRUSTED_FOR = 1.0  # seconds for which a coordinator goes by its copy of the tokens
 
-StopWork = Callable[[TokenInfo], Awaitable[None]]
-
 
 class Access:
-    def __init__(
-        self, context: Context, rolls: Rolls | None = None, stop_work: StopWork | None = None
-    ) -> None:
-        self._stop_work = stop_work
+    def __init__(self, context: Context, rolls: Rolls | None = None) -> None:
         self._security = context.config.security
         self._etcd, self._rolls = context.etcd, rolls
         self._tokens = Tokens(context.etcd)
@@ -97,9 +90,6 @@ class Access:
         """Revoke a token for good. Once this returns, it is refused, and none of its work writes."""
         info = await self._tokens.revoke(call.path["id"])
         await asyncio.sleep(_TRUSTED_FOR)
-        if self._stop_work:
-            with permitted_by():  # it may be the caller's own token
-                await self._stop_work(info)
         if self._rolls and (changed := await RIGHTS_CHANGED.get(self._etcd, "")):
             await self._rolls.publish_revocation(changed.revision)
         return info

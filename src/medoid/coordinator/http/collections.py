@@ -43,7 +43,6 @@ from medoid.coordinator.http.meaning import collection_to_change, is_untimed
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.purge.service import Along, Purges, purge_id
-from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.wire import UNREADABLE
@@ -131,8 +130,6 @@ class _Handlers:
         """Create a collection, which the caller's team then owns."""
         call.means(f"{DROPPED.prefix}{call.body.name}/")
         call.concludes_on(COLLECTIONS, call.body.name, lambda new: self._info(new, Head(schema=new.schema)))
-        if call.body.annotates:
-            await require_finished(self._data.context, "an annotation", to=5)
         return await self._info(await self._data.collections.create(_named(call), call.caller.team, call.uid))
 
     async def list_collections(self, _: Call) -> list[api.CollectionInfo]:

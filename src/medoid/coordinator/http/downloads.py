@@ -16,7 +16,6 @@ from medoid.coordinator.http.allowance import DOWNLOADS
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import Guard, rows_to_skip, stream_parquet, stream_tables
 from medoid.coordinator.purge.downloads import PurgeWatch
-from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest
 from medoid.rows.filters import all_of
 from medoid.rows.selection import Selection
@@ -30,7 +29,6 @@ async def chosen(
     snapshot = await data.snapshots.take(call.path["collection"], name, partial, call.uid, team)
     if asked.where is None and asked.columns is None and not asked.with_:
         return snapshot, EVERYTHING
-    await require_finished(data.context, "an export of some rows or columns", to=5)
     snapshot = await data.snapshots.annotated(snapshot, listed(asked.with_) or [], partial, team)
     await asyncio.to_thread(refuse_shared_names, snapshot, [all_of(asked.where)], listed(asked.columns) or ())
     return snapshot, await asyncio.to_thread(

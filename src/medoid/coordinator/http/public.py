@@ -16,7 +16,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.usage import RECORD_USAGE
 from medoid.coordinator.data.writes.overtaking import ARBITRATE, SUCCEED
 from medoid.coordinator.http import metrics, openapi
-from medoid.coordinator.http.access import Access, StopWork
+from medoid.coordinator.http.access import Access
 from medoid.coordinator.http.backups import BackupRoutes
 from medoid.coordinator.http.nodes import NodeRoutes
 from medoid.coordinator.http.once import Once
@@ -44,7 +44,6 @@ class PublicApi:
         quick_copies: Check,
         last_copies: Check,
         checks: Sequence[Check],
-        stop_work: StopWork,
     ) -> None:
         """The check of the `copies` says when a node is drained. Status runs `quick_copies` and the rest.
 
@@ -54,7 +53,7 @@ class PublicApi:
         self._checks = [quick_copies, *checks]
         self._quiet_checks = [last_copies, *checks]
         self._prober = Prober(context)
-        access = Access(context, data.rolls, stop_work)
+        access = Access(context, data.rolls)
         self._router = Router(
             app, access.authorize, Once(context, data.clock), data.quota.note_freed, data.usage.add
         )

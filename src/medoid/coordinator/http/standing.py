@@ -26,7 +26,7 @@ from medoid.net.server import PING
 from medoid.protocol.coordinators import NAME
 from medoid.protocol.generations import GIVEN_UP
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.release import KNOWS_GENERATIONS, WHICH_RELEASE
+from medoid.protocol.release import LEAST_BESIDE, WHICH_RELEASE
 
 log = logging.getLogger(__name__)
 
@@ -98,15 +98,16 @@ class Standing:
         self._renewals = Lingering[None](0)
 
     def caller(self) -> str:
-        """What its calls to the nodes say. A node of release 0.4.0 expects no number."""
+        """What its calls to the nodes say."""
         catalog = self._clock.time.catalog
-        number = str(self._held.number(catalog)) if is_known_finished(self._context, to=5) else ""
-        return f"{catalog} {self._held.founding or self._context.etcd.founding} {number}".strip()
+        founding = self._held.founding or self._context.etcd.founding
+        return f"{catalog} {founding} {self._held.number(catalog)}".strip()
 
     @web.middleware
     async def admit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """After a start or a pause all wait for both witnesses: they may meet no node that knows."""
         if request.path not in _NEVER_WAIT and not self._outdated.is_set():
+            await self._after_the_earliest()
             await self._nodes.word(_STALE)
             await self._location_word(_LOCATION_STALE)
         if self._outdated.is_set():
@@ -122,6 +123,12 @@ class Standing:
         if request.path != _RESTORE and not request.get(NOTHING_TO_LOSE):
             await self._confirm()
         return response
+
+    async def _after_the_earliest(self) -> None:
+        """See `upgrade.shut_out_the_earliest`."""
+        while not is_known_finished(self._context, to=LEAST_BESIDE):
+            await self._context.members.refresh()
+            await asyncio.sleep(0.05)
 
     async def _confirm(self) -> None:
         is_confirmed = await self._either.word(CONFIRMED_FOR) or await self._either.word(0)
@@ -194,11 +201,7 @@ class Standing:
         """Those that are new, or were away."""
         context, told = self._context, self._told
         if own := self._held.generations:
-            able = (
-                node
-                for node in context.members.nodes.values()
-                if node.url and node.release >= KNOWS_GENERATIONS
-            )
+            able = (node for node in context.members.nodes.values() if node.url)
             rest = [node for node in able if node not in told and context.peers.is_up(node.url)]
             told.update(await generations.tell(context, own, rest))
 

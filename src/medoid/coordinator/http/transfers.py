@@ -19,7 +19,6 @@ from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.transfers.service import Transfers
 from medoid.coordinator.transfers.twins import ImportRequest
-from medoid.coordinator.upgrade import is_finished
 from medoid.errors import BadRequest, Forbidden, NotFound
 from medoid.exporting.stores import refuse_unwritable
 from medoid.readers.options import read_options
@@ -131,10 +130,9 @@ class TransferRoutes:
     async def note_files(self, call: Call) -> None:
         """Record the marks of an unfinished import's files. They are known once it is finished."""
         stored = owned(await collection_to_change(self._data, call, call.path["collection"], call.uid), call)
-        if await is_finished(self._data.context, to=5):
-            await self._data.known_files.note(
-                stored.record, call.path["import_id"], call.body.marks, call.body.seen
-            )
+        await self._data.known_files.note(
+            stored.record, call.path["import_id"], call.body.marks, call.body.seen
+        )
 
     async def check_turn(self, call: Call) -> None:
         """Refuse an import of files that has written nothing, if it would take effect out of turn."""

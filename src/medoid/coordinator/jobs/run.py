@@ -120,7 +120,6 @@ class Run:
         self._executor = executor
         self._requests = requests
         self._record = adopting.under_this_algorithm(record)
-        self._may_hide_auto = adopting.may_hide_auto(record)
         self._preparation = [StageTrace(name="snapshot", round=0, tasks=1, done=1, seconds=sealing)]
         self._sealing = sealing
         self._execution: Execution | None = None
@@ -353,9 +352,6 @@ class Run:
         snapshot = await self._data.snapshots.of_job(record)
         attachments = {name: job_blob(info, name) for name in record.attachments}
         request = await self._requests.whole(record)
-        if self._may_hide_auto:
-            lists = {name: decode_table(await self._data.blobs.read(at)) for name, at in attachments.items()}
-            request = await asyncio.to_thread(adopting.as_submitted, record, request, lists)
         job = Job(
             kind=info.kind,
             request=request,

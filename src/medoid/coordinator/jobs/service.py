@@ -44,7 +44,6 @@ from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.jobs.saving import left_over
 from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, sent_source, take_against
 from medoid.coordinator.jobs.verdict_run import VerdictRun
-from medoid.coordinator.upgrade import is_known_finished, require_finished
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable, from_status
 from medoid.jobs.auto.parameter import with_number
 from medoid.jobs.kinds import accept
@@ -97,10 +96,6 @@ class Jobs:
     ) -> JobInfo:
         """With `uid`, only on that collection. `token` is a digest."""
         asked, own = (message, None) if isinstance(message, Submit) else (common_part(message), message)
-        if own or asked.with_ or asked.save_as or asked.given_where:
-            await require_finished(
-                self._context, f"a {own.kind} job" if own else "a job with these options", to=5
-            )
         if asked.k and asked.ids is not None:
             raise BadRequest("give k to select or ids to score, not both")
         job, submitted = asked.job or secrets.token_hex(8), time.time()
@@ -320,8 +315,6 @@ class Jobs:
             if await self._data.search.count_at(collection, ids, [snapshot.epoch]) == [0]:
                 raise refusal
         lists = await asyncio.to_thread(_joined, several)
-        if request.group_parameters:  # release 0.4.0 could not read the job's record
-            await require_finished(self._context, "a job with --group-parameters", to=5)
         outline, long_request = set_aside(request)
         annotations = snapshot.joined[1:]
         info = JobInfo(
@@ -356,7 +349,7 @@ class Jobs:
         sources = *snapshot.sources(ID), *(one for each in against for one in each.sources(NEAREST))
         sources += (*await sent_source(self._context.etcd, own),)
         record = JobRecord(
-            sources=sources if info.reads or is_known_finished(self._context, to=5) else msgspec.UNSET,
+            sources=sources,
             info=info,
             submission=submission,
             collection_uid=snapshot.uid,

@@ -51,7 +51,6 @@ from medoid.coordinator.losses.replaying import Replay
 from medoid.coordinator.losses.segments import ListLost, Salvage
 from medoid.coordinator.losses.stand_ins import delete_of, dropped_by, touched
 from medoid.coordinator.losses.watch import LossWatch
-from medoid.coordinator.upgrade import is_finished, require_finished
 from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.errors import Conflict, Unavailable
 from medoid.rows.ipc import decode_table
@@ -78,7 +77,6 @@ class Acceptor:
         self, collection: Collection | str, keep_outdated: bool, concluding: Concluding
     ) -> AcceptedLoss:
         """It includes the dropped collections of the same name. A bare name means only those."""
-        await require_finished(self._data.context, "accepting a loss", to=5)
         async with self._lock:
             for _ in range(_ROUNDS):
                 try:
@@ -94,8 +92,6 @@ class Acceptor:
         found = await self._watch.look(listing)
         own = [m for m in found if m.collection.uid == uid or (m.is_dropped and m.collection.name == name)]
         _refuse_if_any(name, (node for each in own if each.files for node in each.silent))
-        if any(each.files for each in own) and not await is_finished(self._data.context):
-            _refuse_if_any(name, _silent(self._survey))  # release 0.5.0 does not note whom it strikes off
         return own
 
     async def _of_dropped(self, name: str, concluding: Concluding) -> AcceptedLoss:

@@ -15,7 +15,6 @@ from medoid.catalog.losses import LISTS, SPARE_FILES, SPARES, ListsByFile, parse
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.replicas.spare_layouts import staged_spare
-from medoid.coordinator.upgrade import is_known_finished
 from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.errors import Unavailable
 from medoid.net.loops import breathing
@@ -31,8 +30,6 @@ class Precautions:
 
     async def tend(self) -> None:
         data, store = self._data, self._etcd
-        if not is_known_finished(data.context):
-            return
         # In this order: a list is stored before its segment is listed, but none is listed below the floor.
         floor = data.clock.time.floor
         lists, spares = await BLOBS.scan(store, LISTS), await BLOBS.scan(store, SPARE_FILES)

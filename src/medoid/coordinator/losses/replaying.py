@@ -66,7 +66,7 @@ class Replay:
         elif found:
             harmed, gaps = found.layout, {at: [range(epoch + 1)] for at in found.unproven}
         else:
-            tablets = first_tablets(missing.collection.partitions_of(missing.head.record), True)
+            tablets = first_tablets(missing.collection.partitions_of(missing.head.record))
             harmed = await homed(data.replicas, uid, tablets)
             gaps = {at: [range(epoch + 1)] for at in range(len(harmed.tablets))}
         steps, useful = await STEPS.scan(data.context.etcd, uid + "/"), []

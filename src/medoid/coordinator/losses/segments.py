@@ -19,7 +19,7 @@ from medoid.coordinator.losses.precautions import Remains
 from medoid.coordinator.losses.relisting import Relisted
 from medoid.net.loops import all_of
 from medoid.protocol.fetching import lay_out
-from medoid.protocol.files import SEAL_SPAN, Seal, Target
+from medoid.protocol.files import SEAL, Seal, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import HASH, ID
@@ -198,10 +198,9 @@ class Salvage:
                     name=name,
                     stamp=self._stamp,
                     targets=targets,
-                    ragged=True,
                 )
 
-            file, built = await self._builds.run(tablet, SEAL_SPAN, order, len(table), lay_out([table]))
+            file, built = await self._builds.run(tablet, SEAL, order, len(table), lay_out([table]))
         self._tombstone_bytes += built.tombstone_bytes
         # Those of all rows could fill the memory.
         outdated = fingerprints(ids[HASH].to_numpy()) if all(prints.values()) else None

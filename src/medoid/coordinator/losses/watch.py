@@ -19,7 +19,6 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.recounts import Recounter
 from medoid.coordinator.losses.finding import Missing, explain, find_missing, report
 from medoid.coordinator.losses.replaying import Replay
-from medoid.coordinator.upgrade import is_finished
 from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.errors import Error
 
@@ -49,7 +48,7 @@ class LossWatch:
             etcd.only_if([BLOCKED.not_written_after(key, listing.revision)], [BLOCKED.delete(key)])
             for key in known.keys() - lacking
         ]
-        for key, missing in lost.items() if await is_finished(self._data.context, to=5) else ():
+        for key, missing in lost.items():
             blocked = Blocked(explain(await report(self._etcd, missing)))
             if key not in known or known[key].record != blocked:
                 still = [HEADS.unchanged(missing.head), *map(BATCHES.unchanged, missing.batches[:1])]

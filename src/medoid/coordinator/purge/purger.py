@@ -23,7 +23,6 @@ from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import Stored
-from medoid.coordinator import upgrade
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.purge.entries import Entries
@@ -110,7 +109,7 @@ class Purger:
             self._checked = time.monotonic()
         else:
             await self._data.rolls.publish_changes()
-        if not purges or not await upgrade.is_finished(self._data.context, to=5):
+        if not purges:
             return False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
         listing = await self._survey.take() if erased else None
@@ -168,10 +167,9 @@ class Purger:
                 else:  # these look again, since the files and backups that they saw may have been replaced
                     yield from steps(_Batch([each.stored for each in erasures]))
 
-        can_share = await upgrade.is_finished(self._data.context)  # 0.5.0's nodes erase up to just one epoch
         # A dropped namesake keeps its rows until the purge that was asked for has counted them.
         ready = [each for each in purges if (each.record.part_of, each.record.uid) not in uncounted]
-        batches = _in_batches(self._in_turn(ready), self._failed if can_share else {it.key for it in ready})
+        batches = _in_batches(self._in_turn(ready), self._failed)
         await each_by_itself(each for batch in batches for each in steps(batch))
         return busy
 

@@ -32,7 +32,6 @@ from medoid.catalog.purges import (
 )
 from medoid.catalog.segment_names import is_anothers_segment
 from medoid.catalog.tables import Stored
-from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.purge.reach import strangers
@@ -152,9 +151,8 @@ class Remnants:
         return fallback is not None and stored.key in fallback.record.purges
 
     async def _name_mark(self, stored: Stored[Purge]) -> str:
-        """Release 0.5.0 would not see one that spares any collection."""
         aim = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created)
-        return name_mark(aim.name, aim.owner, aim.spared if await upgrade.is_finished(self._context) else ())
+        return name_mark(aim.name, aim.owner, aim.spared)
 
     def _basis(self, watch: _Watch) -> str:
         if self._disks[0] is not (nodes := self._survey.nodes):

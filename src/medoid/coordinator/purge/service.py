@@ -33,7 +33,6 @@ from medoid.catalog.purges import (
 )
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import Stored
-from medoid.coordinator import upgrade
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.imports.bars import barring
 from medoid.coordinator.data.plane import Data
@@ -118,7 +117,6 @@ class Purges:
 
     async def check_allowed(self) -> list[Compare]:
         """Refuses a purge that a restore could undo. Returns what must still hold when it is committed."""
-        await upgrade.require_finished(self._context, "a purge", to=5)
         if await self._rolls.location():
             return []
         if await BLOBS.scan(self._etcd, HOLDS):
@@ -191,7 +189,6 @@ class Purges:
             formers |= label.namesakes(name, purge.owner, purge.uid)
         present = await COLLECTIONS.get(self._etcd, name)
         if present and present.record.owner == purge.owner and present.record.uid != purge.uid:
-            await upgrade.require_finished(self._context, "a purge of dropped collections alone")
             purge = replace(purge, successor=present.record.uid)
             formers.pop(purge.successor, None)
         formers = dict(list(formers.items())[-_MOST_FORMERS:])  # the oldest backups are released first

@@ -14,7 +14,6 @@ from medoid.catalog import backups
 from medoid.catalog.clock import sortable
 from medoid.catalog.holds import KEEP_AUTOMATIC, Holds
 from medoid.catalog.tables import InBackup, Table
-from medoid.coordinator import upgrade
 from medoid.coordinator.data.fencing import generations
 from medoid.coordinator.data.fencing import location as recovery
 from medoid.coordinator.data.fencing.location import Folder
@@ -63,7 +62,7 @@ class AutomaticBackups:
     async def make_if_due(self) -> None:
         """For the steward. Two at once do no harm."""
         now, catalog = await self._data.clock.now(), self._data.clock.time.catalog
-        if not (self._context.config.recovery and upgrade.is_known_finished(self._context, to=5)):
+        if not self._context.config.recovery:
             return
         if (stored := await SCHEDULE.get(self._etcd, catalog)) is None:
             await self._etcd.txn([SCHEDULE.absent(catalog)], [SCHEDULE.put(catalog, _Schedule(now, now))])

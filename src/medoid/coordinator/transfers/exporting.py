@@ -13,7 +13,6 @@ from medoid.catalog.transfers import RUNNING
 from medoid.coordinator.data.export import runs, selected
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.transfers.run import Run
-from medoid.coordinator.upgrade import is_finished
 from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
 from medoid.net.loops import all_of, first_of
 from medoid.net.wire import Rpc
@@ -110,16 +109,13 @@ class _Export:
             error.add_note(UNFINISHED)
             raise
         if (where := self._request.selection.where) and not self._count.rows:
-            if await is_finished(self._context):  # a node of 0.5.0 lacks the step
-                await _on_any_node(self._run, WITHDRAW, self._target)
+            await _on_any_node(self._run, WITHDRAW, self._target)
             raise no_row_passes(where)
         self._request.contents.check(self._count, self._request.folder)
         await _on_any_node(self._run, PUBLISH, self._target)
 
     async def _begin(self) -> set[int]:
         """A folder may have several names, so its own claim says who has it."""
-        if not await is_finished(self._context):  # a node of 0.5.0 cannot tell
-            return await _on_any_node(self._run, BEGIN, self._target)
         holder = await _on_any_node(self._run, HOLDER, self._target)
         while True:
             ended = "" if holder and await RUNNING.get(self._context.etcd, holder) else holder

@@ -29,7 +29,6 @@ from medoid.coordinator.data.imports.service import still_writing
 from medoid.coordinator.transfers.feeds import Feeds, part_bytes_for
 from medoid.coordinator.transfers.run import Run
 from medoid.coordinator.transfers.twins import ImportRequest, beside, with_same_request
-from medoid.coordinator.upgrade import is_finished
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge
 from medoid.net.peers import patiently
 from medoid.protocol.grid import WIDE
@@ -180,7 +179,6 @@ class _Import:
         if collection and (asked.skip_known or claimed):
             known = await self._data.known_files.of(collection)
         marks = await self._data.known_files.unfinished(collection) if collection and unfinished else {}
-        is_upgraded = await is_finished(self._data.context)
 
         async def examine_on(url: str) -> Examined:
             order = Examine(
@@ -195,7 +193,6 @@ class _Import:
                 plans=[each.record.plan for each in unfinished if each.record.plan],
                 unfinished=marks,
                 claimed=claimed,
-                is_upgraded=is_upgraded,
             )
             with patiently(len(order.helpers) >= WIDE):
                 return await self._data.context.peers.call(url, EXAMINE, order, timeout=None)

@@ -24,10 +24,9 @@ from medoid.catalog.tokens import RIGHTS_CHANGED
 from medoid.catalog.transfers import FORMER, LOCATIONS, REVOCATIONS, UNRESTORED, Location
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.roll import Rolls
-from medoid.coordinator.upgrade import is_known_finished, require_finished
 from medoid.errors import Error, Forbidden, NotFound, without_credentials
 from medoid.net.loops import all_of
-from medoid.protocol.transfers import RESOLVE, RESOLVES_FROM, Reach
+from medoid.protocol.transfers import RESOLVE, Reach
 
 _A_COMMIT = 24  # locations, of which each takes three operations
 _RESOLVED_WITHIN = 10.0  # seconds
@@ -47,7 +46,6 @@ class Locations:
         self, asked: Allow, rolls: Rolls, concluding: Concluding = lambda _: []
     ) -> list[LocationInfo]:
         """A folder that the team has already is not resolved again: a link may have taken its place."""
-        await require_finished(self._context, "allowing a location", to=5)
         urls = list(dict.fromkeys(map(location_url, asked.urls)))
         found = await self._resolve(urls)
 
@@ -123,11 +121,10 @@ class Locations:
 
     async def resolve_rest(self) -> None:
         """The folders that release 0.5.0 has allowed, or that were allowed while no node ran."""
-        if is_known_finished(self._context):
-            nothing_new = [LOCATIONS.none_under("", self._resolved_through)]
-            outcome = await self._etcd.txn(nothing_new, ())
-            if not outcome.succeeded and await self._resolve_under(""):
-                self._resolved_through = outcome.revision
+        nothing_new = [LOCATIONS.none_under("", self._resolved_through)]
+        outcome = await self._etcd.txn(nothing_new, ())
+        if not outcome.succeeded and await self._resolve_under(""):
+            self._resolved_through = outcome.revision
 
     async def _resolve_under(self, under: str) -> bool:
         """False if no node has answered."""
@@ -148,8 +145,8 @@ class Locations:
             with contextlib.suppress(Error):
                 answers.append(await peers.call(node, RESOLVE, folders, timeout=_RESOLVED_WITHIN))
 
-        able = (each for each in self._context.members.nodes.values() if each.release >= RESOLVES_FROM)
-        asked = {each.machine: each.url for each in able if each.url and peers.is_up(each.url)}
+        nodes = self._context.members.nodes.values()
+        asked = {each.machine: each.url for each in nodes if each.url and peers.is_up(each.url)}
         await all_of(map(ask, asked.values()))
         found = (tuple(sorted(set(paths))) for paths in zip(*answers, strict=True))
         return dict(zip(folders, found, strict=False))

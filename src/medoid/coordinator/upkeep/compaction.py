@@ -26,14 +26,13 @@ from medoid.coordinator.data.tablets import in_groups, joined, with_large_ones_c
 from medoid.coordinator.data.tiers import can_wait, dead_before, frees_little, newest_within, to_merge
 from medoid.coordinator.data.writes.builds import Builds
 from medoid.coordinator.members import Members
-from medoid.coordinator.upgrade import is_known_finished
 from medoid.coordinator.upkeep.disk_room import DiskRoom
 from medoid.coordinator.upkeep.survey import Survey
 from medoid.coordinator.upkeep.thinning import Step, Thinning
 from medoid.coordinator.upkeep.throttle import in_waves
 from medoid.errors import Error
 from medoid.net.loops import breathing
-from medoid.protocol.files import COMPACT_SPAN, Compact, Target
+from medoid.protocol.files import COMPACT, Compact, Target
 from medoid.rows.placement import Span
 from medoid.storage.disk import is_for_room
 from medoid.storage.part_origins import import_in
@@ -111,7 +110,7 @@ class Compaction:
         self._rewritten = [each for each in self._rewritten if each[0] > now - _GARBAGE_SECONDS]
         self._unsurveyed = [each for each in self._unsurveyed if each[0] >= self._survey.asked_at]
         imports = await self._look_at_writes(now)
-        stopped = now - _STOPPED_AFTER if is_known_finished(self._context) else -math.inf
+        stopped = now - _STOPPED_AFTER
         importing = {uid for uid, at in self._last_part.items() if at > stopped}
         if importing or await any_running(store):
             self._busy_at = now
@@ -224,9 +223,7 @@ class Compaction:
             if not segments:  # of empty tablets that are joined
                 return merged.append(Merged(inputs, (), None))
             try:
-                file, built = await builds.run(
-                    tablet, COMPACT_SPAN, order, size, holders=_holders_if_cut(tablet)
-                )
+                file, built = await builds.run(tablet, COMPACT, order, size, holders=_holders_if_cut(tablet))
             except Error as error:
                 if prune and is_for_room(error):
                     self._cramped[uid, tablet.span] = time.monotonic() + _CRAMPED_FOR
@@ -270,7 +267,7 @@ class Compaction:
                 work.append((box, size, partial(merge, tablet, run, inputs, size)))
             elif is_cramped and may_thin:
                 cramped.append(tablet)
-        if cramped and is_known_finished(self._context):
+        if cramped:
             thinning = self._thinnings.setdefault(uid, Thinning(self._context, self._replicas, self._survey))
             for step in await thinning.plan(layout, cramped, epochs, disks()):
                 box = home_box(self._context.members, step.tablet)

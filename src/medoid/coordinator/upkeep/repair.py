@@ -133,7 +133,7 @@ class Repair:
 
     async def _rehome(self, listing: Listing) -> list[Collection]:
         members, placement, rehomed = self._context.members, self._placement, []
-        if placement.is_binding and placement.triples != members.triples.record.triples:
+        if placement.triples != members.triples.record.triples:
             put = TRIPLES.put("", Triples(placement.triples))
             await self._context.etcd.txn([TRIPLES.unchanged(members.triples)], [put])
         for collection, layout in listing.layouts:

@@ -20,7 +20,7 @@ from medoid.protocol.grid import WIDE
 from medoid.readers.confinement import Confinement
 from medoid.readers.formats import Open, format_of
 from medoid.readers.headers import Header, ReaderHeader, ShardHeader, header_of, named
-from medoid.readers.orders import ASK, Answer, Ask, Examine, Examined, Input, LaterQuestion
+from medoid.readers.orders import ASK, Answer, Ask, Examine, Examined, Input
 from medoid.readers.planning import AllKnown, Earlier, plan_import
 from medoid.readers.questions import Question
 from medoid.readers.reader import Reader
@@ -90,11 +90,9 @@ def _answer(asked: Ask, confined: Callable[[], Confinement], _: object) -> list[
 
 
 def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[[Any], Any]) -> Examined:
-    pool = _Helpers(ask, confinement := confined(), order.is_upgraded)
-    # A coordinator of 0.5.0 sends no claims, and known files only if they are to be passed over.
-    skip_known = order.skip_known or (order.claimed is None and bool(order.known))
+    pool = _Helpers(ask, confinement := confined())
     earlier = Earlier(
-        order.into, order.known, skip_known, order.plans, order.claimed, unfinished=order.unfinished
+        order.into, order.known, order.skip_known, order.plans, order.claimed, unfinished=order.unfinished
     )
     try:
         planned = plan_import(order.paths, order.options, order.replace, earlier, pool, confinement)
@@ -105,11 +103,6 @@ def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[
     for shard in (source := planned.source).files:
         if shard.vectors.is_text:
             raise _left_to_client(shard.name)
-        if shard.left_out and not order.is_upgraded:
-            raise Forbidden(f"a known file has IDs of {shard.name}, and the upgrade is not finished")
-        is_decoded = order.options.id_from_path is not None and shard.stem != shard.vectors.file.spelled_stem
-        if is_decoded and not order.is_upgraded:
-            raise Forbidden(f"{shard.name} has an escape in its name, and the upgrade is not finished")
     new = Input(
         shards=list(map(ShardHeader.of, source.files)),
         recipe=source.recipe,
@@ -129,14 +122,12 @@ def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[
 class _Helpers(Pool):
     """A pool that deals questions to the nodes, and runs any other function in its own threads."""
 
-    def __init__(
-        self, ask: Callable[[Any], list[Answer]], confinement: Confinement, is_upgraded: bool
-    ) -> None:
+    def __init__(self, ask: Callable[[Any], list[Answer]], confinement: Confinement) -> None:
         super().__init__(_THREADS)
-        self._ask, self._confinement, self._is_upgraded = ask, confinement, is_upgraded
+        self._ask, self._confinement = ask, confinement
 
     def map(self, fn: Callable[..., Any], *iterables: Iterable[Any], **options: Any) -> Iterator[Any]:
-        if not isinstance(fn, Question) or (isinstance(fn, LaterQuestion) and not self._is_upgraded):
+        if not isinstance(fn, Question):
             return super().map(fn, *iterables, **options)
         subjects: list[Any] = list(*iterables)
         if isinstance(fn, Open):

@@ -22,14 +22,12 @@ from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing import location as recovery
 from medoid.coordinator.data.fencing.location import Folder, folder_of
-from medoid.coordinator.upgrade import require_finished
 from medoid.errors import Conflict, Error, Unavailable
 from medoid.net.loops import all_of, first_of
 from medoid.protocol.copies import QUORUM
 from medoid.protocol.generations import (
     GENERATIONS,
     GIVEN_UP,
-    SUCCESSIONS,
     Generation,
     Generations,
     Succession,
@@ -37,7 +35,6 @@ from medoid.protocol.generations import (
     highest,
 )
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.release import KNOWS_GENERATIONS
 
 log = logging.getLogger(__name__)
 
@@ -95,7 +92,6 @@ async def take_over(context: Context, names: Sequence[str], *, in_location: bool
     It may be called again. Raises Conflict if another restore has got there first, or has come since.
     Returns the nodes that have been told.
     """
-    await require_finished(context, "giving up a lost catalog", to=5)
     await context.members.refresh()
     catalog, held = names[0], await read_held(context)
     heard = await tell(context, {}, nodes := list(context.members.nodes.values()))
@@ -228,13 +224,6 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch:
 
     async def ask(node: NodeInfo) -> None:
         known = (await tell(context, held.generations, [node])).get(node)
-        if (
-            known is None and node.release < KNOWS_GENERATIONS
-        ):  # or one failure would stop a cluster in mid-upgrade
-            with contextlib.suppress(Error):
-                known = from_successions(
-                    await context.peers.call(node.url, SUCCESSIONS, [], timeout=PATIENCE)
-                )
         if known is not None:
             (refusing if held.is_outdated(catalog, known) else agreeing).append(node)
             if have_agreed(needed) or len(refusing) == QUORUM:
@@ -257,26 +246,25 @@ async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch:
         return False
     if refusing:  # one disk must not stop the cluster: it may be from a restore of copies of the disks
         log.warning("%s alone takes this catalog for replaced, and refuses its calls", refusing[0].name)
-    witnesses = {node.machine for node in members if node.release >= KNOWS_GENERATIONS}
-    return have_agreed(min(needed, len(witnesses))) or None
+    return have_agreed(min(needed, len(machines))) or None
 
 
 def _one_of_each_machine(context: Context) -> Iterator[NodeInfo]:
     """At random, but those that answer first. Of a machine it is the node whose connections are kept."""
 
-    def rank(node: NodeInfo) -> tuple[bool, bool]:
-        return not context.peers.answers(node.url), node.release < KNOWS_GENERATIONS
+    def is_silent(node: NodeInfo) -> bool:
+        return not context.peers.answers(node.url)
 
     machines, last = dict[str, list[NodeInfo]](), []
     for node in context.members.nodes.values():
         if node.url:
             machines.setdefault(node.machine, []).append(node)
     for nodes in random.sample(list(machines.values()), len(machines)):
-        if any(rank(best := min(nodes, key=lambda node: (rank(node), node.url)))):
+        if is_silent(best := min(nodes, key=lambda node: (is_silent(node), node.url))):
             last.append(best)
         else:
             yield best
-    yield from sorted(last, key=rank)
+    yield from last
 
 
 async def names_lost(context: Context, node: NodeInfo) -> set[str]:

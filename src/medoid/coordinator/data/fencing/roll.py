@@ -31,7 +31,6 @@ from medoid.catalog.rolls import (
 )
 from medoid.catalog.tables import Stored, Table
 from medoid.catalog.tokens import RIGHTS_CHANGED
-from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.generations import confirm, vouching
 from medoid.coordinator.data.fencing.location import own_folder
@@ -66,8 +65,6 @@ class _Draft(NamedTuple):
     """No node has shown that file, so the roll is published anew."""
     last_news: int
     """The revision at which the latest unfinished purge began, or the rights changed."""
-    is_seated: bool
-    """It is committed with its electorate. Release 0.5.0 would not keep that up to date."""
     electorate: Electorate | None
     """That of the last roll, if that lies only on the nodes."""
 
@@ -117,16 +114,14 @@ class Rolls:
         self._lost = name
 
     async def location(self) -> Location | None:
-        """Where the rolls go. An earlier release purges without telling it, so not before the upgrade."""
-        if not await upgrade.is_finished(self._context, to=5):
-            return None
+        """Where the rolls go."""
         await self._clock.refresh()
         folder = await own_folder(self._context, self._clock.time.catalog)
         return folder and folder.files
 
-    async def whereabouts(self) -> str | None:
+    async def whereabouts(self) -> str:
         """For a backup's `recovery`."""
-        return str(await self.location() or "") if await upgrade.is_finished(self._context, to=5) else None
+        return str(await self.location() or "")
 
     async def publish(self, purge: str = "") -> None:
         """Afterwards a restore finds a roll that is no older than this call, and the lists of that purge."""
@@ -174,7 +169,7 @@ class Rolls:
         if draft.electorate == Electorate.of(roll.nodes, False):
             roll = replace(roll, may_be_away=_may_be_away(draft.electorate))
         # If the location has been chosen meanwhile, this roll must not follow the one that says so.
-        return await self._put_on_nodes(draft, roll, [PUBLISHED.absent("")], _seating(draft, roll, False))
+        return await self._put_on_nodes(draft, roll, [PUBLISHED.absent("")], _seating(roll, False))
 
     async def _to_location(self, location: Location, purge: str) -> bool:
         # Listed before the catalog is read: whatever is there and is not on the roll is then out of date.
@@ -197,7 +192,7 @@ class Rolls:
             same = PUBLISHED.unchanged(published) if published else PUBLISHED.absent("")
             notes = [
                 PUBLISHED.put("", Published(name, draft.digest, roll.at[1])),
-                *_seating(draft, roll, True),
+                *_seating(roll, True),
             ]
             # The nodes hear of each purge and revocation too, so no old copy of the location can pass for it.
             have_heard = draft.on_nodes and draft.on_nodes.key >= _MOVED.format(draft.last_news)
@@ -273,7 +268,6 @@ class Rolls:
         if not (blobs or on_nodes or await self._could_outlive_abandon()):
             return None
         purges = await PURGES.scan(self._etcd, revision=found.revision)
-        is_seated = await upgrade.is_finished(self._context)
         roll = Roll(
             catalog=now.record.catalog,
             at=(now.record.now, found.revision),
@@ -290,7 +284,7 @@ class Rolls:
         # After a change of members, a second roll says again that some may be away.
         disks = sorted(electorate.disks) if electorate and _may_be_away(electorate) else []
         revisions = [entry.revision for entry in changed + rights]
-        digest = digest_of(replace(roll, at=(0, 0)), revisions, is_seated, *disks)
+        digest = digest_of(replace(roll, at=(0, 0)), revisions, *disks)
         last_news = max([0, *(each.created for each in purges), *(each.revision for each in rights)])
         last = BLOBS.one(on_nodes)
         is_lost = bool(last and last.record.name == self._lost)
@@ -302,7 +296,6 @@ class Rolls:
             last,
             is_lost,
             last_news,
-            is_seated,
             electorate,
         )
 
@@ -310,7 +303,7 @@ class Rolls:
         """Whether its machines could form two sides. With no location, only a roll tells one of the other."""
         context = self._context
         machines = {node.machine for node in context.members.nodes.values()}
-        if context.config.recovery or len(machines) < 2 * QUORUM or not await upgrade.is_finished(context):
+        if context.config.recovery or len(machines) < 2 * QUORUM:
             return False
         return any((await self._etcd.txn((), [COLLECTIONS.read_under("", limit=1)])).reads)
 
@@ -331,8 +324,8 @@ def _may_be_away(electorate: Electorate) -> int:
     return min(max(1, machines // 16), vouching(machines, False) - 2)
 
 
-def _seating(draft: _Draft, roll: Roll, has_location: bool) -> list[etcd.Op]:
-    return [ELECTORATE.put("", Electorate.of(roll.nodes, has_location))] if draft.is_seated else []
+def _seating(roll: Roll, has_location: bool) -> list[etcd.Op]:
+    return [ELECTORATE.put("", Electorate.of(roll.nodes, has_location))]
 
 
 def _name_of(roll: Roll) -> str:

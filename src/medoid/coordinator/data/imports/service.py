@@ -33,7 +33,6 @@ from medoid.catalog.data import (
 from medoid.catalog.etcd import Compare, Etcd, Op, Outdated, only_if
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, Abandoned
-from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.imports import claims, repeats, reruns
 from medoid.coordinator.data.imports.half_saved import refuse_half_saved
@@ -217,7 +216,7 @@ class Imports:
                 raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
             if number > MAX_IMPORTS:
                 raise TooLarge(f"{collection.name!r} has had {MAX_IMPORTS:,} imports: copy it to a new one")
-            plan = request.plan if request.plan and await upgrade.is_finished(self._context) else None
+            plan = request.plan or None
             size = RECORD_BYTES + len(msgspec.json.encode([taking.new | taking.reused, plan]))
             await self._quota.reserve(collection.owner, catalog=size)
             if request.copy_of:
@@ -369,9 +368,7 @@ class Imports:
 
     async def _abandoning(self, collection: Collection, key: str) -> list[Op]:
         """Its files' marks stay, to say whose rows it may have overwritten."""
-        if await upgrade.is_finished(self._context):
-            return [*_ending(collection, key), KNOWN_FILES.put(f"{key}/{ABANDONED}", Abandoned(b""))]
-        return [*_ending(collection, key), KNOWN_FILES.delete_under(key + "/")]
+        return [*_ending(collection, key), KNOWN_FILES.put(f"{key}/{ABANDONED}", Abandoned(b""))]
 
 
 def _with_import(collection: Collection, id_columns: list[str] | None) -> Collection:

@@ -53,12 +53,8 @@ class Fallbacks:
         after: Layout,
         added: Sequence[File],
         batches: Sequence[Stored[Batch]],
-        may_erase: bool,
     ) -> tuple[list[Compare], list[Op]]:
-        """For the transaction that puts `head`, which has `added` files and sealed `batches`, after `old`.
-
-        `may_erase` is False if no purge can have changed a segment since the last call.
-        """
+        """For the transaction that replaces `old` by `head`, with `added` files and sealed `batches`."""
         domains, key = self._replicas.domains, old.key + "/"
         is_current = known is not None and known.record.through == old.record.epoch
         record = known.record if known and is_current else Fallback(through=old.record.epoch)
@@ -82,7 +78,7 @@ class Fallbacks:
             ops += [STEPS.put(f"{key}{head.epoch}", writes)] if writes else []
         erasing = {p.key for p in await PURGES.scan(self._etcd, key) if p.record.info.state == "erasing"}
         record = replace(record, through=head.epoch, purges=tuple(sorted(erasing.union(record.purges))))
-        if erasing and may_erase:  # afterwards nothing tells which segments still have their tombstones
+        if erasing and not batches:  # afterwards nothing tells which segments still have their tombstones
             whole = [each for tablet in before.tablets for each in formers_of(tablet, old.record.epoch)]
             record = replace(self._keeping(record, whole), erased=head.epoch)
         return when, [*ops, FALLBACKS.put(key, record)]

@@ -24,9 +24,7 @@ _MOST_RUNS = 4  # for each node
 class Placement:
     """The nodes that take files, and their machines' triples."""
 
-    def __init__(self, nodes: Sequence[Target], old: Sequence[Triple] = (), is_binding: bool = True) -> None:
-        """Until an upgrade is finished the triples are not stored, and so not binding."""
-        self.is_binding = is_binding
+    def __init__(self, nodes: Sequence[Target], old: Sequence[Triple] = ()) -> None:
         self.machine_of = {node.name: node.machine for node in sorted(nodes, key=lambda node: node.name)}
         self.nodes_of: dict[str, list[str]] = {}
         for name, machine in self.machine_of.items():
@@ -40,7 +38,7 @@ class Placement:
             for machine in triple:
                 self.triples_of[machine].append(number)
         self._sets = set(map(frozenset, self.triples))
-        self.fingerprint = digest_of(list(self.machine_of), *[self.triples] * is_binding)
+        self.fingerprint = digest_of(list(self.machine_of), self.triples)
 
     def machines(self, nodes: Iterable[str]) -> dict[str, str]:
         """Those of the nodes that take files, by machine."""
@@ -52,7 +50,7 @@ class Placement:
 
     def has_triple(self, holders: Sequence[str]) -> bool:
         threes = itertools.combinations(map(self.machine_of.get, holders), COPIES)
-        return not self.is_binding or not self._sets.isdisjoint(map(frozenset, threes))
+        return not self._sets.isdisjoint(map(frozenset, threes))
 
     def nearest(self, machines: Iterable[str]) -> list[int]:
         """The triples that have the most of these."""
@@ -63,7 +61,7 @@ class Placement:
     def homes_near(self, holders: Sequence[str], draw: int) -> Homes:
         """For a file that has none of its own: the triple that needs the fewest new copies."""
         held = self.machines(holders)
-        if not (self.is_binding and (nearest := self.nearest(held))):
+        if not (nearest := self.nearest(held)):
             return ()
         return tuple(
             held.get(machine) or self.nodes_of[machine][draw % len(self.nodes_of[machine])]
@@ -73,7 +71,7 @@ class Placement:
     def deal(self, old: Sequence[Homes], salt: str) -> list[Homes]:
         """Each partition's homes, first choice first. Dealing the result again changes nothing."""
         homes = _Dealing(self, old, salt).finish()
-        if self.is_binding and len(_runs(homes)) > _MOST_RUNS * len(self.machine_of):
+        if len(_runs(homes)) > _MOST_RUNS * len(self.machine_of):
             return _Dealing(self, [()] * len(old), salt).finish()
         return homes
 
@@ -102,12 +100,11 @@ class _Dealing:
         placement = self._placement
         runs = [(run, placement.machines(self._homes[run[0]])) for run in _runs(self._homes)]
         for run, held in sorted(runs, key=lambda pair: -len(pair[1])):
-            old, homes = self._homes[run[0]], tuple(held.values())
-            if placement.is_binding or len(held) < COPIES:
-                if not (nearest := placement.nearest(held)):
-                    self._give(run, ())
-                    continue
-                homes = self._on(min(nearest, key=self._on_triple.__getitem__), held, len(run))
+            old = self._homes[run[0]]
+            if not (nearest := placement.nearest(held)):
+                self._give(run, ())
+                continue
+            homes = self._on(min(nearest, key=self._on_triple.__getitem__), held, len(run))
             holding = [name for name in homes if name in old]
             first = old[0] if old[0] in homes else min(holding, key=self._firsts.__getitem__)
             self._give(run, (first, *(name for name in homes if name != first)))

@@ -13,7 +13,6 @@ from xxhash import xxh3_64_intdigest
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.replicas.homes import Homes, Placement
 from medoid.coordinator.data.replicas.spreading import far_apart
-from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
 from medoid.protocol.copies import COPIES, Copier
 from medoid.protocol.files import Target
@@ -98,14 +97,14 @@ class Chooser:
             self._place()
 
     def _place(self) -> asyncio.Future[Placement]:
-        members, is_binding = self._members, is_known_finished(self._context, to=5)
+        members = self._members
         stored, gone = members.triples, members.absences.record.gone
-        inputs = self.version, stored.revision, gone, is_binding
+        inputs = self.version, stored.revision, gone
 
         async def place(nodes: list[Target]) -> Placement:
             staying = [node for node in nodes if node.name not in gone]
             nodes = staying if len({node.machine for node in staying}) >= COPIES else nodes
-            placed = await asyncio.to_thread(Placement, nodes, stored.record.triples, is_binding)
+            placed = await asyncio.to_thread(Placement, nodes, stored.record.triples)
             if self._placing and self._placing[0] == inputs:
                 self._placed = placed
             return placed

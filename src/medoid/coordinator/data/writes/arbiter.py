@@ -48,7 +48,7 @@ class Mark(msgspec.Struct, frozen=True, array_like=True):
     name: str
     """The same however often the write is asked for, and only for the same IDs."""
     hashes: bytes
-    """As from `id_set_of`. Empty if a node of release 0.5.0 has checked the rows."""
+    """As from `id_set_of`."""
     seen: int
     """The last revision that its sender had seen."""
     receipt: str

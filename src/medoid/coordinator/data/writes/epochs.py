@@ -25,12 +25,11 @@ from medoid.coordinator.data.writes import tail
 from medoid.coordinator.data.writes.builds import Builds
 from medoid.coordinator.data.writes.relays import Pulls, Relays, bands_of
 from medoid.coordinator.data.writes.splits import Splits
-from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of, breathing
 from medoid.net.peers import patiently
 from medoid.protocol.fetching import fetch_many, lay_out
-from medoid.protocol.files import SEAL_SPAN, Built, BulkBatch, Lot, Seal, Target
+from medoid.protocol.files import SEAL, Built, BulkBatch, Lot, Seal, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span
@@ -92,7 +91,7 @@ class Epochs:
         await self._replicas.know(batch.record.file for batch in batches)
         start = await self._layouts.load(collection.uid, head, collection.partitions)
         if head.layout is None:
-            tablets = first_tablets(collection.partitions, is_known_finished(self._context, to=5))
+            tablets = first_tablets(collection.partitions)
             start = await homed(self._replicas, collection.uid, tablets)
         async with self._clock.stamp() as stamp:
             began, size = time.monotonic(), sum(batch.record.file.size for batch in batches)
@@ -123,9 +122,7 @@ class Epochs:
                     died=now.died + sum(item.died for item in sealed.built),
                     weights=_weights_after(now, layout, sealed.built),
                     replaced={number: count for number, count in replaced.items() if number in imports},
-                    grown_from=_grown_from(now, new, sealed.built)
-                    if is_known_finished(self._context)
-                    else {},
+                    grown_from=_grown_from(now, new, sealed.built),
                 ), new
 
             return await self._layouts.update(collection, publish, stamp, batches)
@@ -212,7 +209,7 @@ class Epochs:
 
             try:
                 body = lay_out([*tables, known or b""])
-                return _Sealed(folded, *await builds.run(tablet, SEAL_SPAN, order, size, body))
+                return _Sealed(folded, *await builds.run(tablet, SEAL, order, size, body))
             except Unavailable:
                 self._failed[collection.uid] = tablet.span, failures + 1
                 raise

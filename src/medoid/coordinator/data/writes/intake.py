@@ -43,7 +43,6 @@ from medoid.coordinator.data.writes.backlog import Backlog
 from medoid.coordinator.data.writes.group_commit import MOST_BYTES, GroupCommit, Joiner, listing
 from medoid.coordinator.data.writes.overtaking import Hindered, Overtaking
 from medoid.coordinator.data.writes.yielding import CheckOutdated, let_purges_start
-from medoid.coordinator.upgrade import is_finished, is_known_finished
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.net.loops import for_callers
 from medoid.protocol.files import Taken
@@ -174,9 +173,8 @@ class Intake:
             once = once._replace(origin=origin_of_deletes(running.record.number), of_files=running)
         if during and once.table is UNTIMED_RECEIPTS:
             body = ""  # a later run may find fewer of the IDs, or some that have been inserted again
-            if await is_finished(self._context):
-                key = f"{uid}/{during}/{write.request_id}"
-                once = once._replace(table=IMPORT_DELETES, key=key, by_name=None)
+            key = f"{uid}/{during}/{write.request_id}"
+            once = once._replace(table=IMPORT_DELETES, key=key, by_name=None)
         if once.table not in _OF_IMPORTS:  # those are wanted for as long as their import is unfinished
             once = once._replace(seen=seen)
         alone = partial(self._write_alone, stored, write, check, size, body, unfolded, during)
@@ -222,7 +220,6 @@ class Intake:
             collection.partitions,
             head.record.splits if head else 0,
             collection.placement_key,
-            is_known_finished(self._context, to=5) or bool(collection.annotates),
         )
 
     async def _write_alone(

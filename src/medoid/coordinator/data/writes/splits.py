@@ -15,7 +15,6 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.recounts import Recounter, tally_at
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.tablets import homed
-from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
 from medoid.net.loops import all_of
 from medoid.rows.placement import splits_for
@@ -38,8 +37,6 @@ class Split(NamedTuple):
             replace(now, span=new.span, counts=new.counts, checksums=new.checksums, changed=new.changed)
             for now, new in zip(layout.tablets, self.counted, strict=True)
         ]
-        if not all(each.checksums for each in tablets):  # release 0.4.0 needs one for each partition
-            tablets = [part for each in tablets for part in each.cut([1] * each.span.width)]
         return replace(layout, tablets=tuple(tablets)).with_homes(
             self.placed.partition_homes(), self.placed.placed_on
         )
@@ -53,7 +50,7 @@ class Splits:
     async def plan(self, collection: Collection, layout: Layout, epoch: int) -> Split | None:
         """The split that the epoch's rows call for. If it cannot be made now, the next seal tries again."""
         times = splits_for(sum(each.rows for each in layout.tablets), layout.partitions, collection.split_at)
-        if not times and (layout.has_checksums or not is_known_finished(self._context, to=5)):
+        if not times and layout.has_checksums:
             return None
         try:
             counted = await self.count(layout, epoch, times)
@@ -64,16 +61,12 @@ class Splits:
         return Split(times, counted, placed)
 
     async def count(self, layout: Layout, epoch: int, times: int = 0) -> list[Tablet]:
-        """The tablets once the partitions have doubled so often, with checksums if those may be stored."""
+        """The tablets once the partitions have doubled so often, with their checksums."""
         recounter = Recounter(self._context.peers, self._replicas)
-        with_checksums = layout.has_checksums or is_known_finished(self._context, to=5)
 
         async def count(old: Tablet) -> Tablet:
             new = replace(old, span=old.span.doubled(times), changed=epoch if times else old.changed)
-            if with_checksums:
-                new = new.with_tally(tally_at(await recounter.totals(new, [epoch])))
-            else:
-                new = replace(new, counts=await recounter.counts(new, epoch))
+            new = new.with_tally(tally_at(await recounter.totals(new, [epoch])))
             if new.rows != old.rows:
                 raise Unavailable(f"{new.rows:,} rows were found in {old.span.named}, and not {old.rows:,}")
             return new
