@@ -88,16 +88,22 @@ def _differences(found, due):
         yield f"{len(wrong)} rows differ: {wrong[0]} has {found.get(wrong[0])}, and not {due.get(wrong[0])}"
 
 
+def _all_or_nothing(found, transfer):
+    """The rows were read before the transfer's state is."""
+    is_whole = found and transfer.poll().state == "done"
+    return _differences(found, dict.fromkeys(range(_FILES * _ROWS if is_whole else 0), 1))
+
+
 def purging(own, rng):
     collection, due = own.create(), dict.fromkeys(range(_FILES * _ROWS), 1)
     transfer = own.begin_import(rng, own.client)
     if rng.random() < 0.6:
         transfer.cancel()
-    if arrived := list(own.versions(collection, partial=True)):
-        replaced, purged = rng.sample(arrived, 10), rng.sample(arrived, 10)
-        collection.insert(own.table(replaced, 2))
-        collection.delete(own.ids(purged), purge=True)
-        due = {number: 1 + (number in replaced) for number in due if number not in purged}
+    yield from _all_or_nothing(own.versions(collection, partial=True), transfer)
+    replaced, purged = rng.sample(list(due), 10), rng.sample(list(due), 10)
+    collection.insert(own.table(replaced, 2))
+    collection.delete(own.ids(purged), purge=True)
+    due = {number: 1 + (number in replaced) for number in due if number not in purged}
     for _ in range(2):  # the first ends the import, and the second knows every file
         own.import_again()
         yield from _differences(own.versions(collection), due)
@@ -112,6 +118,7 @@ def revoking(own, rng):
         transfer.wait()
     if transfer.poll().state == "running":
         yield "the transfer goes on"
+    yield from _all_or_nothing(before, transfer)
     yield from _differences(own.versions(collection, partial=True), before)
     own.access.allow(own.folder.as_uri(), _TEAM)
     own.import_again()

@@ -62,11 +62,6 @@ class Recorder:
                 difference.setdefault(version, []).append(number)
             self._write({"op": op, "difference": difference})
 
-    def last_numbers(self, collection, versions):
-        """The rows of those versions, in the snapshot that was recorded last."""
-        pairs = self._last_rows[collection]
-        return (pairs[np.isin(pairs & 0xFFFFFFFF, versions)] >> 32).tolist()
-
     def _write(self, record):
         line = json.dumps(record, separators=(",", ":")) + "\n"
         with self._lock:

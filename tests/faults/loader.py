@@ -1,12 +1,10 @@
 """A user whose files the nodes import: attended, detached, or cancelled and resumed; then only the new."""
 
-import contextlib
 import itertools
 import shutil
 
 import pyarrow.parquet as pq
 
-import medoid
 from tests.faults.model import PERMANENT
 from tests.faults.tenant import Tenant
 from tests.faults.user import JOB_LIMIT, ending_of, until_done
@@ -32,7 +30,7 @@ def has_repeats(files):
 
 
 class Loader(Tenant):
-    """In the history each file is one atomic write. Each life has a new collection of the same name."""
+    """In the history each import is one atomic write. Each life has a new collection of the same name."""
 
     def __init__(self, workload, shape, folder):
         # An import that was given up could rightly read the next files, so none is.
@@ -101,30 +99,27 @@ class Loader(Tenant):
                 reply["state"] = transfer.cancel().state
             return reply
 
-        with contextlib.ExitStack() as writes:
-            versions = []
-            for name, numbers in new.items():
-                winning = _winning(name, numbers, files)
-                version = writes.enter_context(user._operation("insert", numbers=winning, loading=True))["op"]
-                pq.write_table(user.table(user.shape.make(numbers, version)), self._folder / name)
-                versions.append(version)
+        winning = [_winning(name, numbers, files) for name, numbers in new.items()]
+        with user.importing(winning) as writes:
+            for (name, numbers), write in zip(new.items(), writes, strict=True):
+                pq.write_table(user.table(user.shape.make(numbers, write["op"])), self._folder / name)
             if way == "resumed" and until_done(begin)["state"] == "cancelled":
-                self._meddle(rng, versions)
+                begun = user.recorder.now()
+                self._meddle(rng, list(itertools.chain(*winning)))
+                for write in writes:
+                    write |= {"begun": begun, "resumed": user.recorder.now()}
             until_done(attempt)
 
-    def _meddle(self, rng, versions):
-        """Replace rows that the stopped import has written. Resuming it must not write them again."""
+    def _meddle(self, rng, numbers):
+        """Replace rows of the stopped import, written or not. It began first, so it must leave them."""
         user = self._user
 
-        def is_held_off():
-            ending = ending_of(user.collection.snapshot)
-            return ending == medoid.Conflict.__name__ or not user.collection.imports()
+        def ending():
+            return ending_of(user.collection.snapshot, "refused")
 
-        until_done(lambda: user.expect("an unfinished import holds snapshots off", True, is_held_off))
+        until_done(lambda: user.expect("an unfinished import holds snapshots off", "Conflict", ending))
         self._snapshot(partial=True)
-        arrived = user.recorder.last_numbers(user.shape.name, versions)
-        if arrived:
-            until_done(lambda: user.insert(rng.sample(arrived, min(20, len(arrived))), meddling=True))
+        until_done(lambda: user.insert(rng.sample(numbers, min(20, len(numbers))), meddling=True))
 
     def _snapshot(self, **options):
         name = until_done(lambda: self._user.snapshot(**options))["snapshot"]

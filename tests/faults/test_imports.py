@@ -95,14 +95,14 @@ def test_a_killed_import_resumes_and_writes_nothing_twice(target, files):
         collection.snapshot("early")
 
     # A row that is written twice looks like one written once, unless another write came in between.
-    assert 0 < collection.snapshot("part", partial=True).rows < DISTINCT
-    landed = rows_of(cluster, "part")["$id"].to_numpy()
-    changed = landed[landed % STEP == STEP // 2]  # each is in one file only
+    (stopped,) = collection.imports()
+    assert 0 < stopped.rows < FILES * ROWS_EACH and collection.snapshot("part", partial=True).rows == 0
+    changed = np.arange(STEP // 2, DISTINCT, STEP)  # one row of each file, written or not
     vectors = vectors.copy()
     vectors[changed] *= -1
     collection.insert(changed, vectors[changed])
 
     reply = cluster.json("import", "rows", folder)
-    assert reply["resumed"] >= len(changed) * ROWS_EACH > 0
+    assert reply["resumed"] >= stopped.rows
     assert reply["replaced"] == FILES * ROWS_EACH - DISTINCT
     check_rows(cluster, collection, reply, vectors)

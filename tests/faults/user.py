@@ -124,18 +124,30 @@ class User:
         return reply
 
     def import_files(self, files):
-        """Run an import until it is finished. Each list of numbers is a file, and one atomic write."""
+        """Run an import until it is finished. Each list of numbers is a file."""
 
         def attempt():
             with self._operation("import") as reply:
                 reply["rows"] = self.client.import_files(self.shape.collection, folder).rows
             return reply
 
-        with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as writes:
-            for place, numbers in enumerate(files):
-                version = writes.enter_context(self._operation("insert", numbers=numbers, loading=True))["op"]
-                pq.write_table(self.table(self.shape.make(numbers, version)), f"{folder}/{place}.parquet")
+        with tempfile.TemporaryDirectory() as folder, self.importing(files) as writes:
+            for place, (numbers, write) in enumerate(zip(files, writes, strict=True)):
+                pq.write_table(self.table(self.shape.make(numbers, write["op"])), f"{folder}/{place}.parquet")
             until_done(attempt)
+
+    @contextlib.contextmanager
+    def importing(self, files):
+        """The block finishes one import of these lists of numbers. It gets each one's reply."""
+        with contextlib.ExitStack() as stack:
+            writes = []
+            for numbers in files:
+                whole = {"part_of": writes[0]["op"]} if writes else {}
+                writes.append(
+                    stack.enter_context(self._operation("insert", numbers=numbers, loading=True, **whole))
+                )
+            writes[0]["part_of"] = writes[0]["op"]
+            yield writes
 
     def insert(self, numbers, **labels):
         """The rows' version is the operation's number."""
