@@ -99,8 +99,8 @@ def test_an_import_that_is_killed_twice_writes_every_row_once(name, tmp_path):
         assert written < unfinished["rows"] < 4000
         written = unfinished["rows"]
     assert "--partial" in refusal("snapshot", "create", name, "early")
-    assert "--partial" in refusal("select", name, "-k", 1)
-    assert written <= cli_json("snapshot", "create", name, "early", "--partial")["rows"] < 4000
+    assert cli_json("describe", name)["rows"] == 0
+    assert cli_json("snapshot", "create", name, "early", "--partial")["rows"] == 0
 
     done = cli_json("import", name, tmp_path)
     assert (done["rows"], done["replaced"]) == (4000, 0)

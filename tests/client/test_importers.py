@@ -11,7 +11,6 @@ import fsspec
 import numpy as np
 import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
 import medoid
 from medoid.client import importer
@@ -49,7 +48,7 @@ def all_but_finish(client, name, path, host="loader-1", **options):
 
 
 def holds(client, name, vectors, ids=None):
-    snapshot = client.collection(name).snapshot(partial=True)
+    snapshot = client.collection(name).snapshot()
     return snapshot.digest == medoid.select(vectors, 1, ids=ids).snapshot_digest
 
 
@@ -198,9 +197,10 @@ def test_a_namesake_of_this_machine_is_another_importer(client, name, tmp_path, 
         folder.mkdir()
     np.save(folder / "a.npy", SECOND)
     assert "another prefix" in refusal("import", name, folder, "--id-from-path", "p")
-    assert holds(client, name, FIRST, made("a"))
     done = cli_json("import", name, folder, "--id-from-path", "p", "--replace")
     assert len(done["others_unfinished"]) == 1
+    client.collection(name).finish_import(done["others_unfinished"][0])
+    assert holds(client, name, SECOND, made("a"))
 
 
 @pytest.mark.parametrize("is_finished", [True, False])
@@ -218,6 +218,8 @@ def test_one_prefix_is_refused_for_a_file_that_differs_in_one_value(client, name
         first(name, "a.npy", id_from_path="p")
         save(other)
         assert "another prefix" in refusal("import", name, "a.npy", "--id-from-path", "p")
+    for each in client.collection(name).imports():
+        client.collection(name).finish_import(each.import_id)
     assert holds(client, name, VECTORS, made("a", len(VECTORS)))
 
 
@@ -269,12 +271,8 @@ def test_an_importer_ends_well_if_another_has_finished_the_import_that_they_shar
     assert (done.rows, done.replaced, client.collection(name).snapshot().rows) == (1000, 0, 999)
 
 
-def test_an_earlier_run_is_closed_with_a_note_though_its_date_is_later(client, name, monkeypatch, caplog):
-    all_but_finish(client, name, share(FIRST), socket.gethostname())
-    listed = medoid.Collection.imports
-    monkeypatch.setattr(
-        medoid.Collection, "imports", lambda own: [replace(each, started=4e9) for each in listed(own)]
-    )
+def test_an_earlier_run_on_files_that_have_changed_leaves_no_row_and_holds_nothing_off(client, name):
+    all_but_finish(client, name, share(FIRST, 500), socket.gethostname())
     assert not client.import_files(name, share(SECOND)).others_unfinished
-    assert not client.collection(name).imports()
-    assert "1,000 rows that are no longer in the files stay" in caplog.text
+    assert client.collection(name).snapshot("v1").rows == 1000
+    assert holds(client, name, SECOND)

@@ -213,20 +213,20 @@ def test_a_refused_import_is_completed_by_mending_it_or_abandoned(name, tmp_path
     assert cli_json("snapshot", "create", name, "mended")["rows"] == 3000
 
     refusal("import", name, write_parquet(path, spoiled, IDS + 3000))
-    (unfinished,) = cli_json("imports", "list", name)
-    assert unfinished["import_id"] in cli("imports", "list").out
+    _, unfinished = cli_json("imports", "list", name)
+    assert unfinished["rows"] and unfinished["import_id"] in cli("imports", "list").out
     cli("imports", "abandon", name, unfinished["import_id"])
-    assert cli_json("snapshot", "create", name, "abandoned")["rows"] == 3000 + unfinished["rows"]
+    assert cli_json("snapshot", "create", name, "abandoned")["rows"] == 3000
 
 
-def test_removing_a_bad_file_does_not_hide_the_part_of_it_that_was_written(name, tmp_path, monkeypatch):
+def test_a_bad_file_that_is_removed_leaves_none_of_its_rows(name, tmp_path, monkeypatch):
     monkeypatch.setattr("medoid.readers.source.BATCH_BYTES", 1 << 16)
     write_parquet(tmp_path / "0.parquet", VECTORS[:10], IDS[:10] + 3000)
     bad = write_parquet(tmp_path / "1.parquet", VECTORS * (IDS < 2999)[:, None])
     refusal("import", name, tmp_path)
     bad.unlink()
-    assert "holds off snapshots" in cli("import", name, tmp_path).err
-    assert "--partial" in refusal("snapshot", "create", name, "v1")
+    cli("import", name, tmp_path)
+    assert cli_json("snapshot", "create", name, "v1")["rows"] == 10
 
 
 def test_the_later_file_wins_an_id(name, tmp_path):

@@ -17,6 +17,7 @@ from medoid.errors import Conflict, NotFound
 from medoid.readers import source
 from medoid.readers.files import shown
 from tests.data.helpers import coordinator
+from tests.support.importing import abandon_all, before, left_unfinished
 
 X = np.random.default_rng(0).normal(size=(2000, 8)).astype("f4")
 
@@ -41,24 +42,12 @@ def load(client, name):
 
 @pytest.fixture
 def holds(client, name):
-    def holds(files, collection=name, partial=False):
+    def holds(files, collection=name):
         rows = {f"p/{stem}/{n}": row for stem in files for n, row in enumerate(files[stem]) if row.any()}
         wanted = medoid.select(np.array(list(rows.values())), 1, ids=list(rows)).snapshot_digest
-        return client.collection(collection).snapshot(partial=partial).digest == wanted
+        return client.collection(collection).snapshot().digest == wanted
 
     return holds
-
-
-def before(monkeypatch, method, action):
-    """Run `action` once, just before the next call of that method of a collection."""
-    real = getattr(medoid.Collection, method)
-
-    def held_up(*arguments):
-        monkeypatch.setattr(medoid.Collection, method, real)
-        action()
-        return real(*arguments)
-
-    monkeypatch.setattr(medoid.Collection, method, held_up)
 
 
 def stop():
@@ -161,6 +150,7 @@ def test_a_replacement_that_was_stopped_deletes_when_it_resumes(load, holds, mon
     before(monkeypatch, "delete_during", stop)
     with pytest.raises(medoid.Unavailable):
         load("new", {"a": -X[:500]}, replace=True)
+    assert holds({"a": X})
     assert load("new", {}).resumed == 500
     assert holds({"a": -X[:500]})
 
@@ -170,22 +160,41 @@ def test_a_mended_file_that_is_shorter_leaves_no_row_of_the_bad_one(load, holds)
         load("in", {"a": np.r_[X, 0 * X[:1]]})
     np.save("in/a.npy", -X[:500])
     load("in", {})
-    assert holds({"a": -X[:500]}, partial=True)
+    assert holds({"a": -X[:500]})
 
 
 @pytest.mark.parametrize(
     ("first", "step"), [(None, "send_rows"), (X[:500], "send_rows"), (X[::-1], "delete_during")]
 )
-def test_an_importer_changes_nothing_once_another_has_taken_its_ids(load, holds, monkeypatch, first, step):
+def test_an_importer_gives_way_once_another_has_taken_its_ids(load, holds, monkeypatch, first, step):
     if first is not None:
         load("first", {"a": first})
     monkeypatch.setattr(source, "BATCH_BYTES", 1 << 20)
     before(monkeypatch, step, lambda: load("fast", {"a": -X}, replace=True))
-    with pytest.raises(Conflict, match="may write no more"):
-        load("slow", {"a": X[:500]}, replace=True)
-    assert holds({"a": -X}, partial=True)
+    assert load("slow", {"a": X[:500]}, replace=True).gave_way == 500
+    assert holds({"a": -X})
     load("slow", {}, replace=True)
     assert holds({"a": X[:500]})
+
+
+@pytest.mark.parametrize("step", ["begin_import", "send_rows", "finish_import"])
+def test_a_slow_importer_adds_no_row_past_the_end_of_a_later_file(load, holds, monkeypatch, step):
+    before(monkeypatch, step, lambda: load("fast", {"a": -X[:9]}, replace=True))
+    load("slow", {"a": X[:500]}, replace=True)
+    assert holds({"a": -X[:9]})
+
+
+def test_an_abandoned_replacement_leaves_the_ids_with_their_file(client, name, load, holds):
+    load("old", {"a": X})
+    with left_unfinished():
+        load("new", {"a": -X[:500]}, replace=True)
+    abandon_all(client.collection(name))
+    with pytest.raises(Conflict, match="--replace"):
+        load("new", {})
+    assert holds({"a": X})
+    assert load("old", {}).replaced == len(X)
+    load("short", {"a": -X[:9]}, replace=True)
+    assert holds({"a": -X[:9]})
 
 
 def test_importers_that_replace_different_files_both_finish(load, holds, monkeypatch):

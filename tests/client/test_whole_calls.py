@@ -36,7 +36,7 @@ def filled(client, name, **attributes):
 
 
 def digest(client, name):
-    return client.collection(name).snapshot(partial=True).digest
+    return client.collection(name).snapshot().digest
 
 
 def stop(*_):
@@ -70,7 +70,7 @@ def test_a_resumed_import_does_not_take_back_ids_that_another_file_has_taken(cli
     assert digest(client, name) == medoid.select(-X, 1, ids=ids).snapshot_digest
     cli(*raw, "--on-bad-row", "skip", "--replace")
     assert digest(client, name) == medoid.select(X[:-1], 1, ids=ids[:-1]).snapshot_digest
-    assert not client.collection(name).imports()
+    client.collection(name).snapshot("v1")
 
 
 def test_a_second_export_to_a_folder_is_refused_while_the_first_runs(client, name):

@@ -8,10 +8,10 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from medoid.api.collections import BeginImport
 from tests.client.helpers import cli, cli_json, refusal
 from tests.support.cluster import team_client
 from tests.support.copies import with_copies
+from tests.support.importing import left_unfinished
 
 COUNT = 1_200
 VECTORS, ROWS = with_copies(COUNT, 8)[0], np.arange(COUNT)
@@ -162,12 +162,10 @@ def test_an_earlier_collections_annotation_takes_no_entries_for_a_later_one(rows
     assert stale.snapshot().rows == 0
 
 
-def test_partial_does_not_join_the_verdicts_that_a_job_has_only_begun_to_save(client, name):
-    (rows := client.create_collection(name, 2)).insert([1], np.ones((1, 2), "f4"))
-    asked = {"name": (leaks := name + ".leaks"), "annotates": name, "request_id": "of-a-job"}
-    client._transport.call("POST", "/v1/collections", message=asked)
-    client.collection(leaks).begin_import(BeginImport(fingerprint="of files"))
-    assert rows.select(1, with_=leaks, partial=True).points == 1
-    client.collection(leaks).begin_import(BeginImport(fingerprint="of-a-job"))
-    with pytest.raises(medoid.Conflict, match="saved only a part"):
-        rows.select(1, with_=leaks, partial=True)
+def test_a_job_joins_no_entry_of_an_unfinished_import(client, name, tmp_path):
+    (rows := client.create_collection(name, 2)).insert([1, 2], np.eye(2, dtype="f4"))
+    rows.annotate(leaks := name + ".leaks").insert([1], leak=True)
+    (file := tmp_path / "leaks.csv").write_text("id,leak\n1,false\n2,true\n")
+    with left_unfinished():
+        client.import_files(leaks, file)
+    assert rows.select(2, with_=leaks, where="leak = true").ids == [1]

@@ -176,7 +176,7 @@ def test_a_refusal_stands_when_its_cause_has_gone(cluster, client, name, post):
     with post.copying():
         for refused in (
             lambda: collection.snapshot("early"),
-            lambda: collection.submit(3),
+            lambda: collection.submit(3, snapshot="v1"),
             lambda: collection.delete_snapshot("v1"),
             lambda: client.create_collection(other.name, 4),
         ):
@@ -186,7 +186,7 @@ def test_a_refusal_stands_when_its_cause_has_gone(cluster, client, name, post):
     collection.snapshot("v1")
     other.drop()
     before = state(client, name)
-    assert [reply.status for reply in post.deliver()] == [409, 409, 404, 409] * 2
+    assert [reply.status for reply in post.deliver()] == [409, 404, 404, 409] * 2
     assert state(client, name) == before
     assert other.name not in [info.name for info in client.collections()]
 

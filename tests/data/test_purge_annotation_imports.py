@@ -33,12 +33,7 @@ def stop(load):
         load()
 
 
-_BY_VALUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bar looks only at an entry's ID")
-
-
-@pytest.mark.parametrize(
-    ("purged", "left"), [(1, {0: 0, 2: 3}), pytest.param(3, {0: 0, 1: 1}, marks=_BY_VALUE)]
-)
+@pytest.mark.parametrize(("purged", "left"), [(1, {0: 0, 2: 3}), (3, {0: 0, 1: 1})])
 def test_an_entry_that_it_had_yet_to_write_is_left_out(client, steward, rows, load, purged, left):
     stop(load)
     begin_purge(rows, [purged])

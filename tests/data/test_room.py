@@ -169,11 +169,11 @@ def test_rows_that_are_deleted_beside_a_stopped_import_are_freed(cluster, stewar
     rows.snapshot("before")
     rows.call("DELETE", "/snapshots/before")
     import_id = rows.call("POST", "/imports", {"fingerprint": "files"})["import_id"]
-    rows.insert(range(1000, 2000), import_id=import_id, part=5)
-    steward.run_until(lambda: rows.call("GET")["rows"] == 2000, 60, "the seal")
+    rows.insert(range(1980, 2000), import_id=import_id, part=5)
     rows.delete(range(10, 1990))
     rows.insert([1995])
     steward.run_until(lambda: stored(rows) < 100_000, 240, "the room")
-    rows.send([1500, 1995, 1999], rows.vectors(3), import_id=import_id, part=2)  # part 5 outranks it
-    rows.insert([20], import_id=import_id, part=3)
-    rows.check(rows.snapshot(partial=True))
+    rows.send([20, 1500, 1995, 1999], rows.vectors(4), import_id=import_id, part=2)  # each is outranked
+    rows.insert([5], import_id=import_id, part=3)
+    rows.call("POST", f"/imports/{import_id}/finish")
+    rows.check(rows.snapshot())

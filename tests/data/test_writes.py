@@ -125,10 +125,11 @@ def test_an_import_resumes_and_its_highest_part_wins_in_any_order(cluster):
     points = Tracked(cluster)
     points.insert(range(100))
     begun = points.call("POST", "/imports", {"fingerprint": "f"})["import_id"]
+    points.snapshot()
     points.insert([*range(90, 20_000), 500], import_id=begun, part=7)
     with pytest.raises(Conflict, match="unfinished"):
-        points.snapshot()
-    points.snapshot(partial=True)
+        points.snapshot("early")
+    assert points.call("POST", "/snapshots", {"name": "early", "partial": True})["rows"] == 100
 
     resumed = points.call("POST", "/imports", {"fingerprint": "f"})
     assert (resumed["import_id"], resumed["parts"], resumed["rows"]) == (begun, [7], 19_911)
@@ -147,14 +148,16 @@ def test_an_import_resumes_and_its_highest_part_wins_in_any_order(cluster):
     points.check()
 
 
-def test_an_abandoned_import_keeps_its_rows_and_frees_snapshots(cluster):
+def test_an_abandoned_import_leaves_no_row_and_frees_snapshots(cluster):
     points = Tracked(cluster)
     begun = points.call("POST", "/imports", {"fingerprint": "f"})["import_id"]
-    points.insert(range(5), import_id=begun, part=0)
+    points.insert(range(3))
+    points.send(range(5), points.vectors(5), {"extra": pa.array([1] * 5)}, import_id=begun, part=0)
     assert [found["import_id"] for found in points.call("GET", "/imports")] == [begun]
     points.call("DELETE", f"/imports/{begun}")
     assert points.call("GET", "/imports") == []
-    points.check()
+    points.check(points.snapshot("v1"))
+    assert "extra" not in points.export("v1").column_names
 
 
 def test_a_late_drop_or_create_does_not_touch_a_later_collection(cluster):

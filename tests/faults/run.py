@@ -25,6 +25,7 @@ from tests.faults.governor import Governed
 from tests.faults.history import Recorder
 from tests.faults.late import FLUSH, users_post
 from tests.faults.rig import IN_A_RACK, MACHINES, Rig
+from tests.faults.rivals import Rivals
 from tests.faults.schedule import draw_schedule
 from tests.faults.user import Access
 from tests.faults.workload import Workload
@@ -154,6 +155,8 @@ def run(args, steps):
             workload = Corpus(recorder, access, folder / "disks/location", **options)
         elif args.governed:
             workload = Governed(recorder, access, folder / "disks/location", **options)
+        elif args.rivals:
+            workload = Rivals(recorder, access, folder / "disks/location", **options)
         else:
             workload = Workload(recorder, access, **options)
         if "flood" in kinds:
@@ -205,6 +208,7 @@ def main():
     parser.add_argument("--dead", type=int, default=2, help="with --racks; each further one once all is safe")
     parser.add_argument("--corpus", action="store_true", help="add annotations, verdicts and transfers")
     parser.add_argument("--governed", action="store_true", help="add revocations, and purges beside imports")
+    parser.add_argument("--rivals", action="store_true", help="add imports that overlap, stop and resume")
     parser.add_argument("--wide", action="store_true", help="drive jobs as in a large cluster")
     parser.add_argument("--shrunk", action="store_true", help="--wide, and plan jobs as on large data")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")

@@ -11,7 +11,7 @@ from unittest import mock
 from tests.faults import late
 
 THRESHOLDS = {
-    "coordinator.data.tail._FEW_TABLETS": 1,
+    "coordinator.data.writes.tail._FEW_TABLETS": 1,
     "coordinator.jobs.placement._MANY_BOXES": 4,
     "coordinator.jobs.placement._LEAST_GAIN": 0,
     "protocol.grid.WIDE": 4,

@@ -6,8 +6,6 @@ from unittest import mock
 import pytest
 
 import medoid
-from medoid.api.collections import BeginImport
-from medoid.client import file_import
 from tests.support.stores import write_points
 
 READERS = "client", "nodes"
@@ -15,14 +13,31 @@ by_either = pytest.mark.parametrize("read_by", READERS)
 
 
 def column(collection, name="v"):
-    """Each row's value, by its ID, also while an import is unfinished."""
-    tables = collection.read_rows(collection.snapshot(partial=True).name)
-    return {row["$id"]: row.get(name) for table in tables for row in table.to_pylist()}
+    """Each row's value, by its ID."""
+    return values_in(collection, collection.snapshot().name, name)
+
+
+def values_in(collection, snapshot, name="v"):
+    return {
+        row["$id"]: row.get(name) for table in collection.read_rows(snapshot) for row in table.to_pylist()
+    }
+
+
+def before(monkeypatch, method, action):
+    """Run `action` once, just before the next call of that method of a collection."""
+    real = getattr(medoid.Collection, method)
+
+    def held_up(*arguments):
+        monkeypatch.setattr(medoid.Collection, method, real)
+        action()
+        return real(*arguments)
+
+    monkeypatch.setattr(medoid.Collection, method, held_up)
 
 
 @contextlib.contextmanager
 def left_unfinished():
-    """A client's import in this block writes and deletes everything, and is then interrupted."""
+    """A client's import in this block stages all its rows and deletes, and is then interrupted."""
     stopping = mock.patch.object(medoid.Collection, "finish_import", side_effect=KeyboardInterrupt)
     with stopping, pytest.raises(KeyboardInterrupt):
         yield
@@ -31,11 +46,6 @@ def left_unfinished():
 def abandon_all(collection):
     for each in collection.imports():
         collection.abandon_import(each.import_id)
-
-
-def as_client_of_0_5():
-    """Its imports begin with no plan."""
-    return mock.patch.object(file_import, "BeginImport", lambda plan, seen, **others: BeginImport(**others))
 
 
 def sending_no_part():
@@ -50,7 +60,7 @@ def sending_one_part():
 
 
 def stop_the_import_of_all(client, name, shared, files):
-    """Each file's rows have its place as `v`. The first file of the folder `all` is written."""
+    """Each file's rows have its place as `v`. The first file of the folder `all` is staged."""
     for v, (file, ids) in enumerate(files.items()):
         write_points(shared / f"{file}.parquet", ids, seed=v, v=[v] * len(ids))
     with left_unfinished(), sending_one_part():

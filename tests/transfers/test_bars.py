@@ -15,7 +15,7 @@ from medoid.coordinator.data.imports import bars
 from medoid.rows.schema import ID, VECTOR, from_matrix
 from tests.data.helpers import coordinator
 from tests.support.cluster import eventually
-from tests.support.importing import as_client_of_0_5, by_either, column, stop_the_import_of_all
+from tests.support.importing import by_either, column, stop_the_import_of_all
 
 FILES = {"all/a": [0], "all/b": [1, 2], "all/c": [3]}
 
@@ -40,9 +40,7 @@ def bars_of(cluster, collection):
 
 
 @by_either
-def test_purged_rows_of_an_excerpt_stay_away_until_a_new_import(
-    cluster, client, name, shared, stopped, purge, read_by
-):
+def test_purged_rows_stay_away_until_a_new_import(cluster, client, name, shared, stopped, purge, read_by):
     load = partial(client.import_files, name, as_given=True, read_by=read_by)
     load(shared / "all/b.parquet")
     purge(1, 3)
@@ -57,7 +55,7 @@ def test_a_bar_binds_no_later_import_and_goes_with_its_collection(
 ):
     purge(3)
     client.import_files(name, shared / "all/c.parquet", read_by="client")
-    assert (column(stopped), len(bars_of(cluster, stopped))) == ({0: 0, 3: 2}, 2)
+    assert (column(stopped), len(bars_of(cluster, stopped))) == ({3: 2}, 2)
     stopped.drop()
     eventually(lambda: not bars_of(cluster, stopped), 300)
 
@@ -83,6 +81,7 @@ async def test_a_part_is_made_again_only_if_a_purge_of_its_rows_overtakes_it(
         assert await data.intake.write(await data.collections.get(name), part, lambda _: rows, 0, "part") == 2
         await data.clock.refresh()
         assert purged or len(stamps) == 1 or data.clock.time.floor > stamps[0]  # nothing holds the floor here
+    stopped.finish_import(part.import_id)
     assert set(column(stopped)) == left
 
 
@@ -92,7 +91,7 @@ async def test_an_import_whose_bar_is_lost_is_not_resumed(cluster, client, name,
         await store.txn((), [BLOBS.delete_under(f"{BAR_FILES}{stopped.info.uid}/")])
     with pytest.raises(medoid.Conflict, match="which of its rows have been purged"):
         client.import_files(name, shared / "all", as_given=True, read_by="client")
-    assert column(stopped) == {0: 0}
+    assert column(stopped) == {}
 
 
 async def test_the_barred_ids_are_limited(cluster, name, stopped, purge):
@@ -102,12 +101,3 @@ async def test_the_barred_ids_are_limited(cluster, name, stopped, purge):
         await check(bars.MAX_BARRED - 2)
         with pytest.raises(medoid.Conflict, match=f"while import {stopped.imports()[0].import_id}"):
             await check(bars.MAX_BARRED - 1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-client-import-has-no-plan.md")
-def test_an_import_by_a_client_of_0_5_is_barred_too(client, name, shared, purge):
-    with as_client_of_0_5():
-        stopped = stop_the_import_of_all(client, name, shared, FILES)
-        purge(3)
-        client.import_files(name, shared / "all", as_given=True, read_by="client")
-    assert column(stopped) == {0: 0, 1: 1, 2: 1}

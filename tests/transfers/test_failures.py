@@ -23,7 +23,7 @@ PART = BATCH_BYTES // (4 * DIM + 64)
 
 
 class Halted:
-    """An import of two files. The first has landed, and so has the second's first part of three."""
+    """An import of two files. The first is staged, and so is the second's first part of three."""
 
     def __init__(self, client, name, web, folder):
         self.client, self.name, self.web, self.second = client, name, web, folder / "part-1.parquet"
@@ -158,8 +158,7 @@ def test_full_disks_are_named_and_it_resumes_once_there_is_room(cluster, halted)
 
 
 def test_a_job_ends_while_the_nodes_wait_for_a_server(halted):
-    snapshot = halted.collection.snapshot(partial=True)
-    assert halted.collection.select(3, snapshot=snapshot.name).points == FIRST + PART
+    assert sorted(halted.collection.select(3).ids) == [0, FIRST]
     assert halted.transfer.poll().state == "running"
     halted.go_on.set()
     assert halted.transfer.wait().rows == ALL

@@ -1,4 +1,4 @@
-"""`--skip-known` ends with the rows, or the refusal, of a full import of the same files."""
+"""`--skip-known` reads the files that no finished import has brought, and checks the input as a whole."""
 
 import os
 import shutil
@@ -11,7 +11,7 @@ import pytest
 
 import medoid
 from medoid.readers import overlaps
-from tests.support.importing import abandon_all, by_either, column, left_unfinished
+from tests.support.importing import abandon_all, before, by_either, column, left_unfinished
 from tests.support.stores import write_points
 
 
@@ -56,7 +56,7 @@ def test_an_emptied_file_loses_its_rows_once_it_may_replace_them(client, name, s
 
 
 @pytest.mark.parametrize("read_by", ["client"])
-def test_a_shortened_file_loses_its_last_rows_though_its_first_rerun_stopped(client, name, shared, load):
+def test_a_shortened_file_has_no_row_of_the_runs_that_stopped(client, name, shared, load):
     for rows in 5, 2:
         write(shared / "a.parquet", range(rows), rows)
         write(shared / "b.parquet", [9], 1)
@@ -64,7 +64,7 @@ def test_a_shortened_file_loses_its_last_rows_though_its_first_rerun_stopped(cli
             load(id_from_path="p")
     (shared / "b.parquet").unlink()
     load(id_from_path="p")
-    assert column(client.collection(name)) == {"p/a/0": 2, "p/a/1": 2, "p/b/0": 1}
+    assert column(client.collection(name)) == {"p/a/0": 2, "p/a/1": 2}
 
 
 @by_either
@@ -109,7 +109,7 @@ def test_a_bad_row_of_a_known_file_wins_nothing(client, name, shared, load):
 
 @by_either
 @pytest.mark.parametrize("is_abandoned", [False, True])
-def test_a_file_is_not_known_once_another_version_was_partly_imported(
+def test_a_file_stays_known_though_the_import_of_another_version_has_stopped(
     client, name, shared, load, is_abandoned
 ):
     write(file := shared / "in/a.parquet", range(9), 1)
@@ -121,23 +121,23 @@ def test_a_file_is_not_known_once_another_version_was_partly_imported(
     if is_abandoned:
         abandon_all(client.collection(name))
     shutil.move(shared / "kept", file)
-    assert [load(file).rows for _ in range(2)] == [9, 0]
+    assert [load(file).rows for _ in range(2)] == [0, 0]
     assert column(client.collection(name)) == dict.fromkeys(range(9), 1)
 
 
 @by_either
-def test_after_an_abandoned_repeat_only_the_files_that_correct_others_are_read(client, name, shared, load):
+def test_an_abandoned_repeat_leaves_every_file_known(client, name, shared, load):
     for number, ids in enumerate([range(20), range(19, 40), range(40, 50)]):
         write(shared / f"{number}.parquet", ids, number)
     load()
     with left_unfinished():
         load(read_by="client", skip_known=False)
     abandon_all(client.collection(name))
-    assert [load().rows for _ in range(2)] == [21, 0]
+    assert [load().rows for _ in range(2)] == [0, 0]
 
 
 @pytest.mark.parametrize("read_by", ["client"])
-def test_a_slow_run_does_not_write_files_that_have_become_known(client, name, shared, load, monkeypatch):
+def test_a_slow_run_gives_way_in_files_that_have_become_known(client, name, shared, load, monkeypatch):
     begin = medoid.Collection.begin_import
 
     def overtaken(collection, *request):
@@ -149,6 +149,7 @@ def test_a_slow_run_does_not_write_files_that_have_become_known(client, name, sh
 
     write(shared / "a.parquet", range(2), 1)
     monkeypatch.setattr(medoid.Collection, "begin_import", overtaken)
+    load()
     assert load().known_files == 2
     assert (column(client.collection(name)), client.collection(name).imports()) == ({1: 1, 7: 2}, [])
 
@@ -165,21 +166,8 @@ def test_tables_are_not_known_once_they_are_given_metadata(client, name, shared,
 
 
 @pytest.mark.parametrize("read_by", ["client"])
-@pytest.mark.parametrize(
-    "is_named",
-    [
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only its own files are doubted"
-            ),
-        ),
-        False,
-    ],
-)
-def test_a_known_file_is_read_again_once_if_a_stopped_import_overwrote_its_corrections(
-    client, name, shared, load, is_named
-):
+@pytest.mark.parametrize("is_named", [True, False])
+def test_a_stopped_import_overwrites_no_correction_of_a_known_file(client, name, shared, load, is_named):
     write(shared / "0.parquet", range(20), 0)
     write(shared / "1.parquet", [19, 20], 1)
     load()
@@ -187,17 +175,31 @@ def test_a_known_file_is_read_again_once_if_a_stopped_import_overwrote_its_corre
     with left_unfinished():
         load(shared / "0.parquet" if is_named else shared)
     abandon_all(collection := client.collection(name))
-    for v, known_files in (3, 0 if is_named else 1), (4, 1):
+    for v in 3, 4:
         write(shared / "0.parquet", range(20), v)
-        assert load().known_files == known_files
+        assert load().known_files == 1
         assert column(collection) == dict.fromkeys(range(19), v) | {19: 1, 20: 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the IDs that a changed file had are not kept")
+@by_either
+def test_a_file_is_known_in_the_version_of_the_later_turn(client, name, shared, load, monkeypatch):
+    def replace_it():
+        write(shared / "a.parquet", range(9), 2)
+        load()
+        client.collection(name).delete([0])
+
+    write(shared / "a.parquet", range(9), 1)
+    before(monkeypatch, "finish_import", replace_it)
+    load(read_by="client")
+    assert (load().known_files, column(client.collection(name))) == (1, dict.fromkeys(range(1, 9), 2))
+
+
 @pytest.mark.parametrize("read_by", ["client"])
-def test_a_correction_that_is_withdrawn_is_taken_back(client, name, shared, load):
+def test_a_correction_that_is_withdrawn_stays_until_a_full_import(client, name, shared, load):
     write(shared / "0.parquet", range(20), 0)
     for ids in [19, 20], [20]:
         write(shared / "1.parquet", ids, 1)
-        load()
+        load(as_given=True)
+    assert column(client.collection(name))[19] == 1
+    load(skip_known=False)
     assert column(client.collection(name))[19] == 0

@@ -91,19 +91,22 @@ async def driver(team):
         yield data, service.Transfers(data)
 
 
+@pytest.mark.parametrize("key", ["/batches/", "/finished-imports/"])
 @pytest.mark.parametrize(
     "right, refusal", [("token", "revoked"), ("location", "no location"), ("writing", ""), ("another", "")]
 )
-async def test_an_import_commits_no_part_after_it_has_lost(team, right, refusal):
+async def test_an_import_commits_nothing_after_it_has_lost(team, right, refusal, key):
     write_points(file := team.folder / "b.parquet", range(20, 25), seed=1)
     async with driver(team) as (data, transfers):
         request = ImportRequest(ImportFiles(paths=[str(file)]), None, False, token=digest(team.token))
         await transfers.submit_import(team.name, team.name, team.name, request)
-        lost = team.lose_before_commit(data.context.etcd, right, "/batches/")
+        lost = team.lose_before_commit(data.context.etcd, right, key)
         await transfers._drive(team.name)
     with pytest.raises(medoid.Error, match=refusal) if refusal else contextlib.nullcontext():
         team.admin.transfer(team.name).wait()
-    assert lost and team.admin.collection(team.name).snapshot(partial=True).rows == (20 if refusal else 25)
+    assert lost and team.admin.collection(team.name).snapshot().rows == (20 if refusal else 25)
+    staged = sum(each.rows for each in team.admin.collection(team.name).imports())
+    assert staged == (5 if refusal and key != "/batches/" else 0)
 
 
 @pytest.mark.parametrize(
@@ -125,8 +128,8 @@ async def test_an_export_writes_no_file_after_it_has_lost(team, right, refusal):
     assert lost and any(team.folder.rglob("part*.parquet")) == (not refusal)
 
 
-@pytest.mark.parametrize("key, rows", [("/collections/", None), ("/batches/", 0), ("/finished-imports/", 20)])
-async def test_a_job_saves_nothing_after_its_token_is_revoked(team, key, rows):
+@pytest.mark.parametrize("key", ["/collections/", "/batches/", "/finished-imports/"])
+async def test_a_job_saves_nothing_after_its_token_is_revoked(team, key):
     team.client.collection(team.name).snapshot("v1")
     asked = Submit(collection=team.name, snapshot="v1", k=3, job=team.name, save_as=f"{team.name}-picks")
     async with coordinator(team.cluster) as data:
@@ -138,8 +141,7 @@ async def test_a_job_saves_nothing_after_its_token_is_revoked(team, key, rows):
         async with running(executor.crews.run()):
             await job_run.Run(jobs.catalog, data, executor, jobs.requests, await jobs.record(team.name)).task
     assert lost and team.admin.job(team.name).info.state == "cancelled"
-    made = [team.admin.collection(it.name) for it in team.admin.collections() if it.name == asked.save_as]
-    assert [each.rows for it in made for each in it.imports()] == [rows] * (rows is not None)
+    assert asked.save_as not in [each.name for each in team.admin.collections()]
 
 
 def test_work_that_waits_ends_with_its_token(team, web, tmp_path):

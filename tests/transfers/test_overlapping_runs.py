@@ -1,4 +1,4 @@
-"""A folder gains a file of corrections, and is imported again while its first import still runs."""
+"""Imports that overlap take effect in the order in which they started, whichever ends first."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -11,11 +11,10 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from medoid.client.importer import Import
 from tests.support.cluster import eventually
 from tests.support.importing import (
     abandon_all,
-    as_client_of_0_5,
+    before,
     by_either,
     column,
     left_unfinished,
@@ -33,7 +32,7 @@ def write_day(folder, day):
     write_points(folder / f"day{day}.parquet", range(rows), 1024, day, v=[day] * rows)
 
 
-def test_the_second_transfer_takes_its_turn(client, name, web, tmp_path):
+def test_a_second_transfer_brings_corrections_while_the_first_still_runs(client, name, web, tmp_path):
     write_day(folder := tmp_path / "shared", 1)
     collection = client.create_collection(name, 1024)
     is_held, go_on = threading.Lock(), threading.Event()
@@ -50,53 +49,45 @@ def test_the_second_transfer_takes_its_turn(client, name, web, tmp_path):
         first = submit()
         eventually(is_held.locked, 300)
         write_day(folder, 2)
-        second = submit()
-        eventually(lambda: second.poll(1).state != "running" or first.id in "".join(second.info.notes), 300)
+        assert (submit().wait().rows, column(collection)) == (ROWS + 10, CORRECTED)
     finally:
         go_on.set()
-    rows = first.wait().rows, second.wait().rows
-    assert (column(collection), rows, collection.imports()) == (CORRECTED, (ROWS, 10), [])
+    assert (first.wait().rows, first.info.gave_way) == (ROWS, ROWS)
+    assert (column(collection), collection.imports()) == (CORRECTED, [])
 
 
 def test_so_does_a_second_client(client, name, tmp_path, monkeypatch):
     write_day(tmp_path, 1)
-    run, load = Import.run, partial(client.import_files, name, tmp_path, skip_known=True, as_given=True)
+    load = partial(client.import_files, name, tmp_path, skip_known=True, as_given=True)
 
-    def overtaken(*arguments):
-        monkeypatch.setattr(Import, "run", run)
+    def correct():
         write_day(tmp_path, 2)
         with left_unfinished():
             load()
-        return run(*arguments)
 
-    monkeypatch.setattr(Import, "run", overtaken)
+    before(monkeypatch, "send_rows", correct)
     load()
+    assert column(collection := client.collection(name)) == dict.fromkeys(range(ROWS), 1)
     load()
-    assert column(client.collection(name)) == CORRECTED
+    assert (column(collection), collection.imports()) == (CORRECTED, [])
 
 
 @by_either
-@pytest.mark.parametrize(("owner", "step"), [(medoid.Collection, "begin_import"), (Import, "run")])
-def test_a_slow_run_leaves_the_corrections_of_a_later_one(
-    client, name, shared, monkeypatch, read_by, owner, step
-):
-    write_points(shared / "day1.parquet", range(20), v=[1] * 20)
-    go_on = getattr(owner, step)
-
-    def overtaken(*arguments):
-        monkeypatch.setattr(owner, step, go_on)
+@pytest.mark.parametrize("step", ["begin_import", "send_rows", "finish_import"])
+def test_a_slow_run_leaves_the_corrections_of_a_later_one(client, name, shared, monkeypatch, read_by, step):
+    def correct():
         write_points(shared / "day2.parquet", [19], seed=2, v=[2])
         client.import_files(name, f"{shared}/*.parquet", read_by=read_by)
-        return go_on(*arguments)
 
-    monkeypatch.setattr(owner, step, overtaken)
+    write_points(shared / "day1.parquet", range(20), v=[1] * 20)
+    before(monkeypatch, step, correct)
     assert not client.import_files(name, shared, read_by="client").others_unfinished
     assert column(client.collection(name)) == dict.fromkeys(range(19), 1) | {19: 2}
 
 
 @by_either
 @pytest.mark.parametrize("has_written", [False, True])
-def test_a_stopped_import_keeps_its_turn_only_if_it_has_written(client, name, shared, read_by, has_written):
+def test_a_stopped_import_keeps_its_turn(client, name, shared, read_by, has_written):
     send = medoid.Collection.send_rows
 
     def only_the_first_part(collection, rows, query, patience):
@@ -110,78 +101,66 @@ def test_a_stopped_import_keeps_its_turn_only_if_it_has_written(client, name, sh
         client.import_files(name, shared / "one", read_by="client")
     client.import_files(name, shared / "two.parquet", read_by="client")
     assert not client.import_files(name, shared / "one", read_by=read_by).others_unfinished
-    assert column(client.collection(name)) == dict.fromkeys(range(2), 1 + has_written)
+    assert column(client.collection(name)) == dict.fromkeys(range(2), 2)
 
 
-def test_the_nodes_close_a_clients_run_on_files_that_were_then_mended(client, name, shared):
-    write_points(shared / "a.parquet", range(2))
+def test_a_clients_run_on_files_that_the_nodes_then_read_mended_holds_nothing_off(client, name, shared):
+    write_points(shared / "a.parquet", [0, 1, 9])
     with left_unfinished():
         client.import_files(name, shared, read_by="client")
     write_points(shared / "a.parquet", range(3), seed=1)
     assert not client.import_files(name, shared, read_by="nodes").others_unfinished
+    assert client.collection(name).snapshot("v1").rows == 3
 
 
 @by_either
-@pytest.mark.parametrize("step", ["note_files", "run"])
-def test_a_run_follows_its_rerun_which_had_to_begin_again(client, name, shared, monkeypatch, read_by, step):
-    write_points(shared / "one.parquet", range(3), v=[1] * 3)
-    write_points(shared / "two.parquet", [2, 3], seed=2, v=[2, 2])
-    go_on = getattr(Import, step)
+@pytest.mark.parametrize(("step", "winner"), [("begin_import", 1), ("send_rows", 2)])
+def test_a_run_ends_with_its_rerun(client, name, shared, monkeypatch, read_by, step, winner):
+    """The rerun joins it if it has begun, and is else an import with a turn of its own."""
 
-    def overtaken(*arguments):
-        monkeypatch.setattr(Import, step, go_on)
+    def overtake():
         for file in "two.parquet", "one.parquet":
             client.import_files(name, shared / file, read_by=read_by)
         client.collection(name).delete([0])
-        return go_on(*arguments)
 
-    monkeypatch.setattr(Import, step, overtaken)
+    write_points(shared / "one.parquet", range(3), v=[1] * 3)
+    write_points(shared / "two.parquet", [2, 3], seed=2, v=[2, 2])
+    before(monkeypatch, step, overtake)
     done = client.import_files(name, shared / "one.parquet", read_by="client")
     assert (done.rows, done.others_unfinished) == (3, [])
-    assert column(client.collection(name)) == {1: 1, 2: 1, 3: 2}
+    assert column(client.collection(name)) == {1: 1, 2: winner, 3: 2}
 
 
 def test_so_does_a_transfer(client, name, web, tmp_path):
     write_day(tmp_path / "shared", 1)
     write_day(tmp_path, 2)
     collection, url = client.create_collection(name, 1024), f"{web.url}/shared/day1.parquet"
-    is_held, go_on, check = threading.Event(), threading.Event(), Import.check_turn
+    is_held, go_on = threading.Event(), threading.Event()
 
     def hold_the_nodes(_):
         if not is_held.is_set() and collection.imports():
             is_held.set()
             go_on.wait()
 
-    def then_let_them_go(*arguments):
-        try:
-            check(*arguments)
-        finally:
-            go_on.set()
-
     web.intercept = hold_the_nodes
     try:
         first = client.submit_import(name, url, as_given=True)
         eventually(is_held.is_set, 300)
         client.import_files(name, tmp_path / "day2.parquet", read_by="client", as_given=True)
-        with mock.patch.object(Import, "check_turn", then_let_them_go):
-            again = client.import_files(name, url, read_by="client", as_given=True)
+        again = client.import_files(name, url, read_by="client", as_given=True)
     finally:
         go_on.set()
     assert (first.wait().rows, again.rows, collection.imports()) == (ROWS, ROWS, [])
-    assert column(collection) == dict.fromkeys(range(ROWS), 1)
+    assert column(collection) == CORRECTED
 
 
-def test_a_run_whose_empty_import_is_abandoned_does_not_begin_again(client, name, shared, monkeypatch):
+@pytest.mark.parametrize("step", ["send_rows", "finish_import"])
+def test_a_run_whose_import_is_abandoned_does_not_begin_again(client, name, shared, monkeypatch, step):
     write_points(shared / "a.parquet", range(3), v=[1] * 3)
-    run = Import.run
-
-    def abandoned(*arguments):
-        abandon_all(client.collection(name))
-        return run(*arguments)
-
-    monkeypatch.setattr(Import, "run", abandoned)
+    before(monkeypatch, step, lambda: abandon_all(client.collection(name)))
     with pytest.raises(medoid.NotFound, match="no unfinished import"):
         client.import_files(name, shared, read_by="client")
+    assert column(client.collection(name)) == {}
 
 
 @pytest.mark.parametrize("is_abandoned", [False, True])
@@ -204,13 +183,11 @@ def test_a_purge_does_not_let_an_earlier_import_write_a_later_ones_row(
     purge(0, 5)
     purge(3)
     abandon_all(collection) if is_abandoned else load(shared / "one")
-    assert column(collection) == {1: 1, 4: 3} | ({} if is_abandoned else {2: 2})
+    assert column(collection) == {4: 3} | ({} if is_abandoned else {1: 1, 2: 2})
 
 
 @by_either
-def test_some_files_of_a_stopped_import_lose_to_its_corrections_and_to_later_ones(
-    client, name, shared, read_by
-):
+def test_some_files_of_a_stopped_import_are_a_later_import(client, name, shared, read_by):
     load = partial(client.import_files, name, as_given=True)
     for v, (file, ids) in enumerate(
         {"all/a/0": [0], "all/a/1": [1, 2, 3], "all/b": [0, 2], "c": [3]}.items()
@@ -221,25 +198,21 @@ def test_some_files_of_a_stopped_import_lose_to_its_corrections_and_to_later_one
             load(shared / folder, read_by="client")
     for path in "c.parquet", "all/a", "all":
         load(shared / path, read_by=read_by)
-    assert column(client.collection(name)) == {0: 2, 1: 1, 2: 2, 3: 3}
+    assert column(client.collection(name)) == {0: 0, 1: 1, 2: 1, 3: 3}
 
 
 @by_either
-def test_a_transfer_that_is_slow_to_examine_its_files_stays_the_earlier(
-    client, name, web, tmp_path, caplog, read_by
-):
+def test_a_transfer_that_is_slow_to_examine_its_files_stays_the_earlier(client, name, web, tmp_path, read_by):
     write_points(tmp_path / "shared/slow.parquet", range(3), v=[1] * 3)
     write_points(tmp_path / "shared/fix.parquet", [2], seed=2, v=[2])
     go_on = threading.Event()
     web.intercept = lambda request: "slow" in request.path and go_on.wait() and None
-    with ThreadPoolExecutor() as pool:
-        try:
-            first = client.submit_import(name, f"{web.url}/shared/slow.parquet")
-            second = pool.submit(client.import_files, name, f"{web.url}/shared/fix.parquet", read_by=read_by)
-            eventually(lambda: second.done() or first.id in caplog.text, 300)
-        finally:
-            go_on.set()
-    assert (first.wait().rows, second.result().rows) == (3, 1)
+    try:
+        first = client.submit_import(name, f"{web.url}/shared/slow.parquet")
+        second = client.import_files(name, f"{web.url}/shared/fix.parquet", read_by=read_by)
+    finally:
+        go_on.set()
+    assert (first.wait().rows, first.info.gave_way, second.rows) == (3, 1, 1)
     assert column(client.collection(name)) == {0: 1, 1: 1, 2: 2}
 
 
@@ -259,14 +232,12 @@ def test_the_deletes_of_a_resumed_import_spare_a_later_ones_rows(client, name, s
 
 @by_either
 @pytest.mark.parametrize("order", [["all/a", "new"], ["new", "all/a"]])
-def test_a_file_of_a_stopped_import_loses_to_its_corrections_beside_a_new_file(
-    client, name, shared, read_by, order
-):
+def test_so_is_one_of_its_files_beside_a_new_file(client, name, shared, read_by, order):
     files = {"all/a": [0, 1, 4], "all/b": [1, 3], "new": [2, 3, 4]}
     collection = stop_the_import_of_all(client, name, shared, files)
     for paths in [shared / f"{file}.parquet" for file in order], shared / "all":
         client.import_files(name, paths, as_given=True, read_by=read_by)
-    assert column(collection) == {0: 0, 1: 1, 2: 2, 3: 2, 4: list(files).index(order[-1])}
+    assert column(collection) == {0: 0, 1: 0, 2: 2, 3: 2, 4: list(files).index(order[-1])}
 
 
 @by_either
@@ -278,13 +249,11 @@ def test_a_stopped_import_undoes_no_write_that_followed_a_copy_of_its_file(clien
     collection.delete([1, 3])
     collection.insert([2, 4], np.ones((2, collection.info.schema.dim)), v=[9, 9])
     client.import_files(name, shared / "all", as_given=True, read_by=read_by)
-    assert column(collection) == {0: 0, 2: 9, 4: 9, 5: 2}
+    assert column(collection) == {0: 0, 2: 9, 4: 9, 5: 1}
 
 
 @by_either
-def test_corrections_that_had_landed_take_effect_again_after_a_copy_of_their_file(
-    client, name, shared, read_by
-):
+def test_staged_corrections_give_way_to_a_later_copy_of_their_file(client, name, shared, read_by):
     load = partial(client.import_files, name, as_given=True, read_by="client")
     collection = stop_the_import_of_all(client, name, shared, {"all/a": range(4), "all/b": [1, 2, 4]})
     with left_unfinished():
@@ -293,19 +262,7 @@ def test_corrections_that_had_landed_take_effect_again_after_a_copy_of_their_fil
     collection.delete([2, 3, 4])
     assert column(collection) == {0: 0, 1: 0}
     done = load(shared / "all", read_by=read_by)
-    assert (done.rows, done.replaced, column(collection)) == (7, 2, {0: 0, 1: 1})
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-client-import-has-no-plan.md")
-def test_corrections_take_effect_after_a_copy_by_a_client_of_0_5(client, name, shared):
-    load = partial(client.import_files, name, as_given=True, read_by="client")
-    collection = stop_the_import_of_all(client, name, shared, {"all/a": [0, 1], "all/b": [1, 2]})
-    with left_unfinished():
-        load(shared / "all")
-    with as_client_of_0_5():
-        load(shared / "all/a.parquet")
-    load(shared / "all")
-    assert column(collection) == {0: 0, 1: 1, 2: 1}
+    assert (done.rows, done.gave_way, column(collection)) == (7, 5, {0: 0, 1: 0})
 
 
 def write_two_metadata(folder):
@@ -335,9 +292,6 @@ def test_a_transfer_outlasts_a_later_import_of_its_paths_with_other_metadata(
     assert (first.wait().rows, column(client.collection(name))) == (3, {0: 0, 1: 0, 2: 1, 3: 1, 4: 1})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=medoid.NotFound, reason="a slow client looks like one that has stopped"
-)
 def test_so_does_an_import_that_a_client_reads(client, name, tmp_path, monkeypatch):
     def overtaken(*request, send=medoid.Collection.send_rows):
         monkeypatch.setattr(medoid.Collection, "send_rows", send)
@@ -358,15 +312,14 @@ def test_only_an_import_with_the_same_metadata_and_columns_is_a_rerun(client, na
     try:
         first = client.submit_import(name, url, attributes=["v"])
         eventually(is_held.locked, 300)
-        second = client.submit_import(name, url, attributes=["w"])
-        eventually(lambda: second.poll(1).state != "running" or first.id in "".join(second.info.notes), 300)
+        (second := client.submit_import(name, url, attributes=["w"])).wait()
     finally:
         go_on.set()
     assert (first.wait().rows, second.wait().rows) == (3, 3)
     assert column(client.collection(name), "w") == dict.fromkeys(range(3), 2)
 
 
-def test_a_transfer_that_begins_again_stays_before_a_later_one(client, name, web, tmp_path):
+def test_a_slow_transfer_stays_before_later_ones_that_share_a_file_with_it(client, name, web, tmp_path):
     for v, (file, ids) in enumerate({"a": [0, 1], "slow": [2], "fix": [1]}.items()):
         write_points(tmp_path / f"shared/{file}.parquet", ids, seed=v, v=[v] * len(ids))
     urls = [
@@ -376,14 +329,14 @@ def test_a_transfer_that_begins_again_stays_before_a_later_one(client, name, web
     web.intercept = lambda request: "slow" in request.path and go_on.wait() and None
     try:
         first, *later = (client.submit_import(name, each, as_given=True) for each in urls)
-        eventually(lambda: all(first.id in "".join(each.poll().notes) for each in later), 300)
+        for each in later:
+            each.wait()
     finally:
         go_on.set()
     assert [each.wait().rows for each in (first, *later)] == [3, 2, 1]
     assert column(client.collection(name)) == {0: 0, 1: 2, 2: 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets its rank only when it begins")
 def test_a_client_that_is_slow_to_examine_its_files_stays_the_earlier(client, name, web, tmp_path):
     write_points(tmp_path / "shared/slow.parquet", range(3), v=[1] * 3)
     write_points(tmp_path / "fix.parquet", [2], seed=2, v=[2])

@@ -88,7 +88,7 @@ def test_passing_over_known_files_gives_what_a_full_import_does(client, name, sh
 @pytest.mark.parametrize("seed", range(4))
 def test_a_resumed_import_gives_what_an_unbroken_one_does(client, name, shared, seed, monkeypatch):
     folder = Folder(shared, rng := random.Random(seed), made_ids=seed % 2)
-    send, options = medoid.Collection.send_rows, folder.options | {"skip_known": seed > 1}
+    send, options, due = medoid.Collection.send_rows, folder.options | {"skip_known": seed > 1}, {}
     collection = client.create_collection(name, 8, id_type="string" if folder.made_ids else "int64")
 
     def all_but_the_first_part(collection, rows, query, patience):
@@ -103,6 +103,7 @@ def test_a_resumed_import_gives_what_an_unbroken_one_does(client, name, shared, 
             patch.setattr(medoid.Collection, "send_rows", all_but_the_first_part)
             patch.setattr(medoid.Collection, "finish_import", lambda *_: 1 / 0)
             client.import_files(name, shared, read_by="client", **options)
+        assert column(collection) == due
         due, later = folder.due(), []
         if rng.random() < 0.7:
             with left_unfinished():
@@ -173,8 +174,8 @@ def test_stopped_imports_end_as_unbroken_ones_in_whatever_order_they_are_resumed
         lucky = rng.randrange(3)
         with left_unfinished(), mock.patch.object(medoid.Collection, "send_rows", only_one_file):
             client.import_files(name, shared / str(turn), read_by="client")
-    settled = sorted(one for one, turn in column(collection).items() if due[one] == turn)
-    collection.delete(gone := rng.sample(settled, 3))
+    assert column(collection) == {}
+    collection.delete(gone := rng.sample(sorted(due), 3))
     for turn in rng.sample(range(3), 3):
         client.import_files(name, shared / str(turn), read_by=rng.choice(READERS))
     assert not collection.imports()
