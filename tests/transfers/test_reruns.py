@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from medoid.coordinator.transfers.twins import ImportRequest
 from msgspec.structs import replace
 
 import medoid
@@ -19,7 +20,6 @@ from medoid.catalog.data import FINISHED_IMPORTS
 from medoid.catalog.transfers import DRIVERS, TRANSFERS
 from medoid.coordinator.transfers import pace
 from medoid.coordinator.transfers.service import Transfers
-from medoid.coordinator.transfers.twins import ImportRequest
 from medoid.errors import Busy
 from medoid.readers import guessed_types
 from medoid.rows.schema import from_matrix

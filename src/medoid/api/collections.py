@@ -13,10 +13,12 @@ DELETE C/snapshots/{snapshot}         -> null
 GET    C/snapshots/{snapshot}/rows    ?Export -> an Arrow stream with the columns "$id", "$vector", attributes
 POST   C/snapshots/{snapshot}/rows    Export -> the same
 GET    C/snapshots/{snapshot}/export  ?Export -> a Parquet file, as `medoid export` writes
+POST   C/turns                        TakeTurn -> Turn; the collection need not exist yet
+DELETE C/turns/{import_id}            -> null, unless an import has begun in that turn
 POST   C/imports                      BeginImport -> ImportInfo
 GET    C/imports                      -> list[ImportInfo], the unfinished ones
 POST   C/imports/{import_id}/finish   -> ImportInfo
-DELETE C/imports/{import_id}          -> null; the rows already written stay
+DELETE C/imports/{import_id}          -> null; it is discarded with its rows
 
 Every call may be sent again, to any coordinator, if it keeps its request ID.
 """
@@ -100,8 +102,6 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     annotates: str | None = None
     """For an annotation, its parent."""
     annotates_uid: str | None = None
-    imports_begun: int | None = None
-    """None from release 0.5.0."""
 
 
 class Find(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -151,8 +151,8 @@ class Delete(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     list_sizes: Annotated[list[Annotated[int, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_LISTS)] = []
     """With `purge`: the lengths of the lists that `ids` joins. The purge then says which name no row."""
     during: RequestId | None = None
-    """An import's ID. The delete is made only while that import may write. With a request ID and no
-    ticket, it takes effect once for as long as the import lasts."""
+    """An import's ID. The delete is staged with that import, and takes effect with it. With a request ID it
+    is staged once."""
 
 
 class Deleted(Written, frozen=True, kw_only=True):
@@ -172,7 +172,7 @@ class CreateSnapshot(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     name: Name | None = None
     """Without one the snapshot is automatic, and expires."""
     partial: bool = False
-    """Take it even while an import is unfinished."""
+    """Name it even while an import is unfinished. It has none of that import's rows."""
     request_id: RequestId | None = None
 
 
@@ -215,7 +215,7 @@ class MadeIds(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     rows: Annotated[dict[str, Annotated[int, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_CLAIMS)] = {}
     """How many each file has, for the import that replaces it."""
     replace: bool = False
-    """Take the IDs of other files. Unfinished imports of those can then write no more."""
+    """Take the IDs of other files."""
 
 
 class Original(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -223,7 +223,7 @@ class Original(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     snapshot: Name
 
 
-class ImportPlan(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class ImportPlan(msgspec.Struct, frozen=True):
     """What was decided from the state of the collection when an import began. Every later run follows it."""
 
     input: RequestId
@@ -231,28 +231,23 @@ class ImportPlan(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     schema: Schema
     passed: Annotated[bytes, msgspec.Meta(max_length=1 << 17)] = b""
     """A bit for each file, which is set if it is known and so passed over."""
-    excerpts: Annotated[bytes, msgspec.Meta(max_length=1 << 17)] = b""
-    """A bit for each file that is read, which is set if an earlier, unfinished import may yet correct it."""
-    excerpts_of: Annotated[tuple[RequestId, ...], msgspec.Meta(max_length=100)] = ()
-    """The IDs of those imports."""
 
 
-class ImportsSeen(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A collection's imports when a command was started."""
+class TakeTurn(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """An import that takes long to examine its files does this first. Whatever starts later then wins."""
 
-    begun: int = 0
-    unfinished: list[str] = []
-
-    def had_ended(self, import_id: str) -> bool:
-        return int(import_id.rpartition("-")[2]) <= self.begun and import_id not in self.unfinished
+    annotates: Name | None = None
+    """The parent, if the import is to create an annotation."""
 
 
-class Sent(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Turn(msgspec.Struct, frozen=True):
+    import_id: str
+
+
+class Sent(msgspec.Struct, frozen=True):
     """What an import must have in order to be finished."""
 
     rows: int
-    deleting_since: int | None = None
-    """The ticket from before its first delete. Any restore since may have undone some."""
 
 
 class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -265,8 +260,10 @@ class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     """The collection then knows, as its original does, from which files its IDs were made."""
     plan: ImportPlan | None = None
     """An unfinished import with the same plan is resumed too."""
-    seen: ImportsSeen | None = None
-    """If an import with that plan has been finished since, it is the answer, and none is begun."""
+    turn: RequestId | None = None
+    """By default it takes one now. An import of the same input that was finished since is the answer."""
+    seen: Any = None
+    """Clients of release 0.6.0 send it. It has no effect."""
 
     def __post_init__(self) -> None:
         hide_credentials(self)
@@ -280,19 +277,23 @@ class ImportInfo(msgspec.Struct, frozen=True, kw_only=True):
     started: float
     """Unix time."""
     rows: int
-    """Rows written so far, by this run and earlier ones."""
+    """Rows staged so far, by this run and earlier ones."""
     parts: list[int] = []
     """The parts that are committed and need not be sent again."""
     request_ids: dict[int, str] = {}
     """Of those parts that had one, in the reply to a beginning. They show whether the input is the same."""
     replaced: int | None = None
     """Once finished: how many of its rows had an ID that was there already."""
+    gave_way: int = 0
+    """Once finished: how many of its rows lost to changes that started after it."""
     outdated: dict[str, int | None] = {}
     """In the reply to a beginning: the files that replace others, each with the most rows that those had, if
     that is known. Before it finishes, the importer deletes those of their IDs that it has not written."""
     plan: ImportPlan | None = None
-    in_place_of: str | None = None
-    """In the reply to a beginning: an import of the same files that had lost its IDs to others."""
+    superseded: bool = False
+    """A later import of the same paths has been finished, so named snapshots do not wait for this one."""
+    restored: bool = False
+    """In the reply to a beginning: the catalog has been restored, so all its parts must be sent again."""
 
     def __post_init__(self) -> None:
         hide_credentials(self)

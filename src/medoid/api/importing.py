@@ -7,7 +7,6 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
-from medoid.api.collections import ImportInfo
 from medoid.api.export import Stamp
 from medoid.errors import HIDDEN, Conflict
 from medoid.rows.placement import SPLIT_AT, default_partitions
@@ -17,8 +16,6 @@ PARTS_A_FEED = 1 << 20
 NOTHING_WRITTEN = "nothing was written"
 NOT_WHOLE = "run the import again to complete it"
 """Ends the refusal to finish an import that lacks some of what was sent."""
-OUT_OF_TURN = "this import began out of turn with another, and must begin again"
-MOST_BEGINNINGS = 4
 BY_THE_NODES = " (by the nodes)"
 _IN_PARTS = " in parts of "
 
@@ -39,11 +36,6 @@ def part_bytes_in(fingerprint: str) -> int:
     return int(size) if size.isdecimal() else 0
 
 
-def is_excerpt(excerpts: bytes, place: int) -> bool:
-    """Of a file, or of the feed that starts with it, by the bits in an import's plan."""
-    return place // 8 < len(excerpts) and bool(excerpts[place // 8] & 0x80 >> place % 8)
-
-
 def claim_digest(name: str) -> str:
     """Stands for a prefix or a file's name from which IDs were made."""
     return xxh3_64_hexdigest(name.encode())
@@ -52,10 +44,6 @@ def claim_digest(name: str) -> str:
 def makes_ids_of_urls(paths: Sequence[str], options: Options) -> bool:
     """Then it must know how earlier imports have spelled the files' names."""
     return options.get("id_from_path") is not None and any(re.search("(?i)https?://", each) for each in paths)
-
-
-def must_begin_again(refusal: Conflict) -> bool:
-    return OUT_OF_TURN in str(refusal)
 
 
 def lacks_rows(counted: int, sent: int) -> Conflict:
@@ -104,18 +92,10 @@ def describe_input(paths: Sequence[str], options: Options) -> str:
     return f"{start}... {hashlib.sha256(text).hexdigest()[:16]}"
 
 
-def supersedes(done: ImportInfo, other: ImportInfo) -> bool:
-    """Whether `other` is a run on the same input before that was mended, and its rows are rewritten.
-
-    If a bad file was removed instead, part of it is still there, and the user must decide.
-    """
-    same = done.source  # of which release 0.2.0 left out the last word
-    is_same = other.source in (same, same.rpartition(" ")[0], _by_nodes(same)) or same == _by_nodes(
-        other.source
-    )
-    earlier = is_same and _number(other) < _number(done)
-    # URLs that differ only in their hidden users or queries may be different inputs.
-    return earlier and HIDDEN not in other.source and other.rows <= (done.replaced or 0)
+def is_same_source(one: str, other: str) -> bool:
+    """Loading machines may keep different shares under one path, and URLs may hide what tells them apart."""
+    is_same = one in (other, _by_nodes(other)) or other == _by_nodes(one)
+    return is_same and bool(one) and HIDDEN not in one
 
 
 def _by_nodes(source: str) -> str:
@@ -123,24 +103,22 @@ def _by_nodes(source: str) -> str:
     return source.rpartition(" (on ")[0] + BY_THE_NODES
 
 
-def _number(info: ImportInfo) -> int:
-    """Imports are numbered as they begin. Their times are by the clocks of different coordinators."""
-    return int(info.import_id.rpartition("-")[2])
-
-
-def closed_note(other: ImportInfo) -> str:
+def restored_note(import_id: str) -> str:
     return (
-        f"import {other.import_id}, an earlier run on these paths, is closed. Any of its "
-        f"{other.rows:,} rows that are no longer in the files stay in the collection"
+        f"the catalog was restored while import {import_id} was unfinished, so all its rows are written "
+        "anew, also any that were changed, deleted or purged after the backup"
     )
-
-
-def started_over_note(import_id: str) -> str:
-    return f"other files hold IDs of the unfinished import {import_id}, so all its rows are written anew"
 
 
 def unfinished_note(import_id: str) -> str:
     return f"import {import_id} is unfinished: run it again to complete it, or abandon it"
+
+
+def other_rows(import_id: str, part: int | None) -> Conflict:
+    return Conflict(
+        f"part {part} of import {import_id} was written with other rows, by another importer whose input has "
+        "the same fingerprint; give this one its own, as `touch` on its files does"
+    )
 
 
 def other_files() -> Conflict:

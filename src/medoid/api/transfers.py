@@ -5,9 +5,8 @@ POST   C/transfers/export          ExportRows -> TransferInfo
 GET    /v1/transfers               -> list[TransferInfo], without their notes and bad rows
 GET    /v1/transfers/{transfer}    ?Watch -> TransferInfo
 GET    /v1/transfers/{transfer}/running -> bool, for any team
-DELETE /v1/transfers/{transfer}    -> TransferInfo; it is cancelled, and what it has written stays
+DELETE /v1/transfers/{transfer}    -> TransferInfo; it is cancelled, and the same request resumes it
 GET    C/known-files               -> KnownFiles
-GET    C/unfinished-files          -> FilesByImport
 POST   C/imports/{import_id}/files KnownFiles -> null; they are known once that import is finished
 """
 
@@ -18,7 +17,7 @@ import msgspec
 from msgspec.structs import force_setattr
 from xxhash import xxh3_64_hexdigest
 
-from medoid.api.collections import ImportsSeen
+from medoid.api.collections import RequestId
 from medoid.api.export import Selecting
 from medoid.api.jobs import Failure
 from medoid.api.locations import decoded
@@ -50,6 +49,8 @@ class ImportFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     partitions: int | None = None
     expected_rows: _Count | None = None
     placement_key: _Count | None = None
+    turn: RequestId | None = None
+    """One that the sender has taken. By default the transfer takes its own."""
 
     def __post_init__(self) -> None:
         force_setattr(self, "paths", list(map(decoded, self.paths)))
@@ -103,8 +104,6 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     """Once the import has begun. If the transfer fails after that, the same request resumes it."""
     paths_digest: str | msgspec.UnsetType = msgspec.UNSET
     """The same for the imports of the same paths, metadata and columns."""
-    may_begin_again: bool = False
-    """Its import has begun, but has yet to be found in turn with the others."""
     folder: str = ""
     """Where an export goes. The next three say what it is of."""
     snapshot: str = ""
@@ -120,6 +119,7 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     resumed: int = 0
     """Those of them that an earlier transfer had written."""
     replaced: int = 0
+    gave_way: int = 0
     bytes_written: int = 0
     skipped_rows: int = 0
     skipped: list[SkippedRow] = []
@@ -129,15 +129,6 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     """What it reads, and then anything that it leaves out or doubts."""
     failure: Failure | None = None
 
-    @property
-    def is_examining(self) -> bool:
-        return self.state == "running" and (self.may_begin_again or not self.import_id)
-
-    def is_rival(self, collection: str, paths: list[str], options: Mapping[str, Any]) -> bool:
-        """Whether it is importing another input into that collection. A rerun stands for the same import."""
-        is_importing = self.collection == collection and self.state == "running" and bool(self.paths_digest)
-        return is_importing and self.paths_digest != digest_of_paths(paths, options)
-
 
 def digest_of_paths(paths: list[str], options: Mapping[str, Any]) -> str:
     lists, kept = (paths, options.get("metadata") or ()), options.get("attributes")
@@ -146,20 +137,12 @@ def digest_of_paths(paths: list[str], options: Mapping[str, Any]) -> str:
     return xxh3_64_hexdigest(ascii([places, columns, None if kept is None else sorted(kept)]).encode())
 
 
-def waiting_note(earlier: TransferInfo) -> str:
-    return f"waiting until transfer {earlier.transfer}, which was started first, has examined its files"
-
-
 def folder_taken(by: TransferInfo) -> Conflict:
     return Conflict(f"another export is writing to {by.folder}; let transfer {by.transfer} end, or cancel it")
-
-
-FilesByImport = dict[str, dict[str, str]]
-"""By its ID, the marks of each unfinished import's files."""
 
 
 class KnownFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     marks: dict[_Mark, _Mark]
     """For a digest of each file's place, one of its version."""
-    seen: ImportsSeen | None = None
-    """Refuse the import if another has brought any of these files since, and it has written nothing."""
+    seen: Any = None
+    """Clients of release 0.6.0 send it. It has no effect."""

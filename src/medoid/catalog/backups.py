@@ -135,7 +135,7 @@ class Backup(msgspec.Struct, kw_only=True):
         epochs = {saved.collection.uid: saved.head.epoch for saved in self.collections}
         purges = {key: saved.since(each) for saved in self.collections for key, each in saved.purges.items()}
         identities = {saved.collection.uid: Identity.of(saved.collection) for saved in self.collections}
-        importing = [it.collection.uid for it in self.collections if any(i.plan for i in it.imports.values())]
+        importing = [it.collection.uid for it in self.collections if it.imports]
         requests = {name: result for saved in self.collections for name, result in saved.requests.items()}
         return Label(
             epochs, purges, collections=identities, begun=self.begun, importing=importing, requests=requests
@@ -174,7 +174,7 @@ def encode(backup: Backup) -> bytes:
     parts: Iterable[Any] = (
         part
         for saved in backup.collections
-        for part in (saved.head, *saved.snapshots.values(), *saved.imports.values())
+        for part in (saved.collection, saved.head, *saved.snapshots.values(), *saved.imports.values())
     )
     latest = max((part.least_format for part in parts), default=1)
     # An earlier release would pass over these, and over the purges in a recovery location.
@@ -245,6 +245,7 @@ async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
             has_used_name=was_used(each, marks.get(name_bucket(each.key))),
         )
         for each in await _in_order(store, COLLECTIONS, revision)
+        if not each.record.stage_of
     }
     owners = saved | {f"@{each.collection.name}": each for each in saved.values()}
     unsealed = {

@@ -8,7 +8,8 @@ from xxhash import xxh3_64_hexdigest
 
 from medoid.api.collections import ImportPlan
 from medoid.catalog.etcd import Op
-from medoid.catalog.tables import InBackup, Stored, Table
+from medoid.catalog.segment_names import OLD_SEGMENTS
+from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.errors import Conflict
 from medoid.rows.annotating import NEAREST, REPRESENTATIVE
 from medoid.rows.schema import ID, Schema
@@ -23,6 +24,8 @@ class File(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=
     holders: tuple[str, ...]
     struck: tuple[str, ...] = ()
     """Earlier holders that were silent when others took their place, and so may still have it."""
+    shift: int = 0
+    """If an import staged it, what its commit added to the epochs in it."""
 
 
 class _Splittable(msgspec.Struct, frozen=True, kw_only=True):
@@ -73,21 +76,34 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
     annotates: Relative | UnsetType = UNSET
     matched_against: Relative | UnsetType = UNSET
     judged: Judged | UnsetType = UNSET
+    turn: int = 0
+    """That of the last import, which its inserts and deletes bear. 0 if only earlier releases began any."""
+    stage_of: Relative | UnsetType = UNSET
+    """If this is the hidden stage of that collection's import. Then `turn` is the import's."""
 
     @property
     def least_format(self) -> int:
-        return 5 if self.annotates else 1
+        return 7 if self.turn else 5 if self.annotates else 1
 
     @property
     def relatives(self) -> dict[str, Relative]:
         """For each column that holds another collection's IDs, that collection."""
+        return {name: each for name, each in self.links.items() if name in (ID, *self.schema.attributes)}
+
+    @property
+    def links(self) -> dict[str, Relative]:
+        """The same, also for the columns that it does not have yet."""
         found = {ID: self.annotates, REPRESENTATIVE: self.annotates, NEAREST: self.matched_against}
-        return {name: each for name, each in found.items() if each and name in (ID, *self.schema.attributes)}
+        return {name: each for name, each in found.items() if each}
 
     @property
     def id_columns(self) -> list[str] | None:
         """As in CollectionInfo."""
         return self.noted_id_columns if self.imports else []
+
+    def in_turn(self, turn: int) -> Self:
+        """Once an import has taken that one."""
+        return msgspec.structs.replace(self, imports=turn, turn=turn, noted_id_columns=self.id_columns)
 
     def partitions_of(self, record: _Splittable) -> int:
         return self.partitions << record.splits
@@ -117,15 +133,17 @@ class Head(_Splittable, frozen=True, kw_only=True):
     """Known from the first seal after the upgrade to 0.4.0."""
     layout: File | None = None
     replaced: dict[int, int] = {}
-    """For each unfinished import, its sealed rows whose ID was there already."""
+    """For each unfinished import, its sealed rows whose ID was in these segments already."""
     range_checksums: bytes = b""
     """Those of its layout. If that is lost, they tell which partitions have been found again."""
     grown_from: dict[int, int] = {}
     """For the same case, the `checksum` of some earlier epochs since which rows have only been added."""
+    shifts: dict[int, int] = {}
+    """For the same case, the `shift` of its staged files, by their import's turn."""
 
     @property
     def least_format(self) -> int:
-        return 5 if self.range_checksums else super().least_format
+        return 7 if self.shifts else 5 if self.range_checksums else super().least_format
 
 
 class Batch(_Splittable, frozen=True, kw_only=True):
@@ -176,7 +194,7 @@ class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
     """As in its head, if that was noted."""
     weights: Weights | None = None
     imports: int = 0
-    """At least this many of its collection's had begun before it. A restore does not keep revisions."""
+    """Its collection's first so many had ended before it. A restore does not keep revisions."""
 
     @property
     def least_format(self) -> int:
@@ -205,28 +223,51 @@ class Dropped(msgspec.Struct, frozen=True, kw_only=True):
 
 class Import(msgspec.Struct, frozen=True, kw_only=True):
     number: int
+    """Its turn."""
     fingerprint: str
     source: str
     started: float
     rows: int = 0
     replaced: int | None = None
+    gave_way: int = 0
     claim: str | None = None
     """Its key in ID_CLAIMS."""
     tag: str = ""
     """Part of its ID, since after a restore its number may go to another."""
     replaces: bool = False
     """It takes the IDs of other files."""
-    overtaken: bool = False
-    """Another import has taken some of its IDs, so it may write no more."""
     lost_rows: bool = False
-    """Sealed rows are lost, and may be its own, so it cannot be resumed."""
-    lost_parts: tuple[int, ...] = ()
-    """Unsealed parts that were lost. It is not finished until they have been sent again."""
+    """Rows that it staged are lost, or writes that it must give way to, so it cannot be resumed."""
     plan: ImportPlan | UnsetType = UNSET
+    is_staged: bool = False
+    """Up to release 0.6.0 an import wrote straight into its collection."""
+    stage: str = ""
+    """The name of its stage. It has none while it only holds its turn, and examines its files."""
+    draft: Collection | UnsetType = UNSET
+    """Its annotation, if that did not exist when it started."""
+    job: str = ""
+    """The job whose verdicts it saves. Its commit then creates the `draft`."""
+    id_columns: list[str] | None = None
+    used: int = 0
+    """The cluster's clock when it was last seen at work, give or take an hour."""
+    superseded: bool = False
+    """A later import of the same paths has been finished, so snapshots do not wait for this one."""
 
     @property
     def least_format(self) -> int:
-        return 6 if self.plan else 5 if self.lost_rows or self.lost_parts else 1
+        return 7 if self.is_staged else 6 if self.plan else 5 if self.lost_rows else 1
+
+    def leapt(self, seconds: int) -> Self:
+        return msgspec.structs.replace(self, used=self.used + seconds)
+
+
+class Reserved(msgspec.Struct, frozen=True):
+    """What a collection will start with, if imports into its name have taken turns before it is created."""
+
+    least_format: ClassVar[int] = 7
+
+    uid: str
+    turn: int
 
 
 class _FileOfFormat3(File, frozen=True):
@@ -265,19 +306,33 @@ PINS = Table("pins/", str, InBackup.REBUILT)  # uid/snapshot/job while it runs, 
 # uid/snapshot; its revision tells expiry of a job that it has not seen
 LAST_JOBS = Table("last-jobs/", str, InBackup.DROPPED, by_uid=True)
 IMPORTS = Table("imports/", Import, InBackup.SAVED, by_uid=True, field="imports")  # uid/import
-PARTS = Table("parts/", Receipt, InBackup.SAVED, by_uid=True, field="parts")  # uid/import/part
-# uid/import/ names the last part of an excerpt of it. uid/import/that name/part has been repeated since.
-REPEATS = Table("repeated-parts/", Receipt, InBackup.SAVED, by_uid=True)
+RESERVED = Table("reserved-names/", Reserved, InBackup.DROPPED)  # name
+# The stage's uid/import/part. Up to release 0.6.0 the uid was the collection's, here and in the next two.
+PARTS = Table("parts/", Receipt, InBackup.SAVED, by_uid=True, field="parts")
 # uid/import/request; the deletes that an unfinished import has made
 IMPORT_DELETES = Table("import-deletes/", Receipt, InBackup.SAVED, by_uid=True)
+REPEATS = Table("repeated-parts/", Receipt, InBackup.SAVED, by_uid=True)  # only release 0.6.0 wrote it
+# uid/import; the name of the collection in which an earlier release's import was abandoned. Leased for a week
+LEFT_IMPORTS = Table("left-imports/", str, InBackup.DROPPED, by_uid=True)
 # uid/import; leased for the request window
 FINISHED_IMPORTS = Table("finished-imports/", Import, InBackup.DROPPED, by_uid=True)
-# uid/; the last to end, whose revision stops a late "begin". uid/digest has the last of some files.
+# uid/; the last to end, whose revision stops a late "begin".
 IMPORT_ENDS = Table("import-ends/", str, InBackup.DROPPED, by_uid=True)
 # uid/prefix/import number; the content and rows of each file that IDs were made from. Prefixes and names are
-# digests. uid/import/prefix has the files that an unfinished import writes again, under earlier claims.
+# digests.
 ID_CLAIMS = Table("id-claims/", dict[str, str], InBackup.SAVED, by_uid=True, field="claims")
 BLOBS = _Blobs("blobs/", File, InBackup.SAVED_APART)  # logical name
+
+
+def forgetting(collection: Collection) -> list[Op]:
+    """Deletes its record, and all that go with it. Its files are then garbage."""
+    under = (table.delete_under(collection.uid + "/") for table in TABLES if table.by_uid)
+    own = (
+        COLLECTIONS.delete(collection.name),
+        HEADS.delete(collection.uid),
+        OLD_SEGMENTS.delete(collection.uid),
+    )
+    return [*own, *under]
 
 
 def name_bucket(name: str) -> str:

@@ -3,7 +3,7 @@
 import itertools
 import math
 from bisect import bisect_right
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache
 from typing import Self
 
@@ -17,9 +17,10 @@ from medoid.catalog.data import File
 from medoid.rows.digest import Tally
 from medoid.rows.placement import Span
 
-_WITH_TABLETS = 5  # the format
+_WITH_TABLETS, _WITH_SHIFTS = 5, 7  # formats
 _MOST_RANGES = 1024
 _OUTDATED_BYTES = 2 << 20, 1 << 10  # of fingerprints in a layout, and more for each tablet
+_UNEVEN = 8  # times its share of that room, which one tablet may take in an epoch
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -136,6 +137,9 @@ class Layout(msgspec.Struct, frozen=True):
         """The bytes of fingerprints that it has room for outside the tail. Every seal writes them again."""
         return _OUTDATED_BYTES[0] + _OUTDATED_BYTES[1] * len(self.tablets)
 
+    def most_outdated_in(self, span: Span) -> int:
+        return int(self.most_outdated * min(_UNEVEN * span.width / span.partitions, 1))
+
     def within_room(self) -> "Layout":
         """Without the longest lists of fingerprints, as far as there is no room for them."""
         noted = {s: None for tablet in self.tablets for s in tablet.segments if s.outdated and not s.is_tail}
@@ -154,6 +158,11 @@ class Layout(msgspec.Struct, frozen=True):
     def has_checksums(self) -> bool:
         """One without them is as release 0.4.0 reads it: each of its tablets is one partition."""
         return all(tablet.checksums for tablet in self.tablets)
+
+    @property
+    def shape(self) -> list[tuple[Span, list[str]]]:
+        """Each tablet's span and files. Repair changes neither."""
+        return [(tablet.span, [each.file.name for each in tablet.segments]) for tablet in self.tablets]
 
     def is_open(self, segment: Segment) -> bool:
         return segment.is_tail and 0 < self.tail_from <= segment.first_epoch
@@ -180,6 +189,20 @@ class Layout(msgspec.Struct, frozen=True):
             parts = tablet.cut([len(run) for run in runs])
             tablets += (replace(part, homes=run[0]) for part, run in zip(parts, runs, strict=True))
         return replace(self, tablets=tuple(tablets), placed_on=placed_on)
+
+    def emptied(self) -> "Layout":
+        """The same tablets and homes, with no rows."""
+        tablets = (Tablet(t.span, (0,) * t.span.width, (0,) * t.span.width, t.homes) for t in self.tablets)
+        return Layout(tuple(tablets), self.placed_on)
+
+    def cut_at(self, partitions: Iterable[int]) -> "Layout":
+        """So that a tablet starts with each of those."""
+        edges, tablets = sorted(set(partitions)), list[Tablet]()
+        for tablet in self.tablets:
+            first, stop, _ = tablet.span
+            inner = edges[bisect_right(edges, first) : bisect_right(edges, stop - 1)]
+            tablets += tablet.cut([end - start for start, end in itertools.pairwise([first, *inner, stop])])
+        return replace(self, tablets=tuple(tablets))
 
     def with_files(self, moved: Mapping[File, File]) -> "Layout":
         """A file whose holders have changed since it was seen is no key of `moved`, and is left alone."""
@@ -262,7 +285,7 @@ def encode_layout(layout: Layout) -> bytes:
         tail_from=layout.tail_from,
         outdated=layout.outdated,
     )
-    return records.encode(stored, _WITH_TABLETS)
+    return records.encode(stored, _WITH_SHIFTS if any(each.file.shift for each in places) else _WITH_TABLETS)
 
 
 def decode_layout(content: bytes) -> Layout:

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from typing import ClassVar
 
 import msgspec
 
@@ -78,6 +77,8 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     successor: str = ""
     """In a purge of dropped collections alone, the uid of the present one of that name, which it spares."""
     watched: Watched | None = None
+    staged_in: list[str] = []
+    """The annotations, by uid, whose unfinished imports may have staged entries that name the rows."""
 
     @property
     def key(self) -> str:
@@ -101,12 +102,16 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Bar(msgspec.Struct, frozen=True):
-    """Of a purge beside unfinished imports of files, which may not write its IDs."""
-
-    least_format: ClassVar[int] = 6
+    """Of a purge beside unfinished imports, which may not write its IDs."""
 
     last_import: int
     ids: int
+    columns: tuple[str, ...] = ()
+    """If given, it is these columns of an annotation that may not name the IDs."""
+
+    @property
+    def least_format(self) -> int:
+        return 7 if self.columns else 6
 
     def binds(self, import_number: int) -> bool:
         return import_number <= self.last_import

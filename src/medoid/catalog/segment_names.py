@@ -1,5 +1,7 @@
 """A segment's name tells its collection, so one whose layout is out of reach casts no doubt on the others."""
 
+import secrets
+
 from medoid.catalog.tables import InBackup, Table
 
 _KIND = "segment"
@@ -12,6 +14,11 @@ OLD_SEGMENTS = Table("old-segments/", list[str], InBackup.REBUILT)
 def segment_kind(uid: str) -> str:
     """The middle of its file's name."""
     return f"{_KIND}-{uid[:_DIGITS]}"
+
+
+def stage_uid(uid: str) -> str:
+    """A new one, whose segments are named as that collection's are."""
+    return uid[:_DIGITS] + secrets.token_hex(4)
 
 
 def is_segment(name: str) -> bool:

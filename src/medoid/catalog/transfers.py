@@ -74,7 +74,7 @@ RUNNING = Table("running-transfers/", str, InBackup.DROPPED)
 HUSHED = Table("hushed-transfers/", bool, InBackup.DROPPED)
 DRIVERS = Table("transfer-drivers/", str, InBackup.DROPPED)  # transfer; leased to a coordinator
 EXPORTING = Table("exporting/", Exporting, InBackup.DROPPED)  # digest of the folder's URL
-# uid/import/number. They count once that import is finished. In place of the number, an empty one may say:
+# uid/import/number. They count once that import is finished. Of an earlier release's, an empty one may say:
 ABANDONED, RUN_AFTER = "abandoned", "run-after-"
 KNOWN_FILES = Table("known-files/", Marks, InBackup.SAVED, by_uid=True)
 

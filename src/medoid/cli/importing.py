@@ -48,9 +48,12 @@ def import_(collection: str, paths: tuple[str, ...], as_json: bool, detach: bool
     list_skipped(done.skipped)
     for other in done.others_unfinished:
         note(f"import {other} is unfinished and holds off snapshots; see `medoid imports list {collection}`")
+    for other in done.superseded:
+        note(f"an earlier run on these paths still takes room: `medoid imports abandon {collection} {other}`")
     if as_json:
         return print_json(vars(done) | {"skipped": [bad._asdict() for bad in done.skipped]})
     facts = [f"replaced {done.replaced:,}"]
+    facts += [f"{done.gave_way:,} gave way to later writes"] if done.gave_way else []
     facts += [f"skipped {done.expected_rows - done.rows:,}"] if done.expected_rows > done.rows else []
     facts += [f"passed over {counted(done.known_files, 'known file')}"] if done.known_files else []
     facts += [f"{done.resumed:,} were written by an earlier run"] if done.resumed else []
@@ -73,7 +76,7 @@ def _print_detached(transfer: Transfer, as_json: bool) -> None:
 
 @click.group()
 def imports() -> None:
-    """List or abandon unfinished imports. While there is one, its collection takes no new snapshot."""
+    """List or abandon unfinished imports. Such an import has changed nothing."""
 
 
 @imports.command("list")
@@ -96,9 +99,9 @@ def list_imports(collection: str | None, as_json: bool) -> None:
 @click.argument("collection")
 @click.argument("import_id", metavar="IMPORT")
 def abandon(collection: str, import_id: str) -> None:
-    """Give up an import. The rows that it wrote stay."""
+    """Give up an import, and discard what it has staged."""
     Client().collection(collection).abandon_import(import_id)
-    click.echo(f"abandoned import {import_id}; the rows that it wrote stay in {collection}")
+    click.echo(f"abandoned import {import_id}")
 
 
 @click.command()

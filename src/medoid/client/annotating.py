@@ -49,7 +49,8 @@ def import_entries(
             _link(found, links_of(transport, source, parent.name))
         return found
 
-    return FileImport(transport, name, annotation).run(paths, file_options(given), into, target, progress)
+    with (files := FileImport(transport, name, annotation)).in_turn(parent.name):
+        return files.run(paths, file_options(given), into, target, progress)
 
 
 def _create_or_join(transport: Transport, name: str, parent: Collection, schema: Schema) -> Collection:

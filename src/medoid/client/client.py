@@ -8,7 +8,7 @@ from typing import Any, Literal, Self, Unpack
 
 from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection, Original
 from medoid.api.export import Stamp
-from medoid.api.importing import NOTHING_WRITTEN, check_placing, new_placing
+from medoid.api.importing import check_placing, new_placing
 from medoid.api.jobs import JobInfo
 from medoid.api.locations import Allow, LocationInfo, Revoke, folder_url, is_inside, unescaped
 from medoid.api.losses import AcceptedLoss
@@ -25,7 +25,7 @@ from medoid.client.job import Job
 from medoid.client.options import FileOptions, Paths, file_options, path_list, plain
 from medoid.client.status import WAIT, ask, until_healthy
 from medoid.client.streams import in_even_pieces
-from medoid.client.transfer import Transfer, for_nodes, let_earlier_ones_begin
+from medoid.client.transfer import Transfer, for_nodes
 from medoid.client.transport import PATIENCE, path_of
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from medoid.readers.files import PathLike, shown
@@ -182,31 +182,46 @@ class Client:
                 self._transport, name, collection, self.collection(parent), paths, given, progress
             )
         read_options(given := file_options(options))  # which refuses options that clash
-        if self._is_for_nodes(places := [*paths, *given.get("metadata", ())], read_by):
-            transfer = None
-            try:
-                transfer = self.submit_import(name, paths, replace=replace, skip_known=skip_known, **options)
-                done = Imported.by_nodes(
-                    transfer.attend(lambda info: progress and progress(Imported.by_nodes(info)))
-                )
-                done.others_unfinished = [each.import_id for each in self.collection(name).imports()]
-                return done
-            except Forbidden as refusal:
-                has_written = transfer and transfer.info.import_id and NOTHING_WRITTEN not in str(refusal)
-                if read_by or (has_written and not self._is_for_nodes(places, None)):  # revoked, to stop it
-                    raise
-                _log.warning(f"this client reads the files itself: {str(refusal).splitlines()[0]}")
-                collection = collection or self._find(name)
-        if let_earlier_ones_begin(self._transport, name, paths, given):
-            collection = collection or self._find(name)
-            if collection:
-                collection.refresh()
+        files = FileImport(self._transport, name, collection, replace, skip_known)
 
         def target(source: Source) -> Collection:
-            return self._target(name, collection, source.schema, given, source.expected_rows, source.stamp)
+            return self._target(name, files.found, source.schema, given, source.expected_rows, source.stamp)
 
-        files = FileImport(self._transport, name, collection, replace, skip_known)
-        return files.run(paths, given, collection.schema if collection else None, target, progress)
+        with files.in_turn():
+            if done := self._import_by_nodes(files, paths, given, read_by, progress):
+                return done
+            return files.run(paths, given, files.found.schema if files.found else None, target, progress)
+
+    def _import_by_nodes(
+        self,
+        files: FileImport,
+        paths: list[str],
+        options: Mapping[str, Any],
+        by: str | None,
+        progress: Progress | None,
+    ) -> Imported | None:
+        """None if this client is to read the files."""
+        if not self._is_for_nodes(places := [*paths, *options.get("metadata", ())], by):
+            return None
+        transfer, asked = None, {**options, "replace": files.replace, "skip_known": files.skip_known}
+        try:
+            transfer = self._submit_import(
+                files.name, paths, asked | ({"turn": files.turn} if files.turn else {})
+            )
+            done = Imported.by_nodes(
+                transfer.attend(lambda info: progress and progress(Imported.by_nodes(info)))
+            )
+            done.note_others(self.collection(files.name))
+            return done
+        except Forbidden as refusal:
+            has_begun = transfer and transfer.info.import_id
+            if by or (has_begun and not self._is_for_nodes(places, None)):  # revoked, to stop it
+                raise
+            _log.warning(f"this client reads the files itself: {str(refusal).splitlines()[0]}")
+            files.found = files.found or self._find(files.name)
+            return None
+        finally:
+            files.is_turn_used = transfer is not None and transfer.info.state in ("running", "done")
 
     def submit_import(
         self,
@@ -218,11 +233,11 @@ class Client:
         **options: Unpack[FileOptions],
     ) -> Transfer:
         """Start `import_files` on the nodes, and return at once."""
-        asked: dict[str, Any] = file_options(options) | {
-            "paths": path_list(paths),
-            "replace": replace,
-            "skip_known": skip_known,
-        }
+        asked = {**file_options(options), "replace": replace, "skip_known": skip_known}
+        return self._submit_import(name, path_list(paths), asked)
+
+    def _submit_import(self, name: str, paths: list[str], options: Mapping[str, Any]) -> Transfer:
+        asked = {**options, "paths": paths}
         asked |= {key: list(map(for_nodes, asked[key])) for key in ("paths", "metadata") if key in asked}
         return self._submit(name, "import", asked, [*asked["paths"], *asked.get("metadata", ())])
 

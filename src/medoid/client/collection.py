@@ -29,7 +29,6 @@ from medoid.api.collections import (
     Deleted,
     Export,
     ImportInfo,
-    ImportsSeen,
     Link,
     Sent,
     SnapshotInfo,
@@ -406,7 +405,7 @@ class Collection:
         return self._call("POST", "imports", reply=ImportInfo, message=begin, headers=headers)
 
     def delete_during(self, import_id: str, ids: list[int | str], patience: float, request_id: str) -> None:
-        """One delete, which is refused once that import has ended or another has taken its IDs."""
+        """One delete, which takes effect with that import."""
         message = Delete(ids, find_snapshots=False, during=import_id)
         query = {"request_id": request_id}
         self._call("POST", "deletes", reply=Deleted, message=message, query=query, patience=patience)
@@ -415,15 +414,15 @@ class Collection:
         """The marks of the files that finished imports have brought."""
         return self._call("GET", "known-files", reply=KnownFiles).marks
 
-    def note_files(self, import_id: str, marks: dict[str, str], seen: ImportsSeen | None = None) -> None:
-        self._call("POST", "imports", import_id, "files", message=KnownFiles(marks, seen))
+    def note_files(self, import_id: str, marks: dict[str, str]) -> None:
+        self._call("POST", "imports", import_id, "files", message=KnownFiles(marks))
 
     def finish_import(self, import_id: str, sent: Sent | None = None) -> ImportInfo:
         headers = {SENT: msgspec.json.encode(sent).decode()} if sent else {}
         return self._call("POST", "imports", import_id, "finish", reply=ImportInfo, headers=headers)
 
     def abandon_import(self, import_id: str) -> None:
-        """Let snapshots be taken again. The rows that the import wrote stay."""
+        """Discard an unfinished import, with all that it has staged."""
         self._call("DELETE", "imports", import_id)
 
     def drop(self) -> None:

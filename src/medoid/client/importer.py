@@ -20,22 +20,20 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
-from medoid.api.collections import BeginImport, ImportInfo, ImportsSeen, Sent
+from medoid.api.collections import BeginImport, ImportInfo, Sent
 from medoid.api.importing import (
     NOT_WHOLE,
     NOTHING_WRITTEN,
     PARTS_A_FEED,
-    closed_note,
     lacks_rows,
     other_files,
     part_bytes_in,
-    started_over_note,
-    supersedes,
+    restored_note,
     unfinished_note,
 )
 from medoid.api.transfers import TransferInfo
 from medoid.client.collection import Collection
-from medoid.client.transport import Transport, path_of
+from medoid.client.transport import Transport
 from medoid.client.window import Window
 from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
 from medoid.pool import Pool
@@ -66,16 +64,20 @@ class Imported:
     collection: str
     expected_rows: int
     rows: int = 0
-    """Rows that are durable."""
+    """Rows that are staged. They count once the import is finished."""
     resumed: int = 0
     """Those of them that an earlier run had written."""
     replaced: int = 0
     """Those of them whose ID was there already. Known at the end."""
+    gave_way: int = 0
+    """Those of them that lost to changes which started after the import. Known at the end."""
     bytes_sent: int = 0
     ignored_columns: list[str] = field(default_factory=list)
     skipped: list[BadRow] = field(default_factory=list)
     others_unfinished: list[str] = field(default_factory=list)
-    """The imports that still hold off the collection's snapshots."""
+    """The imports that still hold off the collection's named snapshots."""
+    superseded: list[str] = field(default_factory=list)
+    """Earlier, unfinished runs on the same paths. They take room until they are abandoned."""
     known_files: int = 0
     """Those that `skip_known` has passed over."""
     transfer: str | None = None
@@ -83,9 +85,14 @@ class Imported:
 
     @classmethod
     def by_nodes(cls, info: TransferInfo) -> Self:
-        same = "collection", "expected_rows", "rows", "resumed", "replaced", "ignored_columns", "known_files"
+        counts = "expected_rows", "rows", "resumed", "replaced", "gave_way", "known_files"
+        same = "collection", "ignored_columns", *counts
         skipped = [BadRow(*msgspec.structs.astuple(row)) for row in info.skipped]
         return cls(**{name: getattr(info, name) for name in same}, skipped=skipped, transfer=info.transfer)
+
+    def note_others(self, collection: Collection) -> None:
+        for each in collection.imports():
+            (self.superseded if each.superseded else self.others_unfinished).append(each.import_id)
 
 
 Progress = Callable[[Imported], None]
@@ -102,7 +109,7 @@ class Import:
     ) -> None:
         self._transport = transport
         self._collection = collection
-        # Loading machines may keep different shares under one path, and must not close each other's imports.
+        # Loading machines may keep different shares under one path, which must not pass for one input.
         source = f"{begin.source} (on {socket.gethostname()}) {_place_of(first)}"
         self._info = collection.begin_import(msgspec.structs.replace(begin, source=source), id_columns)
         self._landed = set(self._info.parts)
@@ -112,30 +119,16 @@ class Import:
         self._failures: list[BaseException] = []
         self._wrote = bool(self._landed)
         self._is_finished = self._info.replaced is not None
-        self._deleting_since: int | None = None
         self.part_bytes = part_bytes_in(self._info.fingerprint)
         """0, unless the nodes have begun it."""
-        self.excerpts = self._info.plan.excerpts if self._info.plan else b""
-        if self._info.in_place_of:
-            _log.warning(started_over_note(self._info.in_place_of))
+        if self._info.restored:
+            _log.warning(restored_note(self._info.import_id))
 
-    def note_files(self, marks: dict[str, str], seen: ImportsSeen | None) -> None:
+    def note_files(self, marks: dict[str, str]) -> None:
         """Before it is run."""
-        with self._preparing():
-            self._collection.note_files(self._info.import_id, marks, seen if self._info.plan else None)
-
-    def check_turn(self, seen: ImportsSeen) -> None:
-        """Once its files are noted."""
-        if self._info.plan:
-            path = path_of("collections", self._collection.name, "imports", self._info.import_id, "turn")
-            with self._preparing():
-                self._transport.call("POST", path, message=seen)
-
-    @contextmanager
-    def _preparing(self) -> Iterator[None]:
         try:
             with suppress(NotFound):  # it has ended
-                yield
+                self._collection.note_files(self._info.import_id, marks)
         except (Error, KeyboardInterrupt) as error:
             raise self._explained(error) from None
 
@@ -145,9 +138,8 @@ class Import:
         expected_rows: int,
         progress: Progress | None,
         source: Source | None = None,
-        rivals: Callable[[], list[TransferInfo]] = list,
     ) -> Imported:
-        """`source` is where the feeds are from, if that is files. It closes no import of the `rivals`."""
+        """`source` is where the feeds are from, if that is files."""
         self._state = Imported(self._collection.name, expected_rows)
         self._progress = progress or (lambda state: None)
         self._send_all(feeds)
@@ -158,25 +150,19 @@ class Import:
         if self._failures:
             raise self._explained(self._failures[0])
         done = self._finish()
-        self._state.replaced = done.replaced or 0
+        self._state.replaced, self._state.gave_way = done.replaced or 0, done.gave_way
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
-        for other in self._collection.imports():
-            if supersedes(done, other) and all(each.import_id != other.import_id for each in rivals()):
-                self._collection.abandon_import(other.import_id)
-                if other.rows:
-                    _log.warning(closed_note(other))
-            else:
-                self._state.others_unfinished.append(other.import_id)
+        self._state.note_others(self._collection)
         return self._state
 
     def _finish(self) -> ImportInfo:
-        sent = Sent(self._state.rows, self._deleting_since)
+        sent = Sent(self._state.rows)
         try:
             done = self._collection.finish_import(self._info.import_id, sent)
             if done.rows < sent.rows:  # another importer has finished it
                 raise lacks_rows(done.rows, sent.rows)
         except Conflict as refusal:
-            raise Unavailable(refusal) if NOT_WHOLE in str(refusal) else refusal from None
+            raise _passing(refusal) from None
         return done
 
     @contextmanager
@@ -197,7 +183,6 @@ class Import:
         )
         patience = self._transport.patience * PATIENCE_FACTOR
         try:
-            self._deleting_since = collection.refresh().ticket
             if outdated.needs_search:
                 snapshot = collection.snapshot(partial=True)
                 for partition in range(snapshot.partitions):
@@ -267,12 +252,18 @@ class Import:
             return True
 
     def _explained(self, failure: BaseException) -> BaseException:
+        failure = _passing(failure)
         if isinstance(failure, BadRequest) and not self._wrote and not self._is_shared():
             self._collection.abandon_import(self._info.import_id)
             failure.add_note(NOTHING_WRITTEN)
         else:
             failure.add_note(unfinished_note(self._info.import_id))
         return failure
+
+
+def _passing(failure: BaseException) -> BaseException:
+    """After a restore, the same command succeeds."""
+    return Unavailable(failure) if isinstance(failure, Conflict) and NOT_WHOLE in str(failure) else failure
 
 
 def _place_of(file: File | None) -> str:

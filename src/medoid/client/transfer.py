@@ -4,13 +4,12 @@ import contextlib
 import logging
 import os
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
-from medoid.api.importing import Options
 from medoid.api.locations import decoded
-from medoid.api.transfers import TransferInfo, waiting_note
+from medoid.api.transfers import TransferInfo
 from medoid.client.transport import Transport, path_of
-from medoid.errors import Cancelled, Error, NotFound, from_status
+from medoid.errors import Cancelled, Error, from_status
 
 _log = logging.getLogger(__name__)
 _LOOK_EVERY = 1.0
@@ -35,7 +34,7 @@ class Transfer:
         return self.info
 
     def cancel(self) -> TransferInfo:
-        """Stop it. What it has written stays, and the same request resumes it."""
+        """Stop it. The same request resumes it."""
         self.info = self._transport.call("DELETE", path_of("transfers", self.id), TransferInfo)
         return self.info
 
@@ -78,30 +77,6 @@ class Transfer:
             failure.add_note("this run had not begun to write")
         elif self.info.state == "cancelled":
             failure.add_note(f"the {self.info.kind} is unfinished: run it again to complete it")
-
-
-def rivals_of(
-    transport: Transport, collection: str, paths: Sequence[str], options: Options
-) -> list[TransferInfo]:
-    spelled = list(map(for_nodes, paths))
-    options = {**options, "metadata": list(map(for_nodes, options.get("metadata", ())))}
-    with contextlib.suppress(NotFound):  # as a release without transfers answers
-        found = transport.call("GET", "/v1/transfers", list[TransferInfo])
-        return [each for each in found if each.is_rival(collection, spelled, options)]
-    return []
-
-
-def let_earlier_ones_begin(
-    transport: Transport, collection: str, paths: Sequence[str], options: Options
-) -> bool:
-    """Before a client reads files itself, since the import that begins later wins. True if it has waited."""
-    earlier = [each for each in rivals_of(transport, collection, paths, options) if each.is_examining]
-    for each in earlier:
-        _log.warning(waiting_note(each))
-        with contextlib.suppress(NotFound):
-            while Transfer(transport, each).poll(_LOOK_EVERY).is_examining:
-                pass
-    return bool(earlier)
 
 
 def for_nodes(path: str) -> str:

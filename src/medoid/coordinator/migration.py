@@ -1,19 +1,18 @@
 """Bringing what earlier releases stored up to date: once for a catalog, and again after a restore."""
 
-import copy
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from medoid.api.collections import hide_credentials
 from medoid.catalog import etcd
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import TIME
-from medoid.catalog.data import COLLECTIONS, HEADS, IMPORTS, Collection, Head
-from medoid.catalog.etcd import Etcd
+from medoid.catalog.data import COLLECTIONS, HEADS, Collection, Head
 from medoid.catalog.layout import Layout, Tablet
 from medoid.catalog.segment_names import OLD_SEGMENTS, is_old_segment, tail_of
 from medoid.catalog.tables import InBackup, Table
+from medoid.coordinator import upgrade
+from medoid.coordinator.data.imports.earlier import abandon_all_earlier
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.splits import Splits
 from medoid.errors import Error, TooLarge, Unavailable
@@ -26,26 +25,17 @@ MIGRATED = Table("migrated", tuple[int, str], InBackup.REBUILT)  # by which rele
 async def migrate(data: Data) -> None:
     """Every step can be taken again, so one that is cut short or must wait starts over."""
     store = data.context.etcd
+    if await upgrade.is_finished(data.context, to=7):
+        await abandon_all_earlier(store)
     done, time, restore = (await store.txn((), [MIGRATED.read(""), TIME.read(""), RESTORE.read("")])).reads
     if not (clock := TIME.one(time)):
         return
     mark, restored_at = (RELEASE, clock.record.catalog), restore[0].revision if restore else 0
     if (last := MIGRATED.one(done)) and last.record == mark and last.revision > restored_at:
         return
-    await _erase_credentials(store)
     is_noted = await _note_old_segments(data)
     if await _add_checksums(data) and is_noted:
         await store.txn([etcd.at_revision(RESTORE.prefix, restored_at)], [MIGRATED.put("", mark)])
-
-
-async def _erase_credentials(store: Etcd) -> None:
-    """Release 0.1.0 stored passwords and signed queries with its imports."""
-    for key in [stored.key for stored in await IMPORTS.scan(store)]:
-        while stored := await IMPORTS.get(store, key):
-            hide_credentials(record := copy.copy(stored.record))
-            if record == stored.record:
-                break
-            await store.txn([IMPORTS.unchanged(stored)], [IMPORTS.put(key, record)])
 
 
 async def _add_checksums(data: Data) -> bool:

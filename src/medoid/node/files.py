@@ -84,6 +84,7 @@ class Files:
         serve(app, calls.TRACE, segments.trace)
         serve(app, calls.ERASE, segments.erase)
         serve(app, calls.SEAL, segments.seal)
+        serve(app, calls.PATCH, segments.patch)
         serve(app, calls.COMPACT, segments.compact)
         serve(app, calls.THIN, segments.thin)
         serve(app, calls.ROWS, self._shares.rows)

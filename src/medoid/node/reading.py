@@ -18,7 +18,7 @@ from medoid.rows.ragged import Ragged
 from medoid.storage.container import Damaged
 from medoid.storage.live import Live
 from medoid.storage.segment import ALL_KEYS
-from medoid.storage.sorted_rows import Names, SortedRows
+from medoid.storage.sorted_rows import Names, ShiftedRows, SortedRows
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -90,7 +90,10 @@ class Reading:
         return await attempt()
 
     def segments(self, piece: Piece) -> list[SortedRows]:
-        return [self._own.get(file.name) or self._fetched[file.name] for file in piece.segments]
+        found = (
+            (self._own.get(file.name) or self._fetched[file.name], file.shift) for file in piece.segments
+        )
+        return [ShiftedRows(rows, shift) if shift else rows for rows, shift in found]
 
     def live(self, piece: Piece, epoch: int) -> Live:
         """Of a piece, or of a part of its span."""

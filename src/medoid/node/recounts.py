@@ -24,6 +24,7 @@ from medoid.rows.ipc import encode_table
 from medoid.rows.placement import partition_of
 from medoid.rows.schema import HASH
 from medoid.storage import recounting, segment
+from medoid.storage.part_origins import import_in
 
 
 class Recounts:
@@ -62,7 +63,8 @@ class Recounts:
     async def _extents(self, piece: Piece, _: memoryview) -> dict[int, Extent]:
         def extent(keys: pa.Table) -> Extent:
             epochs, tombstones = keys[segment.EPOCH].to_numpy(), np.count_nonzero(keys[segment.DELETED])
-            return Extent(int(epochs.min()), int(epochs.max()), len(keys), int(tombstones))
+            turn = import_in(keys[segment.ORIGIN][0].as_py())
+            return Extent(int(epochs.min()), int(epochs.max()), len(keys), int(tombstones), turn)
 
         def extents(keys: list[pa.Table]) -> dict[int, Extent]:
             places = partition_of(keys[0][HASH].to_numpy(), piece.span.partitions)

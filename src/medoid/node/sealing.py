@@ -44,7 +44,7 @@ class Sealing:
             hashes = np.sort(np.concatenate([each.full[HASH].to_numpy() for each in tables]))
             keys = [decode_table(self._known)] if len(self._known) else []
             keys += [each.keys_with(hashes) for each in self._keys.segments(older)]
-            return writes.apply(tables, keys, order.epoch, order.span)
+            return writes.apply(tables, keys, order.epoch, order.span, order.oldest_import)
 
         new: list[Ragged] = []
         if applied := await self._keys.run([older], apply):

@@ -14,6 +14,7 @@ from medoid.net.server import HELD_WHOLE
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
 from medoid.node.computing import compute
+from medoid.node.patching import Patching
 from medoid.node.reading import Reading, from_keys
 from medoid.node.rewriting import Make, Rewrite, Rewriting, in_pieces, yielding_to_jobs
 from medoid.node.sealing import Sealing
@@ -26,6 +27,8 @@ from medoid.protocol.files import (
     FileRef,
     LookUp,
     MadeFrom,
+    Patch,
+    Patched,
     Piece,
     Put,
     Seal,
@@ -34,6 +37,7 @@ from medoid.protocol.files import (
     Trace,
     Traces,
 )
+from medoid.rows.annotating import is_among
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span
@@ -43,6 +47,7 @@ from medoid.storage import segment
 from medoid.storage.drafts import Draft
 
 T = TypeVar("T")
+B = TypeVar("B", bound=Built)
 
 _COPIES_IN_MEMORY = 6  # the inputs, the rows as labelled, sorted and merged, their encoding, and the file
 _COPIES_IN_TRANSIT = 1 + 2 * (COPIES - 1)
@@ -51,6 +56,7 @@ room, and a box does about as much of that for others' seals as others do for it
 _PIECES_IN_MEMORY = 4 * _COPIES_IN_MEMORY  # work in pieces leaves most of the memory to others
 _LEAST_PIECE = 1 << 20
 _ROW_BYTES = 64  # that each row of a seal counts for beyond its own, since its history takes 400 in all
+_KEY_BYTES = 64  # about those of a version's keys
 _NO_FILE = memoryview(b"")
 
 
@@ -74,10 +80,17 @@ class Segments:
             built = await self._make(
                 order, order.span, sealing.versions, size + _ROW_BYTES * order.rows, in_transit
             )
-        file = {
-            name: getattr(built, name) for name in ("versions", "size", "digest", "holders", "tombstones")
-        }
-        return replace(sealing.counts, **file)
+        return _in_file(sealing.counts, built)
+
+    async def patch(self, order: Patch, _: memoryview) -> Patched:
+        patching, size = Patching(self._shelf, order), _KEY_BYTES * order.versions
+        parts = 1 + size // self._piece()
+        for span in order.span.in_parts(parts):
+            async with self._board.room(_COPIES_IN_MEMORY * size // parts, True):
+                await patching.compare(span)
+        return _in_file(
+            patching.counts, await self._make(order, order.span, patching.versions, patching.size)
+        )
 
     async def compact(self, order: Compact, _: memoryview) -> Built:
         merge: Rewrite = segment.merge
@@ -108,20 +121,23 @@ class Segments:
         return await self._make(order, span, rewriting.versions, size)
 
     async def _make(
-        self, order: Seal | Compact | Erase, span: Span, make: Make, size: int, more_memory: int = 0
+        self, order: Seal | Patch | Compact | Erase, span: Span, make: Make, size: int, more_memory: int = 0
     ) -> Built:
         """Write the segment that inputs of about `size` bytes give."""
-        quick = isinstance(order, Seal)
+        quick = isinstance(order, Seal | Patch)
         if can_hold(self._board, size):
             async with self._board.room(_COPIES_IN_MEMORY * size + more_memory, quick):
                 return await self._write(order, *await compute(_pack, await make(span)))
-        piece = max(self._board.most_for_files() // _PIECES_IN_MEMORY, _LEAST_PIECE)
+        piece = self._piece()
         pace = yielding_to_jobs(self._board) if isinstance(order, Compact) else None
         async with (
             self._board.room(_COPIES_IN_MEMORY * piece, quick),
             in_pieces(self._shelf, span.in_parts(1 + size // piece), make, pace) as made,
         ):
             return await self._write(order, *made)
+
+    def _piece(self) -> int:
+        return max(self._board.most_for_files() // _PIECES_IN_MEMORY, _LEAST_PIECE)
 
     async def look_up(self, asked: LookUp, bulk: memoryview) -> WithBulk[None]:
         hashes, opened = np.frombuffer(bulk, np.uint64), Reading(self._shelf, ())
@@ -165,6 +181,11 @@ class Segments:
     async def erase(self, order: Erase, bulk: memoryview) -> Built:
         def without(inputs: list[Ragged]) -> Ragged:
             (versions,) = inputs
+            if order.columns:
+                naming = np.zeros(len(versions), bool)
+                for places, values in map(versions.cells, set(order.columns).intersection(versions.names)):
+                    naming[places] |= is_among(values, decode_table(bulk)[ID]).to_numpy()
+                return segment.as_tombstones(versions, naming)
             return segment.without(
                 versions, segment.to_purge(versions.full, decode_table(bulk), order.through)
             )
@@ -173,7 +194,8 @@ class Segments:
             purged = keys[0].filter(segment.to_purge(keys[0], decode_table(bulk), order.through))
             return order.segment.size - 2 * int(purged[segment.WIDTH].to_numpy().sum())  # widths are rough
 
-        if not can_hold(self._board, order.segment.size):  # its two drafts must not fill the disk in vain
+        # Its two drafts must not fill the disk in vain.
+        if not (order.columns or can_hold(self._board, order.segment.size)):
             least = await self._from_versions([order.segment], decode_table(bulk), least_left)
             await self._shelf.work(self._shelf.disk.check_room, 2 * least)
         return await self._rewrite(order, [order.segment], Span(), without)
@@ -187,13 +209,20 @@ class Segments:
             [piece], lambda: work([each.keys_with(hashes) for each in opened.segments(piece)])
         )
 
-    async def _write(self, order: Seal | Compact | Erase, built: Built, data: memoryview | Draft) -> Built:
+    async def _write(
+        self, order: Seal | Patch | Compact | Erase, built: Built, data: memoryview | Draft
+    ) -> Built:
         if not built.versions:
             return built
         holders = await self._shelf.spread(
             Spread(Put(order.name, built.digest, order.stamp), order.targets), data
         )
         return replace(built, holders=tuple(holders))
+
+
+def _in_file(counts: B, built: Built) -> B:
+    names = "versions", "size", "digest", "holders", "tombstones"
+    return replace(counts, **{name: getattr(built, name) for name in names})
 
 
 def _pack(versions: Ragged | None) -> tuple[Built, memoryview]:

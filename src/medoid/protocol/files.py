@@ -18,6 +18,8 @@ class FileRef(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, 
     urls: tuple[str, ...]
     is_tail: bool = False
     """It has rows of all partitions, so every node reads it."""
+    shift: int = 0
+    """What is added to the epochs in it, if an import staged it."""
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True):
@@ -244,6 +246,8 @@ class Seal(msgspec.Struct, frozen=True, kw_only=True):
     """For the tail, the size of one more table: the keys of the rows' versions that `segments` lack."""
     most_outdated: int = 0
     """The bytes of `Built.outdated` that are wanted. The tail gets all."""
+    oldest_import: int = 0
+    """The turn of the oldest unfinished import, if there is one."""
     segments: list[FileRef]
     fold: int
     """How many of the newest segments the new one takes in."""
@@ -275,6 +279,23 @@ class Thin(Compact, frozen=True, kw_only=True):
 
     later: list[FileRef]
     """The tablet's segments after it. Only their keys are read."""
+
+
+class Patch(msgspec.Struct, frozen=True, kw_only=True):
+    """Compare a tablet with what an import has staged for it. The new segment has the versions that win."""
+
+    span: Span
+    segments: list[FileRef]
+    staged: list[FileRef]
+    versions: int
+    """About how many the staged segments have in the span."""
+    turn: int
+    epoch: int
+    most_outdated: int
+    """The bytes of fingerprints that are wanted."""
+    name: str
+    stamp: int
+    targets: list[Target]
 
 
 class MadeFrom(msgspec.Struct, frozen=True):
@@ -320,6 +341,8 @@ class Erase(msgspec.Struct, frozen=True):
     name: str
     stamp: int
     targets: list[Target]
+    columns: list[str] = []
+    """If given, the versions that have one of the IDs in these columns become tombstones instead."""
 
 
 class Built(msgspec.Struct, frozen=True, kw_only=True):
@@ -352,6 +375,16 @@ class Built(msgspec.Struct, frozen=True, kw_only=True):
         return self.by_partition or Tally((self.gained,), (self.checksum,))
 
 
+class Patched(Built, frozen=True, kw_only=True):
+    """Its counts are of the live rows that lose, on either side."""
+
+    replacing: int = 0
+    """The staged rows that take the place of a live one."""
+    gave_way: int = 0
+    hidden: list[bytes] | None = None
+    """Fingerprints of the older IDs in each staged segment, and last in the patch. None if too many."""
+
+
 PUT = Rpc("put", Put, type(None))
 SPREAD = Rpc("spread", Spread, list[str])
 TAKE_IN: Rpc[TakeIn, Taken | None] = Rpc("take-in", TakeIn, Taken | None)  # type: ignore[arg-type]
@@ -374,6 +407,7 @@ MADE_FROM = Rpc("made-from", MadeFrom, list[str])
 TRACE = Rpc("trace-files", Trace, Traces)
 ERASE = Rpc("erase-file", Erase, Built)
 SEAL = Rpc("seal-span", Seal, Built)
+PATCH = Rpc("patch", Patch, Patched)
 COMPACT = Rpc("compact-span", Compact, Built)
 THIN = Rpc("thin", Thin, Built)
 ROWS = Rpc("rows", Rows, type(None))

@@ -36,6 +36,8 @@ class Extent(msgspec.Struct, frozen=True):
     last_epoch: int
     versions: int
     tombstones: int
+    turn: int = 0
+    """That of one of the versions. All have the same if an import staged the segment."""
 
 
 RECOUNT = Rpc("recount", Recount, list[Totals])

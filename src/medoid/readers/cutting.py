@@ -8,7 +8,6 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import pyarrow as pa
 
-from medoid.api.importing import is_excerpt
 from medoid.api.transfers import MAX_LISTED
 from medoid.readers.recipe import Batch, Recipe
 from medoid.rows.checks import BadRow
@@ -20,21 +19,17 @@ def size_of(recipe: Recipe, rows: int) -> int:
     return rows * (recipe.vector_bytes + 16 + 8 * len(recipe.schema.attributes))
 
 
-def feeds_of(recipe: Recipe, rows: Sequence[int], part_bytes: int, excerpts: bytes) -> list[list[int]]:
-    """The places of each feed's shards, from the `rows` of every shard.
-
-    With `excerpts`, a feed has the number of its first shard, so that a part's number tells how it ranks.
-    """
+def feeds_of(recipe: Recipe, rows: Sequence[int], part_bytes: int) -> list[list[int]]:
+    """The places of each feed's shards, from the `rows` of every shard."""
     feeds, size = list[list[int]](), 0
     for place in (place for place, count in enumerate(rows) if count):
         own = size_of(recipe, rows[place])
-        is_alike = feeds and is_excerpt(excerpts, place) == is_excerpt(excerpts, feeds[-1][0])
-        if not is_alike or size + own > part_bytes:
+        if not feeds or size + own > part_bytes:
             feeds.append([])
             size = 0
         feeds[-1].append(place)
         size += own
-    if part_bytes and not excerpts:
+    if part_bytes:
         return feeds
     by_first = {feed[0]: feed for feed in feeds}
     return [by_first.get(place, []) for place in range(len(rows))]

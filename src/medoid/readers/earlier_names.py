@@ -6,7 +6,7 @@ from typing import Any
 
 from medoid.api.collections import EVERY_FILE
 from medoid.api.importing import claim_digest
-from medoid.errors import HIDDEN
+from medoid.errors import HIDDEN, BadRequest
 from medoid.readers.files import File, shown
 from medoid.readers.known import Known, digest, ids_key, place_key, version_of
 from medoid.readers.listing import uncached
@@ -17,16 +17,12 @@ _FIRST_REAL_TIME = 1e9  # in 2001
 _HALF_AN_HOUR = 1800
 
 
-def keep_spelling(
-    shards: Sequence[Shard], prefix: str, claimed: Collection[str] | None, known: Known
-) -> None:
+def keep_spelling(shards: Sequence[Shard], prefix: str, claimed: Collection[str], known: Known) -> None:
     """A web file's IDs keep the escapes of its URL, if they were made so. `claimed` is as in `Earlier`."""
     for shard in shards:
         if (file := shard.vectors.file).stem == file.spelled_stem:
             continue
-        if claimed is None:
-            shard.stem = file.spelled_stem
-        elif claim_digest(file.stem) not in claimed and ids_key(prefix, file.stem) not in known:
+        if claim_digest(file.stem) not in claimed and ids_key(prefix, file.stem) not in known:
             is_among_many = claim_digest(EVERY_FILE) in claimed and place_key(file) in known
             if is_among_many or claim_digest(file.spelled_stem) in claimed:
                 shard.stem = file.spelled_stem
@@ -36,18 +32,24 @@ def adopted_marks(
     marks: Mapping[Shard, Known],
     options: ReadOptions,
     known: Known,
-    stored_among: Callable[[list[Shard]], list[Shard]],
 ) -> dict[str, str]:
     """Today's marks for the members of archives that are unchanged since 0.5.0 marked them.
 
-    Its mark seldom names the archive. That leaves a doubt only for a tar with made-up times.
+    Its mark seldom names the archive. For a tar with made-up times, that leaves a doubt which only the
+    user can settle.
     """
     sure, doubted, has_round_times = list[Shard](), list[Shard](), cache(_has_round_times)
     for shard in (each for each in marks if known and any(f.outermost is not f for f in each.files)):
         key, (old_key, old) = place_key(shard.files[0]), mark_in_0_5(shard.files, options)
         if known.get(old_key) == old == known.get(key, old):
             (doubted if _has_made_up_time(shard.files[0], has_round_times) else sure).append(shard)
-    sure += stored_among(doubted) if doubted else []
+    if doubted and not options.as_given:
+        raise BadRequest(
+            f"release 0.5.0 imported {doubted[0].name}, or a member of another archive with the same name, "
+            "size and time. If it was this one, add --as-given to pass over it. Otherwise import it once "
+            "without --skip-known"
+        )
+    sure += doubted
     return {(key := place_key(shard.files[0])): marks[shard][key] for shard in sure}
 
 

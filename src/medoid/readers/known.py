@@ -10,6 +10,8 @@ from medoid.readers.options import ReadOptions
 
 Known = Mapping[str, str]
 """For the digest of each file's place, and of the IDs that its name makes, that of its version."""
+SPOILED = "0" * 16
+"""In place of the version of a file that an earlier release had begun to import, and never finished."""
 
 
 def marks_of(files: Sequence[File], options: ReadOptions, stem: str = "") -> dict[str, str]:
@@ -43,11 +45,6 @@ def version_known(files: Sequence[File], marks: Known, known: Known) -> tuple[st
     had = known.get(place)
     is_sure = all(known.get(key, had) == had for key, _ in others)
     return own, had if is_sure and all(each.has_version for each in files) else None
-
-
-def half_written(version: str) -> str:
-    """Stands for a version that was imported, and that an import then began to write again and left."""
-    return digest(["half written", version])
 
 
 def digest(facts: object) -> str:

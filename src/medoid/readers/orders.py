@@ -35,10 +35,7 @@ class Examine(msgspec.Struct, frozen=True, kw_only=True):
     """The URLs of the nodes that open the files for it, each with the calls that it takes at once."""
     skip_known: bool = False
     plans: list[ImportPlan] = []
-    unfinished: dict[str, dict[str, str]] = {}
-    claimed: set[str] | None = None
-    is_upgraded: bool = True
-    """A node of release 0.6.0 must be told so."""
+    claimed: set[str] = set()
 
 
 class Input(msgspec.Struct, frozen=True, kw_only=True):

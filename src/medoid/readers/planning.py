@@ -3,10 +3,9 @@
 Every rule about the input as a whole sees all its files. Only then are the known ones passed over.
 """
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from concurrent.futures import Executor
-from functools import partial
-from itertools import compress, dropwhile
+from itertools import compress
 from typing import NamedTuple
 
 import msgspec
@@ -16,11 +15,10 @@ from medoid.api.collections import ImportPlan, MadeIds
 from medoid.readers.earlier_names import adopted_marks, keep_spelling
 from medoid.readers.files import PathLike, UrlToFs
 from medoid.readers.guessed_types import refuse_types_of_bad_rows
-from medoid.readers.known import Known, digest, half_written, marks_of, version_known
+from medoid.readers.known import SPOILED, Known, digest, marks_of, version_known
 from medoid.readers.options import ReadOptions
 from medoid.readers.overlaps import Overlaps
-from medoid.readers.recipe import Recipe
-from medoid.readers.shard import LeftOut, Shard
+from medoid.readers.shard import LeftOut
 from medoid.readers.source import Source, checked_source, lay_out
 from medoid.rows.schema import Schema
 
@@ -33,12 +31,8 @@ class Earlier(msgspec.Struct, frozen=True):
     skip_known: bool = False
     plans: Sequence[ImportPlan] = ()
     """Of its unfinished imports."""
-    claimed: Collection[str] | None = ()
-    """Digests of the names that have made IDs with this prefix. None if a coordinator of 0.5.0 was asked."""
-    stored_among: Callable[[Recipe, list[Shard]], list[Shard]] = lambda recipe, shards: shards
-    """Those whose rows it has. Only archives need that, and the nodes read none."""
-    unfinished: Mapping[str, Known] = {}
-    """By its ID, the files of each unfinished import, in order."""
+    claimed: Collection[str] = ()
+    """Digests of the names that have made IDs with this prefix."""
 
 
 class Planned(NamedTuple):
@@ -77,7 +71,7 @@ def plan_import(
     source = checked_source(layout, options, plan.schema if plan else earlier.schema, pool)
     overlaps = Overlaps(shards, source.recipe, pool) if source.id_column is not None else None
     known = earlier.known if may_pass else {}
-    adopted = adopted_marks(marks, options, known, partial(earlier.stored_among, source.recipe))
+    adopted = adopted_marks(marks, options, known)
     if plan:
         is_passed = np.unpackbits(np.frombuffer(plan.passed + b"\0", np.uint8), count=len(shards)) > 0
     else:
@@ -94,12 +88,7 @@ def plan_import(
         raise AllKnown(len(passed))
     if not plan:
         refuse_types_of_bad_rows(source.files, source.recipe, earlier.schema, pool)
-        keys = {key for own in marks.values() for key in own}
-        own = {mark for shard in source.files for mark in marks[shard].items()}
-        shared = {other: own & _open_to_correction(its, keys) for other, its in earlier.unfinished.items()}
-        copied, of = set().union(*shared.values()), tuple(filter(shared.get, shared))
-        are_excerpts = np.array([marks[shard].items() <= copied for shard in source.files], bool)
-        plan = ImportPlan(name, schema, _packed(is_passed), _packed(are_excerpts), of)
+        plan = ImportPlan(name, schema, np.packbits(is_passed).tobytes().rstrip(b"\0"))
     # An empty file that makes IDs has had its effect only once it has replaced the rows of its name.
     done = [
         shard
@@ -113,21 +102,10 @@ def plan_import(
     return Planned(source, plan, made_ids, noted, len(passed))
 
 
-def _packed(bits: np.ndarray) -> bytes:
-    return np.packbits(bits).tobytes().rstrip(b"\0")
-
-
-def _open_to_correction(unfinished: Known, own: Collection[str]) -> set[tuple[str, str]]:
-    """The marks that come, in an unfinished import, before that of a file which is not among one's `own`."""
-    return set(dropwhile(lambda mark: mark[0] in own, reversed([*unfinished.items()])))
-
-
 def _known(versions: list[tuple[str, str | None]], overlaps: Overlaps | None) -> np.ndarray:
     """Whether each shard can be passed over, from its version and the one that the collection has."""
     is_known = np.array([had == own for own, had in versions])
-    doubted = [place for place, (own, had) in enumerate(versions) if had == half_written(own)]
-    is_known[doubted] = True
-    if overlaps:  # an import that stopped may have written an earlier file's rows over these
-        unsure = [place for place, (own, had) in enumerate(versions) if had != own]
-        is_known[overlaps.rivals(unsure, doubted)] = False
+    spoiled = [place for place, (_, had) in enumerate(versions) if had == SPOILED]
+    if overlaps and spoiled:  # their rows may have been written over those of later files
+        is_known[overlaps.rivals(spoiled, np.flatnonzero(is_known).tolist())] = False
     return is_known

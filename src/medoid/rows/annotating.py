@@ -86,16 +86,39 @@ def _places(rows: pa.Table, entries: pa.Table) -> pa.Array | slice:
 
 def is_among(values: pa.ChunkedArray, ids: pa.ChunkedArray) -> pa.ChunkedArray:
     """A column of IDs has whatever type their spelling suggested, so the IDs are read as that type too."""
-    if pa.types.is_integer(values.type):
-        return pc.is_in(values, spelled_alike(ids, "int64").cast(values.type, safe=False))
-    texts = ids.cast(pa.large_string()).combine_chunks()
+    wanted = _read_as(values.type, ids)
+    return pc.is_in(values.cast(wanted.type), wanted)
+
+
+def spelled(values: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    """A text for each value of a stored column, which is among the `spellings` of any ID that it names."""
     if pa.types.is_floating(values.type):
-        return pc.is_in(values, _spelled_as(_DECIMAL, texts).cast(values.type))
-    if pa.types.is_timestamp(values.type):
-        return pc.is_in(values, _times(pc.ascii_upper(_spelled_as(ISO_TIME, texts))).cast(values.type))
-    if pa.types.is_boolean(values.type):
-        texts = pc.ascii_lower(texts)
-    return pc.is_in(values.cast(pa.large_string()), texts)
+        mark, values = "\0float", pc.add(values, 0.0)  # which has no sign at zero
+    elif pa.types.is_timestamp(values.type):
+        mark, values = "\0time", values.cast(pa.int64())
+    else:
+        mark = "\0bool" * pa.types.is_boolean(values.type)
+    start, nothing = (pa.scalar(each, pa.large_string()) for each in (mark, ""))
+    return pc.binary_join_element_wise(start, values.cast(pa.large_string()), nothing)
+
+
+def spellings(ids: pa.ChunkedArray) -> pa.Array:
+    truths = _read_as(pa.bool_(), ids)
+    found = [_read_as(kind, ids) for kind in (pa.large_string(), pa.float64(), pa.timestamp("us"))]
+    found.append(truths.filter(pc.is_in(truths, pa.array(["true", "false"], truths.type))).cast(pa.bool_()))
+    return pa.concat_arrays(list(map(spelled, found)))
+
+
+def _read_as(kind: pa.DataType, ids: pa.ChunkedArray) -> pa.Array:
+    """In that type, or as texts for a type that prints in only one way."""
+    if pa.types.is_integer(kind):
+        return spelled_alike(ids, "int64").cast(kind, safe=False)
+    texts = ids.cast(pa.large_string()).combine_chunks()
+    if pa.types.is_floating(kind):
+        return _spelled_as(_DECIMAL, texts).cast(kind)
+    if pa.types.is_timestamp(kind):
+        return _times(pc.ascii_upper(_spelled_as(ISO_TIME, texts))).cast(kind)
+    return pc.ascii_lower(texts) if pa.types.is_boolean(kind) else texts
 
 
 def _spelled_as(pattern: str, texts: pa.Array) -> pa.Array:

@@ -3,6 +3,7 @@
 Each is an ID's fingerprint, which finds the few rows to look at, and 96 bits that cannot be turned back.
 """
 
+from collections.abc import Mapping
 from hashlib import blake2b
 from typing import TypeAlias
 
@@ -10,8 +11,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from medoid.rows.annotating import spelled
 from medoid.rows.placement import hash_ids
 from medoid.storage.recounting import fingerprints
+from medoid.storage.segment import DELETED
 
 _DIGEST = np.dtype([("print", "<u4"), ("rest", "V12")])
 DIGEST_BYTES = _DIGEST.itemsize
@@ -33,6 +36,25 @@ def are_barred(ids: Ids, placement_key: int, digests: bytes) -> np.ndarray:
     own = digests_of(ids.filter(found), placement_key)
     found[found] = np.isin(np.frombuffer(own, f"V{DIGEST_BYTES}"), near.view(f"V{DIGEST_BYTES}"))
     return found
+
+
+def without_barred_values(entries: pa.Table, placement_key: int, digests: Mapping[str, bytes]) -> pa.Table:
+    """An entry that names a purged row becomes a delete, as the purge would have made it one afterwards.
+
+    For each column, the digests are of the `spellings` of the purged IDs.
+    """
+    naming = np.zeros(len(entries), bool)
+    for name in digests.keys() & set(entries.column_names):
+        has_value = entries[name].is_valid().to_numpy()
+        if has_value.any():
+            naming[has_value] |= are_barred(spelled(entries[name].drop_null()), placement_key, digests[name])
+    if not naming.any():
+        return entries
+    kept = pa.array(np.arange(len(entries)), mask=naming)
+    columns = [
+        entries[name] if name.startswith("$") else entries[name].take(kept) for name in entries.column_names
+    ]
+    return pa.Table.from_arrays(columns, schema=entries.schema).append_column(DELETED, pa.array(naming))
 
 
 def may_bar(digests: bytes, prints: bytes) -> bool:

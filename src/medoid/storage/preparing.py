@@ -14,7 +14,7 @@ from medoid.rows.checks import check_rows
 from medoid.rows.origins import origins_in
 from medoid.rows.placement import arrange
 from medoid.rows.schema import HASH, ID, VECTOR, AttributeType, Origin, Schema
-from medoid.storage.barred import are_barred
+from medoid.storage.barred import are_barred, without_barred_values
 from medoid.storage.batch import BatchKind, is_bulk, pack_batch, pack_ranged
 from medoid.storage.container import Packed
 from medoid.storage.recounting import fingerprints
@@ -63,6 +63,8 @@ class Shape(msgspec.Struct, frozen=True):
     with_id_set: bool = False
     barred: bytes = b""
     """Digests of the IDs whose rows are counted, but not written."""
+    barred_values: dict[str, bytes] = {}
+    """For an annotation, the same of the values that its columns of IDs may not have."""
 
 
 class Prepared(msgspec.Struct, frozen=True, kw_only=True):
@@ -99,6 +101,7 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         rows = rows.filter(~are_barred(rows[ID], shape.placement_key, shape.barred))
     if not rows.num_rows:
         return Prepared(rows=sent), None
+    rows = without_barred_values(rows, shape.placement_key, shape.barred_values)
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
     partitions = shape.partitions << shape.splits
     arranged, _ = arrange(rows.drop_columns(untyped), partitions, shape.placement_key)

@@ -19,12 +19,13 @@ from medoid.rows.ragged import Cells, Ragged
 from medoid.rows.schema import HASH, ID, VECTOR, Schema
 from medoid.storage.container import Packed, pack_parts
 from medoid.storage.pages import with_digests
-from medoid.storage.part_origins import import_in, origin_of
+from medoid.storage.part_origins import as_part, import_in, of_files
 
 EPOCH = "$epoch"
 ORIGIN = "$origin"
-"""The import and part that wrote the version, or 0."""
-PART_BITS = 40
+"""The turn in which the version was written, and its part."""
+STAGED = 1 << 31
+"""A stage counts its epochs from here, so its files never pass for the collection's own."""
 DELETED = "$deleted"
 """The version is a tombstone: it has no vector and no attributes. Format 1 pads it with zeros."""
 CHECKSUM = "$checksum"
@@ -157,8 +158,8 @@ def merge(segments: Sequence[Ragged]) -> Ragged:
 def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int], imports: Sequence[int] = ()) -> Ragged:
     """A tablet's oldest segments as one, less the versions that nobody can see.
 
-    A version stays if it is the newest, or if it was at one of the sorted `epochs`. Any other that one of
-    the unfinished `imports` wrote, or a later import of files, leaves a tombstone to outrank lower parts.
+    A version stays if it is the newest, or if it was at one of the sorted `epochs`. A tombstone must also
+    hide a row, or keep one of the unfinished `imports` out. Their parts leave one to outrank lower parts.
     """
     joined = ragged.join(segments)
     versions = joined.full
@@ -168,7 +169,13 @@ def merge_and_prune(segments: Sequence[Ragged], epochs: Sequence[int], imports: 
     everything, order = order, order[seen]
     deleted = versions[DELETED].to_numpy()[order]
     hides_a_row = np.append(False, (owner[1:] == owner[:-1]) & ~deleted[:-1])[: len(order)]
-    return _with_ranks(joined, order[~deleted | hides_a_row], everything, imports)
+    keeps_out = ~followed[seen] & outlasts(versions[ORIGIN].to_numpy()[order], min(imports, default=0))
+    return _with_ranks(joined, order[~deleted | hides_a_row | keeps_out], everything, imports)
+
+
+def outlasts(origins: np.ndarray, turn: int) -> np.ndarray:
+    """Whether each wins over the import of that turn. 0 stands for no import."""
+    return (import_in(origins) >= turn) & (turn > 0)
 
 
 def thinned(
@@ -202,13 +209,23 @@ def _seen(versions: pa.Table, order: np.ndarray, followed: np.ndarray, epochs: S
 
 def _with_ranks(joined: Ragged, kept: np.ndarray, everything: np.ndarray, imports: Sequence[int]) -> Ragged:
     """The `kept` versions, and the tombstones that others leave, in the order of `everything`."""
-    versions = joined.full
-    ranks = np.isin(import_in(origins := versions[ORIGIN].to_numpy()), imports)
-    if imports:
-        ranks |= origins >= origin_of(min(imports), 0, is_of_files=True)
+    origins = as_part(joined.full[ORIGIN].to_numpy())
+    ranks = np.isin(import_in(origins), imports) | of_files(origins) & outlasts(
+        origins, min(imports, default=0)
+    )
     ranks[kept] = False
-    if not len(traces := np.flatnonzero(ranks)):
+    return _with_tombstones(joined, kept, np.flatnonzero(ranks), everything)
+
+
+def as_tombstones(versions: Ragged, chosen: np.ndarray) -> Ragged:
+    """A copy, in which only their keys are left of the chosen ones."""
+    return _with_tombstones(versions, np.flatnonzero(~chosen), np.flatnonzero(chosen), np.arange(len(chosen)))
+
+
+def _with_tombstones(joined: Ragged, kept: np.ndarray, traces: np.ndarray, everything: np.ndarray) -> Ragged:
+    if not len(traces):
         return joined.gather(kept)
+    versions = joined.full
     tombstones = (
         Ragged(versions.select(_keys_in(versions)).take(traces))
         .with_column(DELETED, np.ones(len(traces), bool))

@@ -16,7 +16,7 @@ from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.container import Container, Damaged
 from medoid.storage.drafts import Mapped
 from medoid.storage.pages import Pages, Rows
-from medoid.storage.segment import ALL_KEYS, places_with, read_segment, with_widths
+from medoid.storage.segment import ALL_KEYS, EPOCH, places_with, read_segment, with_widths
 
 Names = Collection[str] | None
 """Some columns, or None for all."""
@@ -113,6 +113,31 @@ class SortedRows:
 
     def _prove(self, places: np.ndarray) -> None:
         pass
+
+
+class ShiftedRows(SortedRows):
+    """The rows of a segment that an import staged, with the epochs that its commit gave them."""
+
+    def __init__(self, staged: SortedRows, shift: int) -> None:
+        self._staged, self._shift = staged, shift
+        self._rows, self._hashes = staged._rows, staged._hashes
+
+    def lent(self, rows: slice, names: Names = None) -> Ragged:
+        return self._shifted(self._staged.lent(rows, names))
+
+    @contextlib.contextmanager
+    def copying(self, rows: slice, names: Names = None, only: Rows = None) -> Iterator[Ragged]:
+        with self._staged.copying(rows, names, only) as own:
+            yield self._shifted(own)
+
+    def _prove(self, places: np.ndarray) -> None:
+        self._staged._prove(places)
+
+    def _shifted(self, rows: Ragged) -> Ragged:
+        if (at := rows.full.schema.get_field_index(EPOCH)) < 0:
+            return rows
+        epochs = rows.full[EPOCH].to_numpy() + np.uint32(self._shift % (1 << 32))
+        return Ragged(rows.full.set_column(at, EPOCH, pa.array(epochs)), rows.sparse)
 
 
 class MappedRows(SortedRows):

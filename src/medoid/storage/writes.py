@@ -13,7 +13,15 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.batch import kind_of
-from medoid.storage.part_origins import import_in, of_excerpt, of_files, of_repeat, part_in, series_of
+from medoid.storage.part_origins import (
+    as_part,
+    import_in,
+    of_excerpt,
+    of_files,
+    of_repeat,
+    part_in,
+    series_of,
+)
 from medoid.storage.recounting import fingerprints
 from medoid.storage.segment import (
     CHECKSUM,
@@ -23,6 +31,7 @@ from medoid.storage.segment import (
     WIDTH,
     group_by_id,
     join,
+    outlasts,
     versions_with,
     widths,
 )
@@ -64,14 +73,28 @@ def label(pieces: Sequence[tuple[pa.Table, int, int]], has_vectors: bool = True)
                 raise Error("a batch has rows with no vector, though its collection has vectors")
             counts = [table.num_rows for table in tables]
             rows = ragged.join([Ragged(table.replace_schema_metadata()) for table in tables])
+            are_deleted = np.full(len(rows), deleted)
+            if DELETED in rows.names:  # entries that named a purged row
+                places, marks = rows.cells(DELETED)
+                are_deleted[places] = marks.to_numpy()
+                rows = rows.select([name for name in rows.names if name != DELETED])
             for name, values in (ORDER, orders), (ORIGIN, origins):
                 rows = rows.with_column(name, np.repeat(np.array(values, np.int64), counts))
-            writes.append(rows.with_column(DELETED, np.full(len(rows), deleted)))
+            writes.append(rows.with_column(DELETED, are_deleted))
     return writes
 
 
-def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int, span: Span = _ALL) -> Applied:
-    """Replay labelled writes on top of the span's segments, of which only the keys are needed."""
+def apply(
+    writes: Sequence[Ragged],
+    older_keys: Sequence[pa.Table],
+    epoch: int,
+    span: Span = _ALL,
+    oldest_import: int = 0,
+) -> Applied:
+    """Replay labelled writes on top of the span's segments, of which only the keys are needed.
+
+    The delete of an absent ID is stored only to keep out the unfinished imports, from the oldest's turn on.
+    """
     written = ragged.join(writes)
     by_commit = np.argsort(written.full[ORDER].to_numpy(), kind="stable")
     new = written.full.select(_HISTORY).take(by_commit)
@@ -79,7 +102,8 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int, 
     history = join([*(table.select(_HISTORY) for table in old), new])
     order, followed = group_by_id(history)
     place = order - (history.num_rows - new.num_rows)  # among the new rows; negative for old ones
-    origins, deleted = history[ORIGIN].to_numpy()[order], history[DELETED].to_numpy()[order]
+    turns, deleted = history[ORIGIN].to_numpy()[order], history[DELETED].to_numpy()[order]
+    origins = as_part(turns)
     which_id, is_new = np.cumsum(~np.roll(followed, 1)), place >= 0
 
     outranked, highest = _rank_parts(which_id, origins, deleted, is_new)
@@ -93,7 +117,7 @@ def apply(writes: Sequence[Ragged], older_keys: Sequence[pa.Table], epoch: int, 
     firsts = taken[np.diff(which_id[taken], prepend=-1) != 0]
     winners = taken[np.diff(which_id[taken], append=-1) != 0]
     was_live = overwrites[firsts]
-    stored = winners[was_live | ~deleted[winners]]
+    stored = winners[was_live | ~deleted[winners] | outlasts(turns[winners], oldest_import)]
     # An import's highest part leaves a tombstone if it is replaced at once, since a lower one may yet come.
     traces = np.setdiff1d(taken[highest[taken] & ~deleted[taken]], stored, assume_unique=True)
 
@@ -135,8 +159,7 @@ def _rank_parts(
 ) -> tuple[np.ndarray, np.ndarray]:
     """For each write: whether its part or a higher one wrote its ID before, and whether it is the highest.
 
-    Both are False outside an import. Whatever else wrote the ID in between makes no difference. A part comes
-    twice after a restore, which forgets its receipt.
+    Both are False outside an import. Whatever else wrote the ID in between makes no difference.
     """
     outranked, highest = of_repeat(origins), origins > 0
     rewritten = np.flatnonzero(highest & (np.bincount(which_id)[which_id] > 1))
@@ -150,7 +173,10 @@ def _rank_parts(
     outranked[rows[1:]] = (ranks + of_repeat(origins[rows]))[1:] <= np.maximum.accumulate(ranks)[:-1]
     highest[rows] = ranks == np.maximum.reduceat(ranks, firsts)[runs]
 
-    # An import's highest part speaks for it, so the order in which they arrive makes no difference.
+    if not of_files(origins).any():
+        return outranked, highest
+
+    # The rest ranks the parts of release 0.6.0 among other imports'. An import's highest part speaks for it.
     in_excerpt = np.zeros(len(origins), bool)
     in_excerpt[rows] = np.logical_or.reduceat(highest[rows] & of_excerpt(origins[rows]), firsts)[runs]
 

@@ -1,5 +1,6 @@
 """Creating, finding and dropping collections."""
 
+import asyncio
 import secrets
 import time
 from collections.abc import Sequence
@@ -15,18 +16,21 @@ from medoid.catalog.data import (
     DROPPED,
     HEADS,
     PINS,
+    RESERVED,
     USED_NAMES,
     Collection,
     Dropped,
     Head,
     Relative,
+    forgetting,
     in_the_way,
     name_bucket,
 )
-from medoid.catalog.etcd import Compare, Entry, Etcd, Op
+from medoid.catalog.etcd import Entry, Etcd, Op
 from medoid.catalog.segment_names import OLD_SEGMENTS
-from medoid.catalog.tables import TABLES, Stored
+from medoid.catalog.tables import Stored
 from medoid.catalog.used_names import joined
+from medoid.coordinator.data.imports.stages import drop_stray_stages
 from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.errors import BadRequest, Conflict, NotFound
@@ -62,7 +66,7 @@ class Collections:
         if progress and not self._knows_restore:  # or a caller who has waited for it would get an old ticket
             await self._clock.refresh()
             self._knows_restore = True
-        if (stored := COLLECTIONS.one(found)) is None:
+        if (stored := COLLECTIONS.one(found)) is None or stored.record.stage_of:
             self.recent.pop(name, None)
             raise NotFound(f"there is no collection {name[:200]!r}")
         self.recent[name] = stored
@@ -74,7 +78,7 @@ class Collections:
 
     async def all(self) -> list[tuple[Collection, Head]]:
         """Less any that is dropped meanwhile."""
-        found = [stored.record for stored in await COLLECTIONS.scan(self._etcd)]
+        found = [stored.record for stored in await COLLECTIONS.scan(self._etcd) if not stored.record.stage_of]
         heads = {stored.key: stored.record for stored in await HEADS.scan(self._etcd)}
         return [(each, heads[each.uid]) for each in found if each.uid in heads]
 
@@ -149,21 +153,31 @@ class Collections:
             matched_against=matched_against or UNSET,
         )
 
-    async def add(self, new: Collection, also: Sequence[Op] = (), when: Sequence[Compare] = ()) -> Collection:
+    async def add(self, new: Collection) -> Collection:
         """Returns it, or the one that an earlier copy of its request has made."""
-        owner, schema = new.owner, new.schema
-        if not await COLLECTIONS.get(self._etcd, new.name):
+        owner, schema, name = new.owner, new.schema, new.name
+        if not await COLLECTIONS.get(self._etcd, name):
             await self._quota.reserve(owner, catalog=collection_bytes(schema))
-        head, unrestored = Head(schema=schema), await no_restore(self._etcd)
-        outcome = await self._etcd.txn(
-            [COLLECTIONS.absent(new.name), DROPPED.absent(f"{new.name}/{new.request_id}"), unrestored, *when],
-            [COLLECTIONS.put(new.name, new), HEADS.put(new.uid, head), OLD_SEGMENTS.put(new.uid, []), *also],
-            [COLLECTIONS.read(new.name)],
-        )
-        if outcome.succeeded:
-            return new
-        if await no_restore(self._etcd) != unrestored:
-            return await self.add(new, also, when)
+        while True:
+            head, unrestored = Head(schema=schema), await no_restore(self._etcd)
+            reserved, own = await RESERVED.get(self._etcd, name), new
+            if reserved:
+                own = replace(new, uid=reserved.record.uid).in_turn(reserved.record.turn)
+            as_read = RESERVED.unchanged(reserved) if reserved else RESERVED.absent(name)
+            outcome = await self._etcd.txn(
+                [COLLECTIONS.absent(name), DROPPED.absent(f"{name}/{new.request_id}"), unrestored, as_read],
+                [
+                    COLLECTIONS.put(name, own),
+                    HEADS.put(own.uid, head),
+                    OLD_SEGMENTS.put(own.uid, []),
+                    RESERVED.delete(name),
+                ],
+                [COLLECTIONS.read(name), RESERVED.read(name)],
+            )
+            if outcome.succeeded:
+                return own
+            if await no_restore(self._etcd) == unrestored and RESERVED.one(outcome.reads[1]) == reserved:
+                break
         known = COLLECTIONS.one(outcome.reads[0])
         if known is None:
             raise Conflict(f"this request has created {new.name!r} before, and it has been dropped since")
@@ -210,16 +224,15 @@ class Collections:
                 [COLLECTIONS.unchanged(stored), PINS.none_under(under), as_read],
                 [
                     USED_NAMES.put(bucket, joined(mark.record if mark else None, name)),
-                    COLLECTIONS.delete(name),
                     DROPPED.put(f"{name}/{collection.request_id}", dropped),
-                    HEADS.delete(collection.uid),
-                    OLD_SEGMENTS.delete(collection.uid),
-                    *(table.delete_under(under) for table in TABLES if table.by_uid),
+                    *forgetting(collection),
                     *also,
                 ],
                 [PINS.read_under(under, limit=1)],
             )
             if outcome.succeeded:
+                if stored.record.turn:  # in a task of its own, since the request has been answered
+                    await asyncio.create_task(drop_stray_stages(self._etcd))
                 return
             if pin := PINS.one(outcome.reads[0]):
                 raise in_the_way(pin, repr(name))

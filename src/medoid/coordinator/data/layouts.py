@@ -12,7 +12,7 @@ from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import FLOOR, floor_allows
 from medoid.catalog.data import BLOBS, HEADS, Batch, Collection, File, Head
 from medoid.catalog.etcd import Compare, Op
-from medoid.catalog.fallbacks import FALLBACKS
+from medoid.catalog.fallbacks import FALLBACKS, Fallback
 from medoid.catalog.layout import Layout, Manifest, decode_layout, empty_layout, encode_layout, manifest_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
@@ -22,6 +22,7 @@ from medoid.coordinator.data.replicas.outdated_lists import OutdatedLists
 from medoid.coordinator.data.replicas.spare_layouts import staged_spare
 from medoid.errors import NotFound, Unavailable
 from medoid.net.loops import SingleFlight, all_of
+from medoid.storage.segment import STAGED
 
 log = logging.getLogger(__name__)
 
@@ -71,15 +72,39 @@ class Layouts:
     ) -> tuple[File, list[Op]]:
         """Write the layout's file, and give what a transaction needs to put `head` in place of `old`."""
         contents = {"layout": encode_layout(layout)}
-        if head.epoch > old.epoch:
+        if old.epoch < head.epoch < STAGED:  # a stage has no snapshots
             contents["manifest"] = records.encode(Manifest.of(layout))
         file, *manifest = await all_of(
             self._replicas.write(kind, content, stamp) for kind, content in contents.items()
         )
-        head = msgspec.structs.replace(head, layout=file, range_checksums=layout.range_checksums())
+        listed = {each.file.shift for each, _ in layout.stored()} if head.shifts else ()
+        shifts = {turn: shift for turn, shift in head.shifts.items() if shift in listed}
+        head = msgspec.structs.replace(
+            head, layout=file, range_checksums=layout.range_checksums(), shifts=shifts
+        )
         ops = [HEADS.put(uid, head)]
         ops += await staged_spare(self._replicas, uid, file, contents["layout"], stamp)
         return file, ops + [BLOBS.put(manifest_name(uid, head.epoch), written) for written in manifest]
+
+    async def replacing(
+        self,
+        collection: Collection,
+        old: Stored[Head],
+        fallback: Stored[Fallback] | None,
+        before: Layout,
+        new: tuple[Head, Layout],
+        stamp: int,
+        batches: Sequence[Stored[Batch]] = (),
+    ) -> tuple[File, list[Compare], list[Op]]:
+        """The new layout's file, and the transaction that puts it in place of the one `before`."""
+        (head, layout), when = new, [HEADS.unchanged(old), floor_allows(stamp)]
+        await self.lists.add(collection.uid, layout, stamp, before)
+        file, ops = await self.staged(collection.uid, old.record, head, layout, stamp)
+        if collection.stage_of:  # it needs no fallback, as its rows do not count yet
+            return file, when, ops
+        added = [file, *_added(before, layout)]
+        same, noting = await self._fallbacks.noting(fallback, old, before, head, layout, added, batches)
+        return file, when + same, ops + noting
 
     async def update(
         self,
@@ -100,14 +125,11 @@ class Layouts:
             before = await self.load(uid, old.record, collection.partitions)
             if (changed := change(old.record, before)) is None:
                 return False
-            head, layout = changed
-            await self.lists.add(uid, layout, stamp, before)
-            file, ops = await self.staged(uid, old.record, head, layout, stamp)
-            added = [file, *_added(before, layout)]
-            when, noting = await self._fallbacks.noting(fallback, old, before, head, layout, added, batches)
+            layout = changed[1]
+            file, when, ops = await self.replacing(collection, old, fallback, before, changed, stamp, batches)
             outcome = await self._etcd.txn(
-                [HEADS.unchanged(old), floor_allows(stamp), unrestored, *when, *only_if],
-                ops + noting,
+                [*when, unrestored, *only_if],
+                ops,
                 [HEADS.read(uid), FLOOR.read(""), FALLBACKS.read(uid + "/")],
             )
             now = None if outcome.succeeded else HEADS.one(outcome.reads[0])

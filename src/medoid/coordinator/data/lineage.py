@@ -55,7 +55,8 @@ class Lineage:
     async def read(cls, store: Etcd) -> Self:
         lives = []
         for stored in await COLLECTIONS.scan(store):  # first, so that one which is being dropped is in either
-            live = stored.record
+            if (live := stored.record).stage_of:
+                continue
             lives.append(Life(live.name, live.uid, live.owner, live.relatives, stored.created, math.inf))
         for drop in await DROPPED.scan(store):
             name, gone = drop.key.partition("/")[0], drop.record

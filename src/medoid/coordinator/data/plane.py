@@ -8,7 +8,9 @@ from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.collections import Collections
 from medoid.coordinator.data.fencing.roll import Rolls
-from medoid.coordinator.data.imports.import_order import ImportOrder
+from medoid.coordinator.data.imports.commit import Commits
+from medoid.coordinator.data.imports.earlier import notes_of_earlier
+from medoid.coordinator.data.imports.erasing import StageEraser
 from medoid.coordinator.data.imports.known_files import KnownFiles
 from medoid.coordinator.data.imports.service import Imports
 from medoid.coordinator.data.layouts import Layouts
@@ -38,19 +40,21 @@ class Data:
         self.collections = Collections(context.etcd, clock, quota)
         self.intake = Intake(context, clock, replicas, backlog, self.collections, quota)
         self.search = Search(context.peers, replicas, self.layouts)
-        self.imports = Imports(context, self.sealer, quota, self.search)
+        self.imports = Imports(context, clock, self.layouts, self.sealer, quota, self.search)
+        self.stages = StageEraser(context, clock, replicas, self.layouts, self.sealer, self.search)
+        self.commits = Commits(context, clock, replicas, self.layouts, self.sealer, quota, self.stages)
         self.known_files = KnownFiles(context.etcd, quota)
         self.blobs = Blobs(context.etcd, clock, replicas)
         self.snapshots = Snapshots(
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
-        self.import_order = ImportOrder(context, replicas, self.layouts, self.sealer, self.search)
         self.verdicts = SavedVerdicts(context, self.snapshots)
         self.rolls = Rolls(context, clock, replicas)
 
     async def health(self) -> Health:
         doubts = await self.context.members.doubts() + await upgrade.shut_out(self.context)
-        return Health(problems=doubts, notes=list(self.quota.notes()), gauges=list(self.quota.gauges()))
+        notes = [*self.quota.notes(), *await notes_of_earlier(self.context.etcd)]
+        return Health(problems=doubts, notes=notes, gauges=list(self.quota.gauges()))
 
     async def background(self) -> None:
         await asyncio.gather(

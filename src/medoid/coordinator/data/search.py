@@ -11,7 +11,7 @@ from itertools import pairwise
 import numpy as np
 import pyarrow as pa
 
-from medoid.catalog.data import Collection, Head
+from medoid.catalog.data import Collection, File, Head
 from medoid.catalog.layout import Layout, Segment, Tablet
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas.files import Replicas
@@ -149,20 +149,55 @@ class Search:
 
     async def naming(self, layout: Layout, columns: list[str], ids: pa.Table, most: int) -> list[pa.Table]:
         """`last_epochs` of the versions that have one of `ids` in those columns: all, or at least `most`."""
-        files, found, bulk = [each.file for each, _ in layout.stored()], list[pa.Table](), [encode_table(ids)]
-        await self._replicas.know(files)
-        turns, hedges = asyncio.Semaphore(_SCANNED_AT_ONCE), Hedges(8)
+        found = list[pa.Table]()
 
-        async def look(file: FileRef) -> None:
-            async with turns:
-                if sum(map(len, found)) < most:
-                    asked, what = Naming(file, columns, most), f"file {file.name}"
-                    _, reply = await ask_holders(self._peers, [file], NAMING, asked, hedges, what, bulk)
-                    if len(more := decode_table(reply)):
-                        found[:] = [last_epochs([*found, more])]
+        def add(_: File, more: pa.Table) -> bool:
+            found[:] = [last_epochs([*found, more])]
+            return len(found[0]) < most
 
-        await all_of(look(self._replicas.ref(file)) for file in files)
+        await self._scan([each.file for each, _ in layout.stored()], columns, ids, most, add)
         return found
+
+    async def files_naming(self, files: list[File], columns: list[str], ids: pa.Table) -> set[str]:
+        """Those that have such a version, by name."""
+        found = set[str]()
+
+        def add(file: File, _: pa.Table) -> bool:
+            found.add(file.name)
+            return True
+
+        await self._scan(files, columns, ids, 1, add)
+        return found
+
+    async def _scan(
+        self,
+        files: list[File],
+        columns: list[str],
+        ids: pa.Table,
+        most: int,
+        add: Callable[[File, pa.Table], bool],
+    ) -> None:
+        """`add` gets what each file has, and says whether to go on."""
+        await self._replicas.know(files)
+        turns, hedges, bulk, goes_on = (
+            asyncio.Semaphore(_SCANNED_AT_ONCE),
+            Hedges(8),
+            [encode_table(ids)],
+            True,
+        )
+
+        async def look(file: File) -> None:
+            nonlocal goes_on
+            async with turns:
+                if goes_on:
+                    asked, what = Naming(self._replicas.ref(file), columns, most), f"file {file.name}"
+                    _, reply = await ask_holders(
+                        self._peers, [asked.segment], NAMING, asked, hedges, what, bulk
+                    )
+                    if len(more := decode_table(reply)):
+                        goes_on = add(file, more)
+
+        await all_of(map(look, files))
 
     async def _ask(
         self,

@@ -27,6 +27,7 @@ from medoid.catalog.data import (
     SNAPSHOTS,
     Collection,
     Head,
+    Import,
     Judged,
     Relative,
     SnapshotRecord,
@@ -42,7 +43,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.annotated import with_joins
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.collections import Collections
-from medoid.coordinator.data.imports.half_saved import refuse_half_saved
+from medoid.coordinator.data.imports.earlier import refuse_beside_save
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas.blobs import Blobs
@@ -166,8 +167,6 @@ class Snapshots:
                 raise BadRequest(f"{name!r} is no annotation of {snapshot.collection!r}{but}")
             if any(each.uid == found.uid for each in others):
                 raise BadRequest(f"--with names {name!r} more than once")
-            # A row with no verdict yet would pass for one that the job has judged.
-            await refuse_half_saved(self._etcd, found)
             others.append(await self.take(name, version if at else None, partial, found.uid, team))
         return _joining(snapshot, others)
 
@@ -295,14 +294,13 @@ class Snapshots:
                     "was deleted, and a snapshot's name is never used again" if reads[2] else "exists already"
                 )
                 raise Conflict(f"snapshot {name!r} of {collection.name!r} {state}")
-            if (unfinished := IMPORTS.one(reads[3])) and not partial:
-                raise Conflict(
-                    f"import {unfinished.key.partition('/')[2]} into {collection.name!r} is unfinished: "
-                    "run it again to finish it, abandon it, or ask for a partial snapshot (--partial)"
-                )
+            unfinished = [IMPORTS.decode(each) for each in reads[3]]
+            await self._refuse_beside(collection, unfinished, name, partial)
             if is_new := bool(waiting):
                 head, waiting = await self._sealer.seal(collection), []
             record = _record(collection, name, head.record, await self._clock.now(), request_id, team)
+            before = (each.record.number - 1 for each in unfinished)
+            record = msgspec.structs.replace(record, imports=min([record.imports, *before]))
             key = f"{uid}/{record.name}"
             if not name:
                 if len(self._automatic) > _REMEMBERED:
@@ -318,13 +316,31 @@ class Snapshots:
             # Only the current epoch may get a name: compaction drops what the older ones alone could see.
             when = [HEADS.unchanged(head), SNAPSHOTS.absent(key)]
             when += [RETIRED.absent(key)] if name else []
-            when += [] if partial else [IMPORTS.none_under(uid + "/")]
+            if not (partial or collection.turn):  # an earlier release's import writes rows at once
+                when.append(
+                    IMPORTS.none_under(uid + "/", max((each.revision for each in unfinished), default=0))
+                )
             outcome = await self._etcd.txn(when, [SNAPSHOTS.put(key, record)], _look(uid, record.name))
             if outcome.succeeded:
                 if is_new and (layout := self._layouts.in_memory(uid, head.record)):
                     self._manifests.put((uid, record.epoch), Manifest.of(layout))
                 return record
             reads = outcome.reads
+
+    async def _refuse_beside(
+        self, collection: Collection, unfinished: list[Stored[Import]], name: str | None, partial: bool
+    ) -> None:
+        """A name is likely meant for the rows of an import too, which it would lack."""
+        for each in unfinished:
+            record = each.record
+            if not record.is_staged:
+                await refuse_beside_save(self._etcd, collection)
+            is_awaited = name and record.stage and not record.superseded
+            if (is_awaited or not record.is_staged) and not partial:
+                raise Conflict(
+                    f"import {each.key.partition('/')[2]} into {collection.name!r} is unfinished: "
+                    "run it again to finish it, abandon it, or ask for a partial snapshot (--partial)"
+                )
 
     async def delete(self, collection: Collection, name: str) -> None:
         """Take the name away. The steward removes the snapshot once no result names it."""
@@ -452,7 +468,7 @@ class Snapshots:
 
 def _look(uid: str, name: str) -> list[Op]:
     key = f"{uid}/{name}"
-    return [HEADS.read(uid), SNAPSHOTS.read(key), RETIRED.read(key), IMPORTS.read_under(uid + "/", limit=1)]
+    return [HEADS.read(uid), SNAPSHOTS.read(key), RETIRED.read(key), IMPORTS.read_under(uid + "/")]
 
 
 def refuse_shared_names(snapshot: Snapshot, filters: Iterable[str | None], columns: Iterable[str]) -> None:

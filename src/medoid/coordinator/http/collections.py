@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import re
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
@@ -31,7 +32,6 @@ from medoid.catalog.data import (
 from medoid.catalog.tables import Stored
 from medoid.coordinator import members
 from medoid.coordinator.data.dropped import stand_ins
-from medoid.coordinator.data.imports.half_saved import refuse_half_saved
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.data.writes.intake import is_handed_over
@@ -111,6 +111,8 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Acc
             "GET", one + "/fresh-snapshot", on.fresh_snapshot, "read", query=api.Fresh, reply=api.SnapshotInfo
         ),
         Route("DELETE", snapshots + "/{snapshot}", on.delete_snapshot, "read"),
+        Route("POST", one + "/turns", on.take_turn, "write", body=api.TakeTurn, reply=api.Turn),
+        Route("DELETE", one + "/turns/{import_id}", on.give_turn_back, "write"),
         Route("POST", imports, on.begin_import, "write", body=api.BeginImport, reply=api.ImportInfo),
         Route("GET", imports, on.list_imports, "read", reply=list[api.ImportInfo]),
         Route("POST", imports + "/{import_id}/finish", on.finish_import, "write", reply=api.ImportInfo),
@@ -197,7 +199,6 @@ class _Handlers:
 
         async def insert(stored: Stored[Collection]) -> api.Written:
             stored, measure = owned(stored, call), unfolded_size if is_arrow else _unfolded_json
-            await refuse_half_saved(self._data.context.etcd, stored.record)
             is_small = len(body) <= _MEASURED_INLINE
             unfolded = measure(body) if is_small else await asyncio.to_thread(measure, body)
             memory = 0 if is_handed_over(check, unfolded) else _COPIES * unfolded
@@ -232,8 +233,8 @@ class _Handlers:
             raise BadRequest("an import cannot delete rows")
         if (sizes := call.body.list_sizes) and not (call.body.purge and sum(sizes) == len(call.body.ids)):
             raise BadRequest("`list_sizes` is for a purge, and must add up to the number of its IDs")
-        if not call.body.purge:
-            await refuse_half_saved(self._data.context.etcd, collection)
+        if call.body.purge and call.body.during:
+            raise BadRequest("a purge takes effect at once, so no import can stage it")
         ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, collection.schema)
         digest = xxh3_64_hexdigest(body)
 
@@ -270,7 +271,7 @@ class _Handlers:
             now = await self._data.clock.now()
             return api.Deleted(rows=len(ids), ticket=now, purges=[info], never_purged=never)
         deleted = api.Deleted(rows=await write(digest), ticket=await self._data.clock.now())
-        if not (call.body.find_snapshots and deleted.rows):
+        if call.body.during or not (call.body.find_snapshots and deleted.rows):
             return deleted
         return await self._with_snapshots(deleted, collection, ids)
 
@@ -297,8 +298,6 @@ class _Handlers:
             call.concludes_on(
                 SNAPSHOTS, f"{collection.uid}/{request.name}", partial(self._snapshot_info, collection)
             )
-        if request.name or not request.partial:
-            await refuse_half_saved(self._data.context.etcd, collection)
         record = await self._data.snapshots.create(
             collection, request.name, request.partial, request.request_id, call.caller.team
         )
@@ -351,10 +350,25 @@ class _Handlers:
             owned(stored, call)
             raise Forbidden("deleting a named snapshot needs a token with the role 'write'")
 
+    async def take_turn(self, call: Call) -> api.Turn:
+        """Take an import's place in the order of changes, before it examines its files."""
+        data, name, team = self._data, call.path["collection"], call.caller.team
+        uid, draft = await own_uid_if_any(data, call), None
+        if call.body.annotates and not uid:
+            parent = (await data.collections.get(call.body.annotates)).record
+            draft = await data.collections.draft_annotation(name, parent, team, "", {})
+        return await data.imports.turns.take(name, uid, team, draft, call.concluding)
+
+    async def give_turn_back(self, call: Call) -> None:
+        """Give up a turn in which no import has begun."""
+        await own_uid_if_any(self._data, call)
+        await self._data.imports.turns.give_back(call.path["collection"], call.path["import_id"])
+
     async def begin_import(self, call: Call) -> api.ImportInfo:
         """Begin an import, or resume the unfinished one with the same fingerprint."""
         collection = (await self._find_own(call)).record
-        call.means(f"{IMPORT_ENDS.prefix}{collection.uid}/")
+        if not call.body.turn:  # or a late copy would take a new one
+            call.means(f"{IMPORT_ENDS.prefix}{collection.uid}/")
         id_columns = _header(call, ID_COLUMNS, list[str], "list of names")
         return await self._data.imports.begin(collection, call.body, id_columns, call.concluding)
 
@@ -363,18 +377,16 @@ class _Handlers:
         return await self._data.imports.unfinished(await self._find(call))
 
     async def finish_import(self, call: Call) -> api.ImportInfo:
-        """Finish an import, and count the rows that it replaced."""
+        """Commit what an import has staged, and say how many of its rows replaced others or gave way."""
         collection, sent = (
             (await self._find_own(call)).record,
             _header(call, SENT, api.Sent, "object with rows"),
         )
-        await refuse_half_saved(self._data.context.etcd, collection)  # only its job knows when it is whole
-        return await self._data.imports.finish(collection, call.path["import_id"], sent, call.concluding)
+        return await self._data.commits.finish(collection, call.path["import_id"], sent, call.concluding)
 
     async def abandon_import(self, call: Call) -> None:
-        """Give up an import. The rows that it has written stay."""
+        """Give up an import, and discard what it has staged."""
         collection = (await self._find_own(call)).record
-        await refuse_half_saved(self._data.context.etcd, collection)  # or it would pass for whole
         call.concludes_on(IMPORTS, f"{collection.uid}/{call.path['import_id']}")
         await self._data.imports.abandon(collection, call.path["import_id"])
 
@@ -427,7 +439,6 @@ class _Handlers:
             id_columns=collection.id_columns,
             annotates=collection.annotates.name if collection.annotates else None,
             annotates_uid=collection.annotates.uid if collection.annotates else None,
-            imports_begun=collection.imports,
         )
 
     async def _snapshot_info(self, collection: Collection, record: SnapshotRecord) -> api.SnapshotInfo:
@@ -489,6 +500,19 @@ def _seen(call: Call) -> int:
 def _named(call: Call) -> Any:
     """Its body, with an ID by which one copy of the request knows what another has made."""
     return msgspec.structs.replace(call.body, request_id=call.body.request_id or call.request_id)
+
+
+async def own_uid_if_any(data: Data, call: Call) -> str | None:
+    """Of the collection that an import is for. None if it has yet to be created."""
+    if not re.match(api.NAME_PATTERN, name := call.path["collection"]):
+        raise BadRequest(f"{name[:200]!r} cannot name a collection")
+    try:
+        return owned(await collection_to_change(data, call, name, call.uid), call).record.uid
+    except NotFound:
+        if call.uid:
+            raise
+        call.means(f"{DROPPED.prefix}{name}/")
+        return None
 
 
 def owned(stored: Stored[Collection], call: Call) -> Stored[Collection]:

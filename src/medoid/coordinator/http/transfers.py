@@ -1,25 +1,22 @@
 """The routes about locations, transfers and known files."""
 
-import re
 import secrets
 from functools import partial
 
 from msgspec.structs import asdict
 
 from medoid.api import transfers as api
-from medoid.api.collections import NAME_PATTERN, ImportsSeen
 from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
-from medoid.catalog.data import DROPPED
 from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, TRANSFERS, Transfer
 from medoid.coordinator.data.imports.claims import claimed_names
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.http.collections import owned
+from medoid.coordinator.http.collections import own_uid_if_any, owned
 from medoid.coordinator.http.downloads import chosen
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.transfers.importing import ImportRequest
 from medoid.coordinator.transfers.service import Transfers
-from medoid.coordinator.transfers.twins import ImportRequest
-from medoid.errors import BadRequest, Forbidden, NotFound
+from medoid.errors import Forbidden
 from medoid.exporting.stores import refuse_unwritable
 from medoid.readers.options import read_options
 
@@ -44,10 +41,9 @@ class TransferRoutes:
             Route("GET", one + "/running", self.transfer_is_running, "read", reply=bool),
             Route("DELETE", one, self.cancel_transfer, "read", reply=info),
             Route("GET", of + "/known-files", self.list_known_files, "write", reply=api.KnownFiles),
-            Route("GET", of + "/unfinished-files", self.list_unfinished, "write", reply=api.FilesByImport),
+            Route("GET", of + "/unfinished-files", self.list_unfinished, "write", reply=dict[str, str]),
             Route("GET", of + "/id-claims/{prefix}", self.list_id_claims, "write", reply=list[str]),
             Route("POST", of + "/imports/{import_id}/files", self.note_files, "write", body=api.KnownFiles),
-            Route("POST", of + "/imports/{import_id}/turn", self.check_turn, "write", body=ImportsSeen),
         ]
 
     async def allow_locations(self, call: Call) -> list[LocationInfo]:
@@ -67,16 +63,8 @@ class TransferRoutes:
 
     async def import_files(self, call: Call) -> api.TransferInfo:
         """Have the nodes import files from the team's locations. The reply comes at once."""
-        if not re.match(NAME_PATTERN, name := call.path["collection"]):
-            raise BadRequest(f"{name[:200]!r} cannot name a collection")
         read_options(asdict(call.body))
-        try:
-            uid = owned(await collection_to_change(self._data, call, name, call.uid), call).record.uid
-        except NotFound:
-            if call.uid:
-                raise
-            uid = None
-            call.means(f"{DROPPED.prefix}{name}/")
+        name, uid = call.path["collection"], await own_uid_if_any(self._data, call)
         request = ImportRequest(call.body, uid, call.caller.role == "admin", token=call.caller.digest)
         call.concludes_on(TRANSFERS, _name(call), partial(_told, call))
         return await self._transfers.submit_import(_name(call), call.caller.team, name, request)
@@ -105,7 +93,7 @@ class TransferRoutes:
         return await RUNNING.get(self._data.context.etcd, call.path["transfer"]) is not None
 
     async def cancel_transfer(self, call: Call) -> api.TransferInfo:
-        """Stop a transfer. What it has written stays, and the same request resumes it."""
+        """Stop a transfer. The same request resumes it."""
         if (info := await self._own(call)).kind == "import" and call.caller.role == "read":
             raise Forbidden("cancelling an import needs a token with the role write")
         await self._transfers.cancel(info)
@@ -117,10 +105,9 @@ class TransferRoutes:
         await call.confirm()  # a client that knows all its files sends nothing, and says that they are there
         return api.KnownFiles(await self._data.known_files.of(stored.record))
 
-    async def list_unfinished(self, call: Call) -> api.FilesByImport:
-        """Give the marks of each unfinished import's files, in the order of its input."""
-        stored = owned(await self._data.collections.get(call.path["collection"], call.uid), call)
-        return await self._data.known_files.unfinished(stored.record)
+    async def list_unfinished(self, _: Call) -> dict[str, str]:
+        """Give no files, since an unfinished import has brought none. Clients of release 0.6.0 ask."""
+        return {}
 
     async def list_id_claims(self, call: Call) -> list[str]:
         """For the digest of a prefix, give those of the files' names from which imports have made IDs."""
@@ -130,14 +117,7 @@ class TransferRoutes:
     async def note_files(self, call: Call) -> None:
         """Record the marks of an unfinished import's files. They are known once it is finished."""
         stored = owned(await collection_to_change(self._data, call, call.path["collection"], call.uid), call)
-        await self._data.known_files.note(
-            stored.record, call.path["import_id"], call.body.marks, call.body.seen
-        )
-
-    async def check_turn(self, call: Call) -> None:
-        """Refuse an import of files that has written nothing, if it would take effect out of turn."""
-        stored = owned(await self._data.collections.get(call.path["collection"], call.uid), call)
-        await self._data.known_files.require_turn(stored.record, call.path["import_id"], call.body)
+        await self._data.known_files.note(stored.record, call.path["import_id"], call.body.marks)
 
     async def _own(self, call: Call) -> Transfer:
         if not _may_see(call, info := await self._transfers.get(call.path["transfer"])):

@@ -36,7 +36,7 @@ from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.frames import out_of_reach
 from medoid.coordinator.jobs.requests import REFUSED, Requests
-from medoid.coordinator.jobs.saving import last_step, save
+from medoid.coordinator.jobs.saving import commit, save
 from medoid.errors import (
     BadRequest,
     Cancelled,
@@ -223,10 +223,10 @@ class Run:
             if not (record.info.options or record.info.save_as):
                 return await end_job(self._catalog, data, record, result)
             alone = await adopting.storing_alone(data.context.etcd, record)
-            when, also = await last_step(data, record) if record.info.save_as else ([], [])
-            await end_job(self._catalog, data, record, result, [*alone, *when], also)
+            end = partial(end_job, self._catalog, data, record, result)
+            await (commit(data, record, alone, end) if record.info.save_as else end(alone))
         if (await data.context.etcd.txn(still_running(record.info), ())).succeeded:
-            raise Unavailable("its record or its annotation changed while the job ended")
+            raise Unavailable("its record changed while the job ended")
 
     async def _answer(self) -> pa.Table:
         table, info = await self._patiently(self._compute), self._record.info

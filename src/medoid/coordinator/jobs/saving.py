@@ -1,26 +1,25 @@
 """`--save-as`: a job's verdicts become a new annotation, through an import whose parts the nodes write.
 
-Until that import is finished, the annotation has no snapshot, so nobody reads a part of it.
+The annotation is created by that import's commit, which also ends the job. So a failed job leaves nothing.
 """
 
-import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from medoid.api.collections import AUTOMATIC, Write
+from medoid.api.collections import ImportInfo, Write
 from medoid.catalog.data import COLLECTIONS, IMPORTS, SNAPSHOTS, Collection, Import, Judged, Relative
 from medoid.catalog.etcd import Compare, Op, permitted_by
-from medoid.catalog.jobs import JOBS, JobRecord, snapshot_keys, still_running
+from medoid.catalog.jobs import JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.catalog.tokens import permit_of
-from medoid.coordinator.data.imports.half_saved import unfinished_save
-from medoid.coordinator.data.imports.service import import_id_of
+from medoid.coordinator.data.imports.earlier import require_upgrade
+from medoid.coordinator.data.imports.stages import import_id_of, name_taken
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.intake import ByNode
 from medoid.coordinator.jobs.execution import Execution
-from medoid.errors import Conflict, NotFound, Unavailable
+from medoid.errors import Conflict, Unavailable
 from medoid.protocol.files import Taken
 from medoid.protocol.outputs import Slices
 from medoid.protocol.storing import SAVE, WITHIN, Save
@@ -28,25 +27,12 @@ from medoid.protocol.transfers import BatchOrder
 from medoid.rows.annotating import NEAREST, REPRESENTATIVE
 from medoid.rows.schema import AttributeType, IdType
 
-_SOURCE = "job "  # starts the source of such an import
 
-
-async def left_over(data: Data, name: str, team: str) -> Collection | None:
-    """What a failed job of the team has left under that name. Anything else there is a Conflict."""
-    store = data.context.etcd
-    if (known := await COLLECTIONS.get(store, name)) is None:
-        return None
-    # Release 0.5.0 let other imports into it, and let its snapshots be named.
-    snapshots = [each.record for each in await SNAPSHOTS.scan(store, known.record.uid + "/")]
-    is_named = any(not (each.deleted or each.name.startswith(AUTOMATIC)) for each in snapshots)
-    is_untouched = known.record.owner == team and known.record.imports == 1 and not is_named
-    if is_untouched and (begun := await unfinished_save(store, known.record)):
-        job = await JOBS.get(store, begun.source.removeprefix(_SOURCE))
-        if job is None or job.record.info.state in ("refused", "cancelled"):
-            return known.record
-        if _import_of(job.record).fingerprint != begun.fingerprint:  # it is a later job
-            return known.record
-    raise Conflict(f"collection {name!r} exists already: drop it, or give --save-as another name")
+async def require_free(data: Data, name: str) -> None:
+    """Before the job does its work. Its commit makes sure."""
+    await require_upgrade(data.context)
+    if await COLLECTIONS.get(data.context.etcd, name):
+        raise name_taken(name)
 
 
 async def save(
@@ -60,10 +46,12 @@ async def save(
 
     `nearest` is the type of that column, which only a match has.
     """
+    await require_free(data, record.info.save_as or "")
+    draft = await _draft(data, record, nearest)
     with permitted_by(permit := await permit_of(data.context.etcd, record.token, record.work)):
-        stored = await _annotation(data, record, nearest)
-    import_id = import_id_of(stored.record, _import_of(record))
-    # A purge searches the annotations once it has retired the snapshots, so nothing may come after that.
+        await data.imports.begin_save(draft, _import_of(record), still_running(record.info))
+    stored, import_id = Stored(draft.name, draft, 0, 0), import_id_of(draft.uid, _import_of(record))
+    # A purge searches the stages once it has retired the snapshots, so nothing may come after that.
     unpurged = [*still_running(record.info), *map(SNAPSHOTS.exists, snapshot_keys(record))], ()
 
     async def write(index: int, output: Slices) -> bool:
@@ -75,53 +63,63 @@ async def save(
 
         url = output.wanted[0].holder
         node = next((each.name for each in data.context.members.nodes.values() if each.url == url), "")
-        try:
-            part = Write(import_id=import_id, part=index)
-            with permitted_by(permit):
-                await data.intake.write(stored, part, ByNode(node, ask), size_of(index), "", along=unpurged)
-        except NotFound:
-            if await IMPORTS.get(data.context.etcd, f"{stored.record.uid}/{import_id}"):
-                raise
+        part = Write(import_id=import_id, part=index)
+        with permitted_by(permit):
+            await data.intake.write(stored, part, ByNode(node, ask), size_of(index), "", along=unpurged)
         return True
 
     await execution.hand_over(write)
 
 
-async def last_step(data: Data, record: JobRecord) -> tuple[list[Compare], list[Op]]:
-    """What finishes the import. It must end the job too, or one that then fails would keep the name."""
-    annotation = (await data.collections.get(record.info.save_as or "")).record
-    import_id = import_id_of(annotation, _import_of(record))
-    if step := await data.imports.prepare_finish(annotation, import_id):
-        return step
-    await data.imports.finish(annotation, import_id)  # which passes only if another has finished it
-    return [], []
+async def commit(
+    data: Data,
+    record: JobRecord,
+    also_if: list[Compare],
+    end: Callable[[list[Compare], list[Op]], Awaitable[None]],
+) -> None:
+    """Create the annotation in the transaction with which `end` ends the job."""
+    store, uid = data.context.etcd, _uid_of(record)
+
+    async def apply(when: list[Compare], ops: list[Op], _: ImportInfo) -> bool:
+        await end([*when, *also_if], ops)
+        return not (await store.txn(still_running(record.info), ())).succeeded
+
+    running = await IMPORTS.get(store, f"{uid}/{(import_id := import_id_of(uid, _import_of(record)))}")
+    if not (running and running.record.draft):
+        raise Conflict("the job has ended meanwhile")
+    await data.commits.commit(running.record.draft, import_id, None, apply)
 
 
-async def _annotation(data: Data, record: JobRecord, nearest: IdType | None) -> Stored[Collection]:
-    info, name, begun = record.info, record.info.save_as or "", _import_of(record)
-    known = await COLLECTIONS.get(data.context.etcd, name)
-    if known and known.record.request_id == begun.fingerprint:
-        return known
-    if failed := known and await left_over(data, name, info.team):
-        await data.collections.drop(failed)
+async def _draft(data: Data, record: JobRecord, nearest: IdType | None) -> Collection:
+    info = record.info
     parent = (await data.collections.get(info.collection, record.collection_uid)).record
     columns: dict[str, AttributeType] = {"similarity": "float64"}
     against = Relative(sent.name, sent.uid, sent.owner) if (sent := record.exported_from) else None
     for cited in (each for each in info.reads or () if each.role == "against"):
         against = Relative.of((await data.collections.get(cited.collection, cited.uid)).record)
     columns |= {NEAREST: nearest} if nearest else {"kept": "bool", REPRESENTATIVE: parent.schema.id_type}
+    uid = _uid_of(record)
     new = await data.collections.draft_annotation(
-        name, parent, info.team, begun.fingerprint, columns, against
+        info.save_as or "", parent, info.team, uid, columns, against
     )
-    judged = Judged(info.snapshot, record.epoch, are_picks=not info.options)
-    new = replace(new, imports=1, noted_id_columns=[], judged=judged)
-    importing = IMPORTS.put(f"{new.uid}/{import_id_of(new, begun)}", begun)
-    return await data.collections.get(
-        name, (await data.collections.add(new, [importing], still_running(info))).uid
-    )
+    return replace(
+        new, uid=uid, judged=Judged(info.snapshot, record.epoch, are_picks=not info.options)
+    ).in_turn(1)
+
+
+def _uid_of(record: JobRecord) -> str:
+    """The same for every driver of the job."""
+    return digest_of(record.info.job, record.info.submitted)[:16]
 
 
 def _import_of(record: JobRecord) -> Import:
-    info = record.info
-    name = digest_of(info.job, info.submitted)
-    return Import(number=1, fingerprint=name, source=_SOURCE + info.job, started=time.time(), tag=name[:6])
+    job, started = record.info.job, record.info.submitted
+    return Import(
+        number=1,
+        fingerprint=job,
+        source=f"job {job}",
+        started=started,
+        is_staged=True,
+        job=job,
+        id_columns=[],
+    )

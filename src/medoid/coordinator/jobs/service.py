@@ -42,7 +42,7 @@ from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests, set_aside, set_given_aside
 from medoid.coordinator.jobs.run import Run, end_job
-from medoid.coordinator.jobs.saving import left_over
+from medoid.coordinator.jobs.saving import require_free
 from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, sent_source, take_against
 from medoid.coordinator.jobs.verdict_run import VerdictRun
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable, from_status
@@ -298,7 +298,7 @@ class Jobs:
         snapshot = await self._data.snapshots.annotated(snapshot, names, asked.partial, team)
         asked, own = await asyncio.to_thread(with_short_names, asked, own, snapshot.short_names)
         # A copy of this request may have been accepted meanwhile, and have made the annotation.
-        if asked.save_as and not await self._may_save(job, asked.save_as, team):
+        if asked.save_as and not await self._may_save(job, asked.save_as):
             return None
         kind, own_info = (own.kind, own_fields(own, snapshot)) if own else (asked.kind, {})
         against = await take_against(self._data.snapshots, own, snapshot, team)
@@ -392,9 +392,9 @@ class Jobs:
             self._drive(record, sealing=time.time() - submitted)
         return record if created else None
 
-    async def _may_save(self, job: str, name: str, team: str) -> bool:
+    async def _may_save(self, job: str, name: str) -> bool:
         try:
-            await left_over(self._data, name, team)
+            await require_free(self._data, name)
         except Conflict:
             if not await self.catalog.get(job):
                 raise

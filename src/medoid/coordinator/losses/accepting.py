@@ -24,7 +24,6 @@ from medoid.catalog.data import (
     HEADS,
     IMPORTS,
     LAST_JOBS,
-    PARTS,
     RETIRED,
     RETIRED_BY_LOSS,
     SNAPSHOTS,
@@ -32,6 +31,7 @@ from medoid.catalog.data import (
     Collection,
     File,
     Head,
+    forgetting,
 )
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.fallbacks import releasing
@@ -42,6 +42,7 @@ from medoid.catalog.purges import PURGES, ids_name
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import KNOWN_FILES
 from medoid.catalog.turns import Turns
+from medoid.coordinator.data.imports.stages import id_in
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.replicas.fallbacks import fingerprints_of
 from medoid.coordinator.losses.finding import Missing
@@ -55,7 +56,7 @@ from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.errors import Conflict, Unavailable
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import ID
-from medoid.storage.part_origins import import_in, of_deletes, part_in
+from medoid.storage.part_origins import as_part, import_in
 
 _ROUNDS = 30
 _MOST_NAMED = 1000  # in each list of the report, which is one record
@@ -90,7 +91,7 @@ class Acceptor:
 
     async def _missing(self, listing: Listing, name: str, uid: str = "") -> list[Missing]:
         found = await self._watch.look(listing)
-        own = [m for m in found if m.collection.uid == uid or (m.is_dropped and m.collection.name == name)]
+        own = [m for m in found if m.owner.uid == uid or (m.is_dropped and m.collection.name == name)]
         _refuse_if_any(name, (node for each in own if each.files for node in each.silent))
         return own
 
@@ -129,6 +130,9 @@ class Acceptor:
             for each in own:
                 await self._watch.remake(each)
             return await steps.finish(concluding)
+        if missing.collection.stage_of:
+            await steps.stage(missing)
+            return None
         remains = Remains(self._data, self._survey, listing, partial(_refuse_if_any, collection.name))
         if missing.lacks_layout and (spare := await remains.layout(missing.head)):
             await steps.spare_layout(missing.head, spare)
@@ -296,10 +300,7 @@ class _Steps:
         when = [same, floor_allows(stamp), SNAPSHOTS.none_under(self._under, as_of)]
         _, ops = await self._data.layouts.staged(self._collection.uid, old.record, head, layout, stamp)
         if head.epoch > old.record.epoch:
-            for each in await IMPORTS.scan(self._etcd, self._under):
-                if not each.record.lost_rows:
-                    stopped = IMPORTS.put(each.key, replace(each.record, lost_rows=True, overtaken=True))
-                    await self._commit([same, IMPORTS.unchanged(each)], [stopped], imports=[_name(each)])
+            await self._stop_imports(same)
             when.append(PURGES.none_under(self._under, self._etcd.revision))
             ops += [ROWS_GONE.put(self._under, RowsGone()), KNOWN_FILES.delete_under(self._under)]
             ops += releasing(self._collection.uid)  # it would bring back what goes here
@@ -308,6 +309,20 @@ class _Steps:
                     # Its delete was to start the next epoch, and now starts the one after.
                     ops.append(PURGES.put(purge.key, replace(purge.record, bounded=False)))
         await self._commit(when, ops, rows=max(old.record.rows - head.rows, 0), **went)
+
+    async def _stop_imports(self, same: Compare, stage: str | None = None) -> None:
+        """That of a stage, or else all, since they could no longer give way to a lost write."""
+        for each in await IMPORTS.scan(self._etcd, self._under):
+            if not each.record.lost_rows and stage in (None, each.record.stage):
+                stopped = IMPORTS.put(each.key, replace(each.record, lost_rows=True))
+                names = [id_in(each)] * bool(each.record.fingerprint)
+                await self._commit([same, IMPORTS.unchanged(each)], [stopped], imports=names)
+
+    async def stage(self, missing: Missing) -> None:
+        """No row of the collection goes with it."""
+        same = HEADS.unchanged(missing.head)
+        await self._stop_imports(same, missing.collection.name)
+        await self._commit([same], forgetting(missing.collection), files=missing.files)
 
     async def _retire(self, is_whole: Callable[[int], bool], same: Compare) -> None:
         going = [
@@ -344,41 +359,28 @@ class _Steps:
             CONTENTS.delete(batch.key),
             HEADS.put(head.key, replace(head.record, sealed_through=batch.created)),
         ]
-        rows, (number, part) = (
-            contents.rows if contents else None,
-            (import_in(batch.record.origin), part_in(batch.record.origin)),
-        )
-        for each in await IMPORTS.scan(self._etcd, self._under):
-            if each.record.number == number and not of_deletes(batch.record.origin):
-                if await self._is_followed(batch):
-                    record = replace(each.record, lost_rows=True, overtaken=True)
-                else:
-                    record = replace(each.record, lost_parts=(*each.record.lost_parts, part))
-                    ops.append(PARTS.delete(f"{each.key}/{part}"))
-                ops.append(IMPORTS.put(each.key, record))
-                write = LostWrite(kind="part", rows=rows, dropped=None)
-                when.append(IMPORTS.unchanged(each))
-                return await self._commit(
-                    when, ops + passed_over, files=1, writes=[write], imports=[_name(each)]
-                )
+        rows = contents.rows if contents else None
+        if as_part(batch.record.origin) and any(
+            each.record.number == import_in(batch.record.origin)
+            for each in await IMPORTS.scan(self._etcd, self._under)
+        ):  # of an earlier release's import, which has acknowledged nothing yet
+            await self._stop_imports(when[0])
+            write = LostWrite(kind="part", rows=rows, dropped=None)
+            return await self._commit(when, ops + passed_over, files=1, writes=[write])
         if ids is None and head.record.rows and not keep_outdated:
             raise _unknown_ids(collection)
+        await self._stop_imports(when[0])
         kind: Any = "unknown" if contents is None else "delete" if contents.deletes else "insert"
         write = LostWrite(kind=kind, rows=rows, dropped=None if ids is None else len(ids))
         if not ids:
             return await self._commit(when, ops + passed_over, undone=ids is None, files=1, writes=[write])
         async with data.clock.stamp() as stamp:
             delete = await delete_of(data, collection, head.record, ids, batch.record.origin, stamp)
-            if delete.origin:
+            if as_part(delete.origin):
                 listed = Stored(batch.key, delete, batch.revision, batch.created)
                 write = replace(write, dropped=await dropped_by(data, collection, head.record, listed, stamp))
             ops.append(BATCHES.put(batch.key, delete))
             await self._commit([*when, floor_allows(stamp)], ops, files=1, writes=[write])
-
-    async def _is_followed(self, part: Stored[Batch]) -> bool:
-        """By another's write, which the part would undo if it were sent again."""
-        later = (each for each in await BATCHES.scan(self._etcd, self._under) if each.created > part.created)
-        return any(import_in(each.record.origin) != import_in(part.record.origin) for each in later)
 
     async def _purged_by(self, batch: Stored[Batch]) -> pa.ChunkedArray | None:
         """The IDs of the purge that was committed with it, unless their list is lost too."""
@@ -423,7 +425,3 @@ class _Steps:
             raise _Overtaken
         self._known = Stored(self._under, new, outcome.revision, 0)
         return new
-
-
-def _name(unfinished: Stored) -> str:
-    return unfinished.key.partition("/")[2]

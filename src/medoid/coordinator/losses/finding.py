@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from medoid.api.losses import Loss
 from medoid.api.operations import some_of
-from medoid.catalog.data import HEADS, Batch, Collection, File, Head
+from medoid.catalog.data import HEADS, Batch, Collection, File, Head, Relative
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.fallbacks import FALLBACKS, Fallback
 from medoid.catalog.jobs import OUTLINES, job_of_blob
@@ -40,6 +40,11 @@ class Missing:
     """Manifests and frames, which follow from the rows."""
     fallback: Fallback | None = None
     """From which lost segments, or a lost layout, may be made again."""
+
+    @property
+    def owner(self) -> Relative:
+        """The collection that users know, if these are the files of an import's stage."""
+        return self.collection.stage_of or Relative.of(self.collection)
 
     @property
     def lacks_layout(self) -> bool:
@@ -187,7 +192,7 @@ def explain(loss: Loss) -> str:
     remove = "`medoid nodes remove NAME`"
     if loss.state == "out-of-reach":
         return f"{name} has {files} out of reach on {some_of(loss.silent)}. If gone for good, run {remove}."
-    accept = f"run `medoid collection accept-loss {loss.collection}`"
+    accept = f"run `medoid collection accept-loss {loss.collection.partition(' ')[0]}`"  # a stage's has more
     if loss.silent:
         return (
             f"{name} has lost {files}, unless a copy is on the silent {some_of(loss.silent)}. Start those or "

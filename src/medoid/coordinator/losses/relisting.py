@@ -29,6 +29,7 @@ from medoid.protocol.files import Piece
 from medoid.protocol.recounts import EXTENTS, Extent
 from medoid.rows.digest import MODULUS, rows_digest
 from medoid.rows.placement import Span
+from medoid.storage.segment import STAGED
 
 _AT_ONCE = 64
 _MOST_UNLIKELY = 256  # guesses for one partition, each of which reads its keys
@@ -86,7 +87,8 @@ async def relist(
     data: Data, survey: Survey, listing: Listing, collection: Collection, head: Head
 ) -> Relisted:
     count, recounter = collection.partitions_of(head), Recounter(data.context.peers, data.replicas)
-    files = _by_partition(await _extents(data, survey, listing, collection, count), count)
+    extents = await _extents(data, survey, listing, collection, count)
+    files = _by_partition(dict(_as_committed(extents, head)), count)
     manifest = await _manifest(data, survey, listing, collection, head)
     proofs, ranges = np.frombuffer(head.range_checksums, "<u4"), ranges_of(count)
     has_own_proof = (np.bincount(ranges)[ranges] == 1) & bool(len(proofs))
@@ -140,6 +142,22 @@ async def _extents(
             return file, extents
 
     return dict(await all_of(map(measure, holders)))
+
+
+def _as_committed(
+    extents: dict[File, dict[int, Extent]], head: Head
+) -> Iterator[tuple[File, dict[int, Extent]]]:
+    """Staged files get the epochs that their commit gave them, and are left out if they had none."""
+    for file, parts in extents.items():
+        first = next(iter(parts.values()))
+        if first.first_epoch < STAGED:
+            yield file, parts
+        elif shift := head.shifts.get(first.turn):
+            moved = (
+                replace(e, first_epoch=e.first_epoch + shift, last_epoch=e.last_epoch + shift)
+                for e in parts.values()
+            )
+            yield replace(file, shift=shift), dict(zip(parts, moved, strict=True))
 
 
 async def _manifest(

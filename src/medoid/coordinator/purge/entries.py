@@ -21,7 +21,6 @@ from medoid.catalog.holds import Identity
 from medoid.catalog.layout import Layout, digest_of
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, Scope, ids_name
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.imports.bars import bar_earlier
 from medoid.coordinator.data.lineage import Aim, Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.purge.reach import Kept
@@ -87,7 +86,6 @@ class Entries:
             if each.uid in left or each.uid in stored.record.followed or each.uid in (so_far or ()):
                 continue
             try:
-                await self._bar(stored, each)
                 for part in (found := await self._find(each)):
                     stored = await self._follow(stored, each, part)
                     left.add(each.uid)
@@ -119,12 +117,6 @@ class Entries:
             for uid, identity in known.items()
             if (columns := _columns_reached(identity, aim))
         ]
-
-    async def _bar(self, purge: Stored[Purge], annotation: _Annotation) -> None:
-        """Before the search, which finds only the entries that an import has already written."""
-        if annotation.stored and ID in annotation.columns:
-            own = await asyncio.to_thread(ids_for, self._wanted[ID], annotation.identity)
-            await bar_earlier(self._etcd, self._data.blobs, annotation.stored.record, purge, own[ID])
 
     async def _find(self, annotation: _Annotation) -> list[_Part]:
         """Its entries that name a row in any version or backup: all, or as many as a purge takes."""
@@ -194,7 +186,7 @@ class Entries:
         async with contextlib.AsyncExitStack() as stack:
             when = [PURGES.unchanged(stored)]
             ops = [PURGES.put(stored.key, purge), PURGES.put(part.key, part)]
-            if annotation.stored and part.reaches_live:
+            if annotation.stored and not part.bounded:
                 checked = Purges(self._data).beside_imports(
                     annotation.stored.record, part.key, wanted, is_asked_for=False
                 )

@@ -17,13 +17,14 @@ from msgspec.structs import replace
 
 from medoid.api.collections import MAX_DELETE
 from medoid.api.operations import some_of
-from medoid.api.purges import PurgeInfo
+from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
+from medoid.coordinator.data.imports.bars import check_purge
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.purge.entries import Entries
 from medoid.coordinator.purge.erasure import Erasure, Overtaken
@@ -32,6 +33,7 @@ from medoid.coordinator.purge.reach import Kept, Look, Reach, strangers
 from medoid.coordinator.purge.remnants import Remnants
 from medoid.coordinator.purge.rewriting import Rewriting
 from medoid.coordinator.purge.service import Purges, former_purges, new_purge
+from medoid.coordinator.purge.staged import Staged
 from medoid.coordinator.purge.unchecked_lists import UncheckedLists
 from medoid.coordinator.upkeep.duties import each_by_itself
 from medoid.coordinator.upkeep.held import Held, HeldFiles, HoldOutOfReach, uncleared
@@ -94,6 +96,8 @@ class Purger:
         self._turns, self._had_turn = itertools.count(), dict[str, int]()
         self._ids: Cache[pa.Table] = Cache(_CACHED_BYTES, lambda ids: ids.nbytes)
         self._clean: dict[str, set[str]] = {}
+        self._in_stages: dict[str, set[int]] = {}
+        """For each purge, the places of the IDs that were staged, until it has counted them."""
         self._failed: set[str] = set()
         """Purges whose last rewriting failed. Each takes the next alone, so that none waits for another."""
         self._checked = -math.inf
@@ -102,6 +106,7 @@ class Purger:
         """True if some purge has work that need not wait."""
         purges, busy = sorted(await PURGES.scan(self._etcd), key=lambda stored: stored.created), False
         self._clean = {stored.key: self._clean.get(stored.key, set()) for stored in purges}
+        self._in_stages = {key: places for key, places in self._in_stages.items() if key in self._clean}
         self._failed &= self._clean.keys()
         if purges or time.monotonic() - self._checked > _CHECK_EVERY:
             await self._data.rolls.publish()  # so a restore knows of every purge that has erased anything
@@ -206,16 +211,21 @@ class Purger:
         with contextlib.suppress(NotFound):  # it may stand in for dropped ones
             await self._data.sealer.seal(collection)
         purge, wanted = await new_purge(collection, "", ids, EVERY_EPOCH)
-        await self._data.import_order.check_purge(collection, wanted)
+        await check_purge(self._etcd, collection, len(wanted))
+        staged = Staged(self._data, wanted)  # first, since a commit may move its rows into the collection
+        in_stages, staging = await staged.matched(purge), await staged.annotations(purge)
         (purge, _), kept = await self._purges.widened(purge), await self._kept(_Batch())
         reach = await Look(self._data, purge, wanted, set()).take(self._stocktaker, kept)
         if reach.obstacle:
             raise reach.obstacle
+        reach.matched[in_stages] = True
         await self._count_formers(reach, purge, wanted, kept)
         await add_orphans(reach, self._data, await self._stocktaker.take(), purge, wanted[ID], set())
         live = {stored.record.uid for stored in await COLLECTIONS.scan(self._etcd)}
         reach.unsearched += strangers(purge, math.inf, kept.holds, live).difference(reach.unsearched)
-        return reach.told(replace(await Entries(self._data, wanted, kept).told(purge), state="dry-run"))
+        told = await Entries(self._data, wanted, kept).told(purge)
+        annotations = sorted({*told.annotations, *staging})[:MOST_NAMED]
+        return reach.told(replace(told, state="dry-run", annotations=annotations))
 
     async def _count_formers(self, reach: Reach, purge: Purge, wanted: pa.Table, kept: Kept) -> None:
         """Add what the backups have of earlier collections of its name."""
@@ -286,6 +296,18 @@ class Purger:
             await self._add_orphans(stored, reach)
         await Erasure(self._data, stored, wanted, reach).prepare()
 
+    async def _erase_staged(self, stored: Stored[Purge], reach: Reach) -> Stored[Purge]:
+        staged, clean = Staged(self._data, await self._wanted(stored)), self._clean[stored.key]
+        try:
+            if stored.record.is_uncounted and stored.record.reaches_live:
+                found = self._in_stages.setdefault(stored.key, set())
+                found.update(await staged.matched(stored.record))
+                reach.matched[list(found)] = True
+            return await staged.erase(stored, clean)
+        except Unavailable as error:
+            reach.obstacle = reach.obstacle or error
+            return await PURGES.get(self._etcd, stored.key) or stored
+
     async def _add_orphans(self, stored: Stored[Purge], reach: Reach) -> None:
         if not (stored.record.erased or stored.record.part_of):
             stock, ids = await self._stocktaker.take(), (await self._wanted(stored))[ID]
@@ -330,6 +352,8 @@ class Purger:
             raise
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
         reach = await look.take(self._stocktaker, kept)
+        if not purge.erased:
+            stored = await self._erase_staged(stored, reach)
         if reach.obstacle:
             await self._erase_in_reach(stored, reach)
             raise reach.obstacle

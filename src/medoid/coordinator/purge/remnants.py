@@ -177,7 +177,7 @@ class Remnants:
         watch = self._watches.get(stored.key)
         if watch is None or (watch.at, watch.abandoned) != (stored.record.at, listing.abandoned):
             watch = self._watches[stored.key] = _Watch(stored.record.at, listing.abandoned)
-        watch.dropped, uids = list(dropped), (stored.record.uid, *dropped)
+        watch.dropped, uids = list(dropped), (stored.record.uid, *dropped, *stored.record.staged_in)
         writers = listing.catalog, *listing.abandoned  # the catalog that stood in during a restore is one
         ours = tuple(f"{writer}-" for writer in writers)
         suspects, away, noted = set(), [], stored.record.watched

@@ -15,7 +15,7 @@ from medoid.api.collections import Write
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog import records
 from medoid.catalog.clock import TIME
-from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, PARTS, Collection, File
+from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, Collection, File
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
@@ -34,7 +34,7 @@ from medoid.catalog.purges import (
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
-from medoid.coordinator.data.imports.bars import barring
+from medoid.coordinator.data.imports.bars import barring, check_purge
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.writes.yielding import STARTING, CheckOutdated
@@ -108,7 +108,6 @@ async def _list_key(collection: Collection, ids: pa.Array) -> str:
 class Purges:
     def __init__(self, data: Data) -> None:
         self._rolls = data.rolls
-        self._order = data.import_order
         self._context = data.context
         self._etcd = data.context.etcd
         self._blobs = data.blobs
@@ -135,7 +134,7 @@ class Purges:
         delete: Callable[[Along], Awaitable[object]],
         list_sizes: Sequence[int] = (),
     ) -> None:
-        """It keeps its place while it checks again, so only the parts that came before it can make it."""
+        """It keeps its place while it checks again."""
         async with self._place(collection, f"{collection.uid}/{purge}"):
             for left in reversed(range(_MOST_CHECKS)):
                 with contextlib.suppress(*(CheckOutdated,) if left else ()):
@@ -176,11 +175,12 @@ class Purges:
         self, collection: Collection, key: str, wanted: pa.Table, is_asked_for: bool = True
     ) -> AsyncIterator[Along]:
         """What a purge's transaction must do so that no import undoes it."""
-        async with self._place(collection, key, most=0 if is_asked_for else math.inf) as still_claimed:
-            no_later_part = PARTS.none_under(collection.uid + "/", written_after=self._etcd.revision)
-            await self._order.check_purge(collection, wanted)
-            async with barring(self._etcd, self._blobs, collection, key, wanted[ID]) as (in_time, bar):
-                yield [still_claimed, no_later_part, *in_time], bar
+        async with (
+            self._place(collection, key, most=0 if is_asked_for else math.inf) as still_claimed,
+            barring(self._etcd, self._blobs, collection, key, wanted[ID]) as (none_since, bar),
+        ):
+            await check_purge(self._etcd, collection, len(wanted))
+            yield [still_claimed, *none_since], bar
 
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
         """A new record with its `formers`. The steward names a backup with one that is missed here."""

@@ -137,7 +137,7 @@ class Backups:
         for batch in await BATCHES.scan(self._etcd):
             waiting[batch.key.partition("/")[0]].add(batch.record.file.name)
         for stored in await COLLECTIONS.scan(self._etcd):
-            if (uid := stored.record.uid) in waiting:
+            if (uid := stored.record.uid) in waiting and not stored.record.stage_of:
                 try:
                     with contextlib.suppress(NotFound):
                         await self._data.sealer.seal(stored.record)

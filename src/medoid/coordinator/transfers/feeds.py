@@ -11,10 +11,9 @@ from msgspec.structs import replace
 from medoid.api.collections import Write
 from medoid.api.importing import PARTS_A_FEED, other_files
 from medoid.api.transfers import MAX_LISTED
-from medoid.catalog.data import PARTS, Collection, Receipt
+from medoid.catalog.data import Collection, Receipt
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.imports import repeats
-from medoid.coordinator.data.imports.service import NAMED
+from medoid.coordinator.data.imports.stages import NAMED, parts_of, still_open
 from medoid.coordinator.data.writes.intake import ByNode
 from medoid.coordinator.transfers.pace import Pace
 from medoid.coordinator.transfers.run import Run
@@ -55,30 +54,30 @@ class Feeds:
         stored: Stored[Collection],
         files: Input,
         part_bytes: int,
-        excerpts: bytes,
         reach: Reach,
     ) -> None:
         self._run, self._data, self._info = run, run.data, run.info
         self._stored, self._files, self._part_bytes, self._reach = stored, files, part_bytes, reach
-        self._most_bytes, self._excerpts = part_bytes or files.recipe.batch_bytes, excerpts
+        self._most_bytes = part_bytes or files.recipe.batch_bytes
         self._pace, self._checked, self._only_reads = Pace(), set[int](), False
         self._commits, self._gate = asyncio.Semaphore(_COMMITS_AT_ONCE), asyncio.Lock()
         self._landed = defaultdict[int, dict[int, Receipt]](dict)
-        self._to_repeat = set[int]()
         self._names = {node.url: node.name for node in run.data.context.members.nodes.values()}
-        seal = partial(run.data.sealer.seal, stored.record)
-        self._waves = Waves(seal, _size(files, files.shards), self._most_bytes, len(self._names))
 
     async def write_all(self, since: int) -> None:
         """The parts from before the revision `since` are compared with what the files hold now."""
-        under, earlier = f"{self._stored.record.uid}/{self._info.import_id}/", set[int]()
-        parts = await PARTS.scan(self._data.context.etcd, under)
-        self._to_repeat = await repeats.due(self._data.context.etcd, under.removesuffix("/"), parts)
-        for each in parts:
-            feed, number = divmod(int(each.key.removeprefix(under)), PARTS_A_FEED)
+        store, earlier = self._data.context.etcd, set[int]()
+        found = await still_open(store, self._stored.record, self._info.import_id or "")
+        for part, each in (await parts_of(store, found.under)).items():
+            feed, number = divmod(part, PARTS_A_FEED)
             self._landed[feed][number] = each.record
-            if each.created < since or self._to_repeat:
+            if each.created < since:
                 earlier.add(feed)
+        seal, size = (
+            partial(self._data.sealer.seal, found.stage.record),
+            _size(self._files, self._files.shards),
+        )
+        self._waves = Waves(seal, size, self._most_bytes, len(self._names))
         self._checked = self._landed.keys() - earlier
         async with running(self._waves.run()):
             await self._go_through()
@@ -92,9 +91,7 @@ class Feeds:
         info, shards = self._info, self._files.shards
         info.rows = sum(part.rows for parts in self._landed.values() for part in parts.values())
         info.skipped_rows, info.skipped = 0, []
-        feeds = feeds_of(
-            self._files.recipe, [shard.rows for shard in shards], self._part_bytes, self._excerpts
-        )
+        feeds = feeds_of(self._files.recipe, [shard.rows for shard in shards], self._part_bytes)
         await all_of(self._feed(feed, [shards[at] for at in own]) for feed, own in enumerate(feeds) if own)
         if (read := info.rows + info.skipped_rows) != info.expected_rows:
             raise Error(f"{read:,} rows were read, and not {info.expected_rows:,}")
@@ -135,7 +132,7 @@ class Feeds:
         if self._only_reads:
             return await call(order)
         landed, number = self._landed[feed].get(order.number), feed * PARTS_A_FEED + order.number
-        if landed and number not in self._to_repeat:
+        if landed:
             if NAMED + (part := await call(order)).name != landed.body:
                 raise other_files()
             return part
@@ -146,19 +143,15 @@ class Feeds:
                 await asyncio.sleep(0)
             with patiently(len(self._names) >= WIDE):
                 parts.append(part := await call(replace(order, batch=batch)))
-            if landed and NAMED + part.name != landed.body:
-                raise other_files()
             await committing.enter_async_context(self._commits)
             return part.taken, part.name
 
         write = Write(import_id=self._info.import_id, part=number)
         size = min(self._most_bytes, _size(self._files, order.shards))
         async with self._waves.part(), contextlib.AsyncExitStack() as committing:
-            recent = self._data.collections.recent.get(self._stored.key, self._stored)
-            stored = recent if recent.record.uid == self._stored.record.uid else self._stored
             with self._run.fenced():
                 rows = ByNode(self._names.get(url, ""), ask, lambda: parts[-1].rows)
-                await self._data.intake.write(stored, write, rows, size, "")
+                await self._data.intake.write(self._stored, write, rows, size, "")
         return parts[-1]
 
     def _count(self, part: Part, is_new: bool) -> None:

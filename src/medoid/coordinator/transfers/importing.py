@@ -1,7 +1,6 @@
 """An import by the nodes, from its paths to its end. Any step may be taken again by another driver."""
 
 import asyncio
-import itertools
 from functools import partial
 
 import msgspec
@@ -13,22 +12,19 @@ from medoid.api.collections import (
     BeginImport,
     CreateCollection,
     ImportInfo,
-    ImportPlan,
-    ImportsSeen,
     Sent,
     Write,
 )
-from medoid.api.transfers import waiting_note
-from medoid.catalog.data import COLLECTIONS, DROPPED, FINISHED_IMPORTS, IMPORT_ENDS, IMPORTS, Collection
-from medoid.catalog.etcd import Fence, Fenced
+from medoid.api.transfers import ImportFiles
+from medoid.catalog.data import COLLECTIONS, DROPPED, FINISHED_IMPORTS, IMPORTS, Collection
+from medoid.catalog.etcd import Compare, Fence, Fenced, Op
 from medoid.catalog.tables import Stored
-from medoid.catalog.transfers import RUNNING, TRANSFERS, Transfer, transfer_blob
+from medoid.catalog.transfers import RUNNING, TRANSFERS, Transfer
 from medoid.coordinator.data.export import export_rows
-from medoid.coordinator.data.imports import claims, reruns
-from medoid.coordinator.data.imports.service import still_writing
+from medoid.coordinator.data.imports import claims
+from medoid.coordinator.data.plane import Data
 from medoid.coordinator.transfers.feeds import Feeds, part_bytes_for
 from medoid.coordinator.transfers.run import Run
-from medoid.coordinator.transfers.twins import ImportRequest, beside, with_same_request
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge
 from medoid.net.peers import patiently
 from medoid.protocol.grid import WIDE
@@ -40,17 +36,35 @@ from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete
 
 
+class ImportRequest(msgspec.Struct, frozen=True, tag=True):
+    asked: ImportFiles
+    uid: str | None
+    """Of the collection, if there was one."""
+    by_admin: bool
+    token: str = ""
+    """Its digest."""
+    turn: str = ""
+    """Release 0.6.0 took none."""
+
+
 class _Plan(msgspec.Struct, frozen=True):
     uid: str
     import_id: str
     part_bytes: int
     resumed: int
     outdated: dict[str, int | None]
-    excerpts: bytes = b""
 
 
 async def run_import(run: Run, request: ImportRequest, reach: Reach) -> None:
     await _Import(run, request, reach).run()
+
+
+async def imports_beside(data: Data, own: Transfer) -> list[Transfer]:
+    """The running imports into its collection, with itself, oldest first."""
+    store = data.context.etcd
+    names = [each.key for each in sorted(await RUNNING.scan(store), key=lambda each: each.created)]
+    found = (each.record for each in await TRANSFERS.get_many(store, names))
+    return [each for each in found if (each.kind, each.collection) == ("import", own.collection)]
 
 
 class _Import:
@@ -59,7 +73,6 @@ class _Import:
         self._etcd = run.data.context.etcd
         self._request, self._reach = request, reach
         self._options = asdict(request.asked)
-        self._first_seen = request.seen
         self._submitted = 0
         """The catalog's revision at the time."""
 
@@ -67,38 +80,32 @@ class _Import:
         if not (running := await RUNNING.get(self._etcd, self._info.transfer)):
             return
         self._submitted = running.created
-        for tried in itertools.count():  # after the last, only another run can make it begin again
-            again = f"seen{tried + 1}"
-            try:
-                if not await self._data.blobs.find(transfer_blob(self._info.transfer, again)):
-                    return await self._run_once(str(tried or ""), tried + 1 < importing.MOST_BEGINNINGS)
-            except Conflict as refusal:
-                if not importing.must_begin_again(refusal):
-                    raise
-            seen = await self._run.decided(again, ImportsSeen, self._seen_now)
-            self._request = replace(self._request, seen=seen)
-            self._info.import_id, self._info.files, self._info.expected_rows = None, 0, 0
+        if not self._request.turn:
+            raise Conflict("release 0.6.0 started this import, which cannot go on in this one: run it again")
+        try:
+            await self._run_in_turn()
+        except BadRequest:
+            await self._give_turn_back()
+            raise
 
-    async def _seen_now(self) -> ImportsSeen:
-        if (collection := await self._existing()) is None:
-            raise _dropped(self._info.collection)
-        unfinished = await IMPORTS.scan(self._etcd, collection.uid + "/")
-        return ImportsSeen(collection.imports, [each.key.partition("/")[2] for each in unfinished])
+    async def _give_turn_back(self) -> None:
+        """A client that has taken it may yet read the files itself."""
+        if not self._request.asked.turn:
+            await self._data.imports.turns.give_back(self._info.collection, self._request.turn)
 
-    async def _run_once(self, attempt: str, in_turn: bool) -> None:
-        info, found = self._info, await self._run.decided(f"files{attempt}", Examined, self._examine_in_turn)
+    async def _run_in_turn(self) -> None:
+        info, found = self._info, await self._run.decided("files", Examined, self._examine)
         info.known_files = found.known_files
         if (files := found.new) is None:
-            return
+            return await self._data.imports.turns.give_back(info.collection, self._request.turn)
         info.files, info.expected_rows = len(files.shards), files.recipe.rows
         info.notes, info.ignored_columns = list(files.notes), files.ignored_columns
-        plan = await self._run.decided(f"plan{attempt}", _Plan, partial(self._begin, files))
-        info.may_begin_again |= info.import_id != plan.import_id
+        plan = await self._run.decided("plan", _Plan, partial(self._begin, files))
         info.import_id, info.resumed = plan.import_id, plan.resumed
         await self._run.report()
         stored = await self._data.collections.get(info.collection, plan.uid)
         try:
-            await self._write(stored, files, plan, in_turn)
+            await self._write(stored, files, plan)
             await self._finish(stored, files, plan)
         except Error as error:
             error.add_note(await self._what_is_left(stored.record, plan.import_id, error))
@@ -106,67 +113,21 @@ class _Import:
 
     async def _finish(self, stored: Stored[Collection], files: Input, plan: _Plan) -> None:
         """The transfer ends in the same commit, or a cancel could ask for a rerun with nothing to resume."""
-        info, imports, collection = self._info, self._data.imports, stored.record
-        while step := await imports.last_step(collection, plan.import_id, Sent(info.rows)):
-            await self._count(collection, step.done)
-            # An earlier one that has yet to list the files might find others, and write these again too.
-            earlier = await self._earlier_runs()
-            key = f"{plan.uid}/{plan.import_id}"
-            ops = [IMPORT_ENDS.put(reruns.end_key(plan.uid, each.transfer), key) for each in earlier]
-            if await self._run.end(replace(info, state="done"), step.when, step.ops + ops):
-                return
-            await self._run.check_running()
-        done = await imports.finished(collection, plan.import_id)
-        if done.rows + info.skipped_rows < info.expected_rows:
+        info, has_ended = self._info, False
+
+        async def apply(when: list[Compare], ops: list[Op], done: ImportInfo) -> bool:
+            nonlocal has_ended
+            if not (has_ended := await self._run.end(replace(_counted(info, done), state="done"), when, ops)):
+                await self._run.check_running()
+            return has_ended
+
+        done = await self._data.commits.commit(stored.record, plan.import_id, Sent(info.rows), apply)
+        if not has_ended and done.rows + info.skipped_rows < info.expected_rows:  # another run has read them
             await self._feeds(stored, files, plan).find_bad_rows()
-        await self._count(collection, done)
+        self._run.info = _counted(info, done)
 
     def _feeds(self, stored: Stored[Collection], files: Input, plan: _Plan) -> Feeds:
-        return Feeds(self._run, stored, files, plan.part_bytes, plan.excerpts, self._reach)
-
-    async def _count(self, collection: Collection, done: ImportInfo) -> None:
-        """It also closes the earlier runs whose rows this one has rewritten."""
-        info = self._info
-        info.rows, info.replaced = min(done.rows, info.expected_rows), done.replaced or 0
-        info.skipped_rows = info.expected_rows - info.rows
-        for other in await self._data.imports.unfinished(collection):
-            if importing.supersedes(done, other) and all(
-                each.import_id != other.import_id for each in await self._rivals()
-            ):
-                await self._data.imports.abandon(collection, other.import_id)
-                info.notes += [importing.closed_note(other)] if other.rows else []
-
-    async def _rivals(self) -> list[Transfer]:
-        own = self._info.collection, self._request.asked.paths, self._options
-        return [it for it in await beside(self._data, self._info, only_earlier=True) if it.is_rival(*own)]
-
-    async def _earlier_runs(self) -> list[Transfer]:
-        running = await beside(self._data, self._info, only_earlier=True)
-        return await with_same_request(self._data, self._info, running)
-
-    async def _examine_in_turn(self) -> Examined:
-        """An earlier run that found other files would write its rows over the corrections in these."""
-        while True:
-            plans = await self._plans_under_way()  # one of these may end while the files are examined
-            found = await self._examine()
-            plans |= await self._plans_under_way()
-            others = {transfer for transfer, plan in plans.items() if found.new and plan != found.new.plan}
-            if not others:
-                return found
-            self._info.notes = [f"waiting for transfer {min(others)}, which found other files in these paths"]
-            await self._run.report()
-            while await RUNNING.get_many(self._etcd, list(others)):
-                await asyncio.sleep(0.5)
-            self._info.notes = []
-
-    async def _plans_under_way(self) -> dict[str, ImportPlan]:
-        """Those of this command's earlier transfers, by the transfers' names."""
-        begun = [each for each in await self._earlier_runs() if each.import_id]
-        if not begun or not (collection := await self._existing()):
-            return {}
-        plans = {each.key: each.record.plan for each in await IMPORTS.scan(self._etcd, collection.uid + "/")}
-        found = {each.transfer: plans.get(f"{collection.uid}/{each.import_id}") for each in begun}
-        return {transfer: plan for transfer, plan in found.items() if plan}
+        return Feeds(self._run, stored, files, plan.part_bytes, self._reach)
 
     async def _examine(self) -> Examined:
         asked, collection = self._request.asked, await self._existing()
@@ -178,7 +139,6 @@ class _Import:
             claimed = await claims.claimed_names(self._etcd, collection.uid, prefix)
         if collection and (asked.skip_known or claimed):
             known = await self._data.known_files.of(collection)
-        marks = await self._data.known_files.unfinished(collection) if collection and unfinished else {}
 
         async def examine_on(url: str) -> Examined:
             order = Examine(
@@ -191,7 +151,6 @@ class _Import:
                 helpers=self._run.places() or {url: 1},
                 skip_known=asked.skip_known,
                 plans=[each.record.plan for each in unfinished if each.record.plan],
-                unfinished=marks,
                 claimed=claimed,
             )
             with patiently(len(order.helpers) >= WIDE):
@@ -232,7 +191,6 @@ class _Import:
         return collection
 
     async def _begin(self, files: Input) -> _Plan:
-        await self._let_earlier_ones_begin()
         collection = await self._collection(files)
         memory = min(node.memory or 1 << 40 for node in self._data.context.members.nodes.values())
         begin = BeginImport(
@@ -241,29 +199,19 @@ class _Import:
             + importing.BY_THE_NODES,
             made_ids=files.made_ids,
             plan=files.plan,
-            seen=self._first_seen,
+            turn=self._request.turn,
         )
-        rerun = await IMPORT_ENDS.get(self._etcd, reruns.end_key(collection.uid, self._info.transfer))
-        if rerun and not await reruns.ended_meanwhile(self._etcd, collection, begin):
-            raise reruns.overtaken_by(rerun)
         begun = await self._data.imports.begin(collection, begin, files.id_columns)
-        if begun.in_place_of:
-            self._info.notes.append(importing.started_over_note(begun.in_place_of))
+        self._info.notes += [importing.restored_note(begun.import_id)] * begun.restored
         part_bytes = importing.part_bytes_in(begun.fingerprint)
-        excerpts = begun.plan.excerpts if begun.plan else b""
-        return _Plan(collection.uid, begun.import_id, part_bytes, begun.rows, begun.outdated, excerpts)
+        return _Plan(collection.uid, begun.import_id, part_bytes, begun.rows, begun.outdated)
 
-    async def _write(self, stored: Stored[Collection], files: Input, plan: _Plan, in_turn: bool) -> None:
+    async def _write(self, stored: Stored[Collection], files: Input, plan: _Plan) -> None:
         """An earlier driver, or another transfer of the same files, may have finished the import."""
         key = f"{plan.uid}/{plan.import_id}"
         await self._let_earlier_ones_end()
         try:
-            await still_writing(self._etcd, stored.record, plan.import_id)
-            seen = self._request.seen if self._request.asked.skip_known else None
-            await self._data.known_files.note(stored.record, plan.import_id, files.marks, seen)
-            if in_turn and self._request.seen:
-                await self._data.known_files.require_turn(stored.record, plan.import_id, self._request.seen)
-            await self._let_later_ones_begin()
+            await self._data.known_files.note(stored.record, plan.import_id, files.marks)
             await self._feeds(stored, files, plan).write_all(self._submitted)
             if plan.outdated:
                 await self._delete_outdated(stored, files, plan)
@@ -287,33 +235,14 @@ class _Import:
             some, write = IdsToDelete(ids.cast(pa.large_string())), Write(request_id=name)
             await data.intake.write(stored, write, some, some.ids.nbytes, "", during=plan.import_id)
 
-    async def _let_earlier_ones_begin(self) -> None:
-        """Or one whose files take longer to examine would count as the later import, and win."""
-        own = self._info
-        for other in await self._rivals():
-            if not other.is_examining:
-                continue
-            own.notes.append(waiting_note(other))
-            await self._run.report()
-            while (now := await TRANSFERS.get(self._etcd, other.transfer)) and now.record.is_examining:
-                await asyncio.sleep(0.2)
-            own.notes.pop()
-            self._run.dealer.progressed()
-
-    async def _let_later_ones_begin(self) -> None:
-        if self._info.may_begin_again:
-            self._info.may_begin_again = False
-            await self._run.report()
-
     async def _let_earlier_ones_end(self) -> None:
         """A command that is run again while its transfer goes on must not double the work."""
         own = self._info
         while True:
-            earlier = await beside(self._data, own, only_earlier=True)
-            if not (same := [each for each in earlier if each.import_id == own.import_id]):
+            same = [each for each in await imports_beside(self._data, own) if each.import_id == own.import_id]
+            if not same or same[0].transfer == own.transfer:
                 return
             own.rows = own.resumed = same[0].rows
-            await self._let_later_ones_begin()
             await asyncio.sleep(0.5)
 
     async def _what_is_left(self, collection: Collection, import_id: str, error: Error) -> str:
@@ -321,11 +250,21 @@ class _Import:
             unfinished = {each.import_id: each for each in await self._data.imports.unfinished(collection)}
             if import_id not in unfinished:
                 return "it has been abandoned"
-            if not unfinished[import_id].rows:
+            # After such a refusal the client may read the files itself, in the same turn.
+            if not unfinished[import_id].rows and not (
+                isinstance(error, Forbidden) and self._request.asked.turn
+            ):
                 await self._data.imports.abandon(collection, import_id, only_if_empty=True)
                 if not await IMPORTS.get(self._etcd, f"{collection.uid}/{import_id}"):
                     return importing.NOTHING_WRITTEN
         return importing.unfinished_note(import_id)
+
+
+def _counted(info: Transfer, done: ImportInfo) -> Transfer:
+    rows, replaced = min(done.rows, info.expected_rows), done.replaced or 0
+    return replace(
+        info, rows=rows, replaced=replaced, gave_way=done.gave_way, skipped_rows=info.expected_rows - rows
+    )
 
 
 def _dropped(name: str) -> NotFound:

@@ -10,12 +10,11 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
-from medoid.api.collections import ImportsSeen
 from medoid.api.jobs import Failure
 from medoid.api.locations import folder_url
 from medoid.api.transfers import TransferInfo, digest_of_paths, folder_taken
 from medoid.catalog.backups import no_restore
-from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS, IMPORTS
+from medoid.catalog.data import COLLECTIONS, FINISHED_IMPORTS
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tokens import join_work
@@ -35,10 +34,9 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.transfers.exporting import ExportRequest, run_export
-from medoid.coordinator.transfers.importing import run_import
+from medoid.coordinator.transfers.importing import ImportRequest, imports_beside, run_import
 from medoid.coordinator.transfers.locations import Locations
 from medoid.coordinator.transfers.run import Report, Run
-from medoid.coordinator.transfers.twins import ImportRequest, beside, with_same_request
 from medoid.errors import Error, NotFound, TooLarge, Unauthorized, Unavailable
 from medoid.net.dealing import GivenUp
 from medoid.net.loops import all_of, every, first_of
@@ -54,6 +52,12 @@ _PATIENCE = 600.0  # seconds for which the cluster may be unable to go on
 
 Request = ImportRequest | ExportRequest
 _RUNS: dict[str, Callable[[Run, Any, Reach], Awaitable[None]]] = {"import": run_import, "export": run_export}
+
+
+def _is_rerun(one: Transfer, other: Transfer) -> bool:
+    if one.import_id and other.import_id:
+        return one.import_id == other.import_id
+    return (one.team, one.paths_digest) == (other.team, other.paths_digest)
 
 
 def _log_failure(driver: asyncio.Task[None]) -> None:
@@ -75,12 +79,12 @@ class Transfers:
     ) -> TransferInfo:
         info = Transfer(transfer=name, kind="import", collection=collection, team=team, started=time.time())
         info.paths_digest = digest_of_paths(request.asked.paths, asdict(request.asked))
-        seen = ImportsSeen()
-        if request.uid:
-            begun = (await self._data.collections.get(collection, request.uid)).record.imports
-            unfinished = await IMPORTS.scan(self._etcd, request.uid + "/")
-            seen = ImportsSeen(begun, [each.key.partition("/")[2] for each in unfinished])
-        await self._admit(team, request := replace(request, seen=seen))
+        await self._admit(team, request)
+        turn = (
+            request.asked.turn
+            or (await self._data.imports.turns.take(collection, request.uid, team)).import_id
+        )
+        request = replace(request, turn=turn)
         while not (recorded := await self._record(info, request, [], [])):
             pass
         return recorded
@@ -199,12 +203,11 @@ class Transfers:
 
     async def cancel(self, info: Transfer) -> None:
         """An import stops only if all the transfers that stand for it do."""
-        others = await beside(self._data, info) if (info.kind, info.state) == ("import", "running") else []
-        twins = [each for each in others if info.import_id and each.import_id == info.import_id]
-        with contextlib.suppress(Unavailable):  # a transfer can be cancelled while no file can be read
-            undecided = [each for each in others if not (info.import_id and each.import_id)]
-            twins += await with_same_request(self._data, info, undecided)
-        for each in *twins, info:
+        others = (
+            await imports_beside(self._data, info) if (info.kind, info.state) == ("import", "running") else []
+        )
+        reruns = [each for each in others if each.transfer != info.transfer and _is_rerun(each, info)]
+        for each in *reruns, info:
             await self.cancel_alone(await self.get(each.transfer))
 
     async def cancel_alone(self, info: Transfer) -> None:

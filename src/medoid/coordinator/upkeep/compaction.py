@@ -35,7 +35,7 @@ from medoid.net.loops import breathing
 from medoid.protocol.files import COMPACT, Compact, Target
 from medoid.rows.placement import Span
 from medoid.storage.disk import is_for_room
-from medoid.storage.part_origins import import_in
+from medoid.storage.part_origins import as_part, import_in
 from medoid.storage.recounting import united
 
 log = logging.getLogger(__name__)
@@ -110,9 +110,7 @@ class Compaction:
         self._rewritten = [each for each in self._rewritten if each[0] > now - _GARBAGE_SECONDS]
         self._unsurveyed = [each for each in self._unsurveyed if each[0] >= self._survey.asked_at]
         imports = await self._look_at_writes(now)
-        stopped = now - _STOPPED_AFTER
-        importing = {uid for uid, at in self._last_part.items() if at > stopped}
-        if importing or await any_running(store):
+        if self._last_part or await any_running(store):
             self._busy_at = now
         self._waiting_since = {uid: since for uid, since in self._waiting_since.items() if uid in heads}
         self._failures = {uid: count for uid, count in self._failures.items() if uid in heads}
@@ -121,24 +119,25 @@ class Compaction:
         for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
             if (head := heads.get(uid := collection.uid)) and uid not in uncounted:
                 idle = now - self._epoch_since[uid, head.epoch]
+                importing = bool(collection.stage_of) or uid in self._last_part
                 try:
                     progress |= await self._compact(
-                        collection, head, idle, uid in importing, sorted(imports[uid]), stamp
+                        collection, head, idle, importing, sorted(imports[uid]), stamp
                     )
                 except Error as error:
                     log.warning("%s cannot be compacted now: %s", collection.name, error)
         return progress
 
     async def _look_at_writes(self, now: float) -> defaultdict[str, set[int]]:
-        """For each collection, the imports of which a part may yet be sealed. Read the heads first."""
+        """For each collection, the turns of its unfinished imports. Read the heads first."""
         store, imports = self._context.etcd, defaultdict[str, set[int]](set)
         for stored in await IMPORTS.scan(store):
             imports[stored.key.partition("/")[0]].add(stored.record.number)
         batches = await BATCHES.scan(store)
-        for part in (each for each in batches if each.record.origin):  # its import may have ended
+        for part in (each for each in batches if as_part(each.record.origin)):  # its import may have ended
             imports[uid := part.key.partition("/")[0]].add(import_in(part.record.origin))
             self._last_part[uid] = now
-        self._last_part = {uid: self._last_part.get(uid, now) for uid in imports}
+        self._last_part = {uid: at for uid, at in self._last_part.items() if at > now - _STOPPED_AFTER}
         self._seals_wait = bool(batches)
         for fallback in await FALLBACKS.scan(store):
             imports[fallback.key.rstrip("/")].update(fallback.record.imports)
@@ -147,7 +146,7 @@ class Compaction:
     async def _compact(
         self, collection: Collection, head: Head, idle: float, importing: bool, imports: list[int], stamp: int
     ) -> bool:
-        """`importing` only saves work. It is `imports` that keeps their parts in order."""
+        """`importing` only saves work. It is `imports` that keeps the tombstones which they give way to."""
         uid, quiet = collection.uid, idle > _QUIET_AFTER
         layout = await self._layouts.load(uid, head)
         epochs: list[int] = []

@@ -14,6 +14,7 @@ from medoid.catalog.losses import LISTS, SPARE_FILES
 from medoid.catalog.purges import BAR_FILES, BARS
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
+from medoid.coordinator.upkeep.idle_imports import expire_imports
 from medoid.coordinator.upkeep.stock import Stock
 from medoid.net.loops import breathing
 
@@ -43,6 +44,7 @@ class Expiry:
 
     async def expire(self, stock: Stock) -> None:
         self._history = _HISTORY + len(stock.blobs) / _SCANNED_A_SECOND
+        await expire_imports(self._etcd, await self._clock.now())
         for kind in (
             self._jobs,
             self._snapshots,

@@ -292,7 +292,7 @@ class Survey:
     def as_shown(self, file: File) -> File:
         """With the holders that it has now, which repair does not record once a file is replaced."""
         holders = [name for name in file.holders if self.has(name, file)] or self.showing(file)
-        return File(file.name, file.size, file.digest, tuple(holders))
+        return File(file.name, file.size, file.digest, tuple(holders), shift=file.shift)
 
     def copies(self, file: File) -> int:
         """What those count for that its listed holders have just shown."""
@@ -321,14 +321,15 @@ class Survey:
         await self._clock.refresh()
         listing = Listing(self._clock.time.floor, self._clock.time.catalog, await foreign.abandoned(store))
         listing.revision, batches = store.revision, await BATCHES.scan(store)
-        listing.heads = heads = {head.key: head for head in await HEADS.scan(store)}
+        # At one moment with the collections, since a commit moves files from a stage to its collection.
+        moment = (await store.txn((), ())).revision
+        listing.heads = heads = {head.key: head for head in await HEADS.scan(store, revision=moment)}
         for batch in batches:
             head = heads.get(batch.key.partition("/")[0])
             if head and batch.created > head.record.sealed_through:
                 listing.files.append(Listed(batch.record.file, batch))
                 listing.unsealed.append(batch.record)
-        # Read after the heads, so that a head without its collection has been dropped.
-        for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
+        for collection in (stored.record for stored in await COLLECTIONS.scan(store, revision=moment)):
             if head := heads.get(collection.uid):
                 listing.collections[collection.uid] = collection
             if head and head.record.layout:

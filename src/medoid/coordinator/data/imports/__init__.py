@@ -1,1 +1,1 @@
-"""Imports: writes in numbered parts, which can be resumed."""
+"""Imports: each takes a turn, stages its numbered parts, and takes effect in one commit."""

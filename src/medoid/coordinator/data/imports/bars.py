@@ -1,14 +1,16 @@
-"""Keeping an import of files from undoing a purge that came after its beginning.
+"""Keeping an import from undoing a purge that came after its turn.
 
-Such a purge leaves a *bar*: digests of its IDs, which that import's writes then leave out.
+Such a purge leaves a *bar*: digests of its IDs, which that import's parts then leave out.
 """
 
 import asyncio
 import contextlib
-import math
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import NamedTuple
+
+import pyarrow as pa
+from msgspec.structs import replace
 
 from medoid.catalog.data import BLOBS, IMPORTS, Collection, Import
 from medoid.catalog.etcd import Compare, Etcd, Op
@@ -16,12 +18,16 @@ from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, Bar, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
-from medoid.coordinator.data.imports.reruns import cannot_resume
-from medoid.coordinator.data.imports.service import import_id_of, still_writing
+from medoid.coordinator.data.imports.earlier import refuse_purge_beside
+from medoid.coordinator.data.imports.stages import cannot_resume, id_in, still_open
 from medoid.coordinator.data.replicas.blobs import Blobs
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.errors import Conflict, Unavailable
+from medoid.rows.annotating import spellings
+from medoid.rows.ids import spelled_alike
+from medoid.rows.schema import ID
 from medoid.storage.barred import DIGEST_BYTES, Ids, digests_of, may_bar
+from medoid.storage.preparing import Shape
 
 MAX_BARRED = 4_000_000  # IDs, since each part is checked in memory
 
@@ -29,61 +35,99 @@ MAX_BARRED = 4_000_000  # IDs, since each part is checked in memory
 class Barred(NamedTuple):
     """What an import may not write, as of some moment."""
 
-    bars: dict[str, bytes]
+    bars: dict[str, tuple[Bar, bytes]]
     still_all: Compare
 
-    @property
-    def digests(self) -> bytes:
-        return b"".join(self.bars.values())
+    def within(self, shape: Shape) -> Shape:
+        by_column = dict[str, bytes]()
+        for bar, digests in self.bars.values():
+            by_column |= {name: by_column.get(name, b"") + digests for name in bar.columns or [ID]}
+        return replace(shape, all_fingerprints=True, barred=by_column.pop(ID, b""), barred_values=by_column)
 
     def may_add(self, to: "Barred", prints: bytes) -> bool:
-        """Whether it may bar more of the IDs with these fingerprints."""
-        return any(may_bar(digests, prints) for key, digests in self.bars.items() if key not in to.bars)
+        """Whether it may bar more of the rows whose IDs have these fingerprints."""
+        new = (each for key, each in self.bars.items() if key not in to.bars)
+        return any(bar.columns or may_bar(digests, prints) for bar, digests in new)
 
 
-async def check_room(store: Etcd, collection: Collection, ids: int) -> None:
-    if not (unfinished := await _of_files(store, collection)):
-        return
-    held = await BARS.scan(store, collection.uid + "/")
-    if ids + sum(each.record.ids for each in held if each.record.binds(unfinished[0].number)) > MAX_BARRED:
-        name = import_id_of(collection, unfinished[0])
-        raise Conflict(
-            f"at most {MAX_BARRED:,} IDs can be purged while import {name} is unfinished: finish or abandon "
-            "that import, and purge again"
+async def check_purge(store: Etcd, collection: Collection, ids: int) -> None:
+    """Refuses a purge of so many IDs that an import could undo."""
+    await refuse_purge_beside(store, collection)
+    if unfinished := await IMPORTS.scan(store, collection.uid + "/"):
+        oldest, held = min(unfinished, key=_number), await BARS.scan(store, collection.uid + "/")
+        binding = (
+            each.record for each in held if each.record.binds(_number(oldest)) and not each.record.columns
         )
+        if ids + sum(each.ids for each in binding) > MAX_BARRED:
+            raise Conflict(
+                f"at most {MAX_BARRED:,} IDs can be purged while import {id_in(oldest)} is unfinished: "
+                "finish or abandon that import, and purge again"
+            )
 
 
 @contextlib.asynccontextmanager
 async def barring(
-    store: Etcd, blobs: Blobs, collection: Collection | None, key: str, ids: Ids, before: float = math.inf
+    store: Etcd, blobs: Blobs, collection: Collection | None, key: str, ids: Ids
 ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
     """What the transaction must also do that commits the purge with this key."""
-    if not (collection and (unfinished := await _of_files(store, collection, before))):
+    if collection is None:
+        yield [], []
+        return
+    unfinished = await IMPORTS.scan(store, under := collection.uid + "/")
+    none_since = IMPORTS.none_under(under, max((each.revision for each in unfinished), default=0))
+    async with _bar(blobs, collection, key, ids, unfinished) as (in_time, ops):
+        yield [none_since, *in_time], ops
+
+
+async def bar_from_annotation(
+    store: Etcd,
+    blobs: Blobs,
+    annotation: Collection,
+    imports: list[Stored[Import]],
+    purge: Stored[Purge],
+    ids: pa.ChunkedArray,
+    columns: list[str],
+) -> None:
+    """Bar the IDs of another collection's purge from those columns in the annotation's imports."""
+    # An earlier release would take a bar of values for one of IDs.
+    values = tuple(name for name in columns if name != ID and imports[-1].record.is_staged)
+    for its in [()] * (ID in columns) + [values] * bool(values):
+        key = f"{annotation.uid}/{digest_of(purge.key, purge.created, *its)[:16]}"
+        if (known := await BARS.get(store, key)) and all(
+            known.record.binds(_number(each)) for each in imports
+        ):
+            continue
+        own = await asyncio.to_thread(
+            spellings if its else partial(spelled_alike, id_type=annotation.schema.id_type), ids
+        )
+        if not len(own):
+            continue
+        if not its:
+            await check_purge(store, annotation, len(own))
+        async with _bar(blobs, annotation, key, own, imports, its) as (in_time, ops):
+            if not (await store.txn(in_time, ops)).succeeded:
+                raise Unavailable("the digests for its unfinished imports came too late")
+
+
+@contextlib.asynccontextmanager
+async def _bar(
+    blobs: Blobs,
+    collection: Collection,
+    key: str,
+    ids: Ids,
+    imports: list[Stored[Import]],
+    columns: tuple[str, ...] = (),
+) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
+    if not imports:
         yield [], []
         return
     digests = await asyncio.to_thread(digests_of, ids, collection.placement_key)
     async with blobs.staged({BAR_FILES + key: digests}, BAR_KIND) as (in_time, named):
-        yield in_time, [BARS.put(key, Bar(unfinished[-1].number, len(ids))), *named]
+        yield in_time, [BARS.put(key, Bar(max(map(_number, imports)), len(ids), columns)), *named]
 
 
-async def bar_earlier(
-    store: Etcd, blobs: Blobs, annotation: Collection, purge: Stored[Purge], ids: Ids
-) -> None:
-    """Bar the IDs of its parent's purge from those of the annotation's imports that began before that."""
-    key = f"{annotation.uid}/{digest_of(purge.key, purge.created)[:16]}"
-    if not (len(ids) and await _of_files(store, annotation, purge.created)) or await BARS.get(store, key):
-        return
-    await check_room(store, annotation, len(ids))
-    async with barring(store, blobs, annotation, key, ids, purge.created) as (in_time, ops):
-        if not (await store.txn(in_time, ops)).succeeded:
-            raise Unavailable("the digests for its unfinished imports came too late")
-
-
-async def _of_files(store: Etcd, collection: Collection, before: float = math.inf) -> list[Import]:
-    """The unfinished ones that began before that revision."""
-    unfinished = await IMPORTS.scan(store, collection.uid + "/")
-    found = [each.record for each in unfinished if each.record.plan and each.created < before]
-    return sorted(found, key=lambda each: each.number)
+def _number(running: Stored[Import]) -> int:
+    return running.record.number
 
 
 class Bars:
@@ -96,14 +140,13 @@ class Bars:
         async def read(key: str) -> bytes:
             if blob := await BLOBS.get(self._etcd, BAR_FILES + key):
                 return bytes(await self._replicas.read(blob.record))
-            await still_writing(self._etcd, collection, import_id_of(collection, running.record))
-            raise cannot_resume(
-                collection, running, "it is no longer known which of its rows have been purged"
-            )
+            await still_open(self._etcd, collection, id_in(running))
+            why = "it is no longer known which of its rows have been purged"
+            raise cannot_resume(collection.name, id_in(running), why)
 
         found = await BARS.scan(self._etcd, under := collection.uid + "/")
-        keys = [each.key for each in found if each.record.binds(running.record.number)]
+        binding = {each.key: each.record for each in found if each.record.binds(running.record.number)}
         return Barred(
-            {key: await self._digests.get(key, partial(read, key)) for key in keys},
+            {key: (bar, await self._digests.get(key, partial(read, key))) for key, bar in binding.items()},
             BARS.none_under(under, written_after=max((each.revision for each in found), default=0)),
         )

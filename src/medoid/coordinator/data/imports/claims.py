@@ -1,7 +1,7 @@
 """Which files the IDs PREFIX/FILE/ROW were made from, so that no other file takes them unasked.
 
-An import that brings new content records it in a claim. Prefixes and names are kept as digests, since they
-are part of rows' IDs, which a purge must be able to erase.
+An import that brings new content records it in a claim, which goes again if the import is abandoned.
+Prefixes and names are kept as digests, since they are part of rows' IDs, which a purge must be able to erase.
 """
 
 from collections import defaultdict
@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from medoid.api.collections import EVERY_FILE, MadeIds
+from medoid.api.collections import EVERY_FILE, BeginImport, MadeIds
 from medoid.api.importing import claim_digest
 from medoid.catalog.data import ID_CLAIMS, Import, SnapshotRecord
 from medoid.catalog.etcd import Etcd, Op
@@ -31,28 +31,20 @@ class _Held(NamedTuple):
 class Taking:
     """What a new import does to the claims under its prefix."""
 
-    under: str = ""
-    """How their keys start."""
+    key: str | None = None
+    """Of its claim, if it needs one."""
     new: dict[str, str] = field(default_factory=dict)
-    reused: dict[str, str] = field(default_factory=dict)
-    """Its other files, which finished imports have claimed."""
+    strays: Stored[dict[str, str]] | None = None
+    """A claim just before its own, for rows that came with their IDs."""
     are_taken: bool = False
     """Whether other files hold any of its IDs."""
+    replaces: bool = False
     outdated: dict[str, int | None] = field(default_factory=dict)
     """As in ImportInfo."""
 
-    def reuse_key(self, import_key: str) -> str:
-        return f"{import_key}/{self.under.split('/')[1]}"
-
-    def clashes(self, files: dict[str, str]) -> bool:
-        """Whether an import of these files would write other rows to its IDs."""
-        ours, theirs = (
-            {name: _parsed(text).content for name, text in each.items()}
-            for each in (self.new | self.reused, files)
-        )
-        if _EVERY in ours or _EVERY in theirs:
-            return bool(ours and theirs) and ours != theirs
-        return any(theirs.get(name, content) != content for name, content in ours.items())
+    def ops(self) -> list[Op]:
+        strays = [ID_CLAIMS.put(self.strays.key, self.strays.record)] if self.strays else []
+        return strays + ([ID_CLAIMS.put(self.key, self.new)] if self.key else [])
 
 
 def keys_for(uid: str, made: MadeIds) -> str:
@@ -68,8 +60,30 @@ def is_same_input(source: str, other: str) -> bool:
     return source == other and HIDDEN not in source
 
 
-def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Sequence[Import]) -> Taking:
-    """`claims` are those `under` the prefix, oldest first."""
+async def taken_by(
+    store: Etcd, uid: str, turn: int, request: BeginImport, with_rows: set[str], unfinished: Sequence[Import]
+) -> Taking:
+    """It refuses files that may not have their IDs. `with_rows` are the unclaimed names that rows have."""
+    if (made := request.made_ids) is None:
+        return Taking()
+    held, strays = await ID_CLAIMS.scan(store, under := keys_for(uid, made)), None
+    if names := [name for name in unclaimed(held, made) if name in with_rows]:
+        if not made.replace:
+            raise Conflict(
+                f"rows from an unknown file have the IDs {made.prefix[:200]}/{names[0][:200] or '*'}/*. "
+                "Give --id-from-path another prefix, or add --replace if they are to be replaced"
+            )
+        unknown = dict.fromkeys(map(claim_digest, names), _UNKNOWN)
+        held.append(strays := Stored(f"{under}{turn - 1:06}~", unknown, 0, 0))
+    taking = _take(f"{under}{turn:06}", held, made, request.source, unfinished)
+    # An earlier run on these paths may have claimed the IDs, and has not made its deletes.
+    was_replacing = any(each.replaces for each in unfinished if is_same_input(each.source, request.source))
+    taking.strays, taking.replaces = strays, taking.are_taken or made.replace or was_replacing
+    return taking
+
+
+def _take(key: str, claims: Claims, made: MadeIds, source: str, unfinished: Sequence[Import]) -> Taking:
+    """`claims` are those of the prefix, oldest first, and `key` would be the new one's."""
     unsettled = {each.claim for each in unfinished}
     # An unfinished import of the same path on the same machine is of the files before their mending.
     mended = {each.claim for each in unfinished if is_same_input(each.source, source)}
@@ -80,7 +94,7 @@ def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Seq
         for name, text in stored.record.items():
             held[name] = _parsed(text, stored.key)
             ever[name].append(held[name])
-    taking = Taking(under)
+    taking = Taking()
     for name, content in made.files.items():
         digest = claim_digest(name)
         own = held.get(digest)
@@ -94,9 +108,15 @@ def take(under: str, claims: Claims, made: MadeIds, source: str, unfinished: Seq
                 "with other content, and these rows would replace its rows. Give --id-from-path another "
                 "prefix, or add --replace if that is meant"
             )
+        if any(each.key > key for each in rivals):  # whose deletes could not know of this file's rows
+            raise Conflict(
+                f"a later import has made the IDs {made.prefix[:200]}/{name[:200] or '*'}/* from another "
+                "file meanwhile: run this again if it is to replace that one"
+            )
         is_settled = own and not rivals and own.key not in unsettled  # which may give it up
         text = f"{content} {made.rows[name]}" if name in made.rows else content
-        (taking.reused if is_settled else taking.new)[digest] = text
+        if not is_settled:
+            taking.key, taking.new[digest] = key, text
         names = list(ever) if name == EVERY_FILE else [digest, _EVERY]
         earlier = [each for other in names for each in ever[other]]
         # Release 0.3.0, which counted no rows, may have numbered even the same file's otherwise.
@@ -112,20 +132,16 @@ def unclaimed(claims: Claims, made: MadeIds) -> list[str]:
     return [] if _EVERY in known else [name for name in made.files if claim_digest(name) not in known]
 
 
-def of_unknown_files(under: str, number: int, names: Sequence[str]) -> Stored[dict[str, str]]:
-    """A claim that comes just before import `number`'s, for rows that came with their IDs."""
-    return Stored(f"{under}{number - 1:06}~", dict.fromkeys(map(claim_digest, names), _UNKNOWN), 0, 0)
-
-
 def copied(claims: Claims, uid: str, snapshot: Stored[SnapshotRecord]) -> Iterator[Op]:
     """All of a collection's claims, for the copy `uid` of one of its snapshots."""
     last: dict[tuple[str, str], str] = {}
     for place, stored in enumerate(claims):
         _, prefix, number = stored.key.split("/")
-        if "-" in prefix:  # an import's ID, under which are the claims that it reuses
+        if "-" in prefix:  # under an import's ID, release 0.6.0 noted the claims that it reused
             continue
         files = dict(stored.record)
-        is_later = stored.created > snapshot.created and not _is_counted(number, snapshot.record.imports)
+        # An import's commit writes its claim again.
+        is_later = stored.revision > snapshot.created and not _is_counted(number, snapshot.record.imports)
         for name, text in stored.record.items():
             content = _parsed(text).content
             earlier = last.get((prefix, name), last.get((prefix, _EVERY), content))

@@ -30,7 +30,7 @@ from medoid.coordinator.data.replicas.files import Replicas
 from medoid.errors import Unavailable
 from medoid.rows.ipc import decode_table
 from medoid.rows.schema import HASH
-from medoid.storage.part_origins import import_in
+from medoid.storage.part_origins import as_part, import_in
 from medoid.storage.recounting import fingerprints
 
 # Bytes of fingerprints, so that a long outage cannot fill the catalog.
@@ -76,9 +76,14 @@ class Fallbacks:
         if batches:
             record, writes = await self._step(record, head, head.died > old.record.died, batches)
             ops += [STEPS.put(f"{key}{head.epoch}", writes)] if writes else []
+        elif head.epoch > old.record.epoch:  # an import's commit, of which no batch is left to seal again
+            record = _with_weak_writes(record, old.record.epoch + 1, head.epoch)
+            record = replace(record, unknown=head.epoch) if head.died > old.record.died else record
         erasing = {p.key for p in await PURGES.scan(self._etcd, key) if p.record.info.state == "erasing"}
         record = replace(record, through=head.epoch, purges=tuple(sorted(erasing.union(record.purges))))
-        if erasing and not batches:  # afterwards nothing tells which segments still have their tombstones
+        if (
+            erasing and head.epoch == old.record.epoch
+        ):  # afterwards nothing tells which segments still have their tombstones
             whole = [each for tablet in before.tablets for each in formers_of(tablet, old.record.epoch)]
             record = replace(self._keeping(record, whole), erased=head.epoch)
         return when, [*ops, FALLBACKS.put(key, record)]
@@ -131,8 +136,7 @@ class Fallbacks:
         weak = {each.key for each in batches if not self._replicas.domains.is_safe(each.record.file)}
         prints: dict[str, bytes] = {}
         if weak:
-            bases = (replace(each, weak_from=each.weak_from or head.epoch) for each in record.bases)
-            record = replace(record, bases=tuple(bases), weak_through=head.epoch)
+            record = _with_weak_writes(record, head.epoch, head.epoch)
         if weak and (outdates or len(weak) < len(batches)):
             prints = await self._prints(
                 [each for each in batches if each.key in weak],
@@ -149,7 +153,7 @@ class Fallbacks:
                 writes += (Write(each.created, each.record, origin=origin) for each in run)
             elif joined := b"".join(prints.get(each.key, b"") for each in run):
                 writes.append(Write(run[-1].created, None, joined, origin))
-        imports = {import_in(each.origin) for each in writes if each.origin}.union(record.imports)
+        imports = {import_in(each.origin) for each in writes if as_part(each.origin)}.union(record.imports)
         return replace(record, imports=tuple(sorted(imports))), writes
 
     async def _prints(self, batches: list[Stored[Batch]], room: int) -> dict[str, bytes]:
@@ -174,6 +178,11 @@ class Fallbacks:
                 found[batch.key] = prints
             room -= len(found.get(batch.key, b""))
         return found
+
+
+def _with_weak_writes(record: Fallback, first: int, last: int) -> Fallback:
+    bases = (replace(each, weak_from=each.weak_from or first) for each in record.bases)
+    return replace(record, bases=tuple(bases), weak_through=last)
 
 
 async def fingerprints_of(replicas: Replicas, contents: Contents) -> bytes | None:

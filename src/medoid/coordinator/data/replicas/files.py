@@ -58,9 +58,8 @@ class Replicas(Chooser):
 
     def ref(self, file: File) -> FileRef:
         nodes = self._members.nodes
-        return FileRef(
-            file.name, file.size, file.digest, tuple(nodes[n].url for n in file.holders if n in nodes)
-        )
+        urls = tuple(nodes[n].url for n in file.holders if n in nodes)
+        return FileRef(file.name, file.size, file.digest, urls, shift=file.shift)
 
     async def know(self, files: Iterable[File]) -> None:
         """Learn of holders that joined a moment ago."""

@@ -15,6 +15,7 @@ from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import RUNNING, TRANSFERS
 from medoid.coordinator.data.tablets import USUAL_SIZE
 from medoid.errors import Busy
+from medoid.storage.part_origins import as_part
 
 _BYTES_A_PARTITION = 4 << 20  # of one epoch: large enough that its segments are written efficiently
 _LEAST_EPOCH, _MOST_EPOCH = 256 << 20, 4 << 30
@@ -91,7 +92,7 @@ class Backlog:
         self._nodes, batches = nodes, defaultdict(list)
         for stored in await BATCHES.scan(self._etcd):
             batches[stored.key.partition("/")[0]].append(stored.record)
-        has_parts = any(batch.origin and batch.bulk for of in batches.values() for batch in of)
+        has_parts = any(as_part(batch.origin) and batch.bulk for of in batches.values() for batch in of)
         self._coming = await self._rows_of_transfers() if has_parts else Counter()
         self.batches = dict(batches)
         self._splits = {uid: max(batch.splits for batch in of) for uid, of in batches.items()}
@@ -110,7 +111,10 @@ class Backlog:
 
     def expected_bytes(self, collection: Collection) -> int:
         schema = collection.schema
-        return self._coming[collection.name] * schema.dim * np.dtype(schema.vector_type).itemsize
+        return self._coming_into(collection) * schema.dim * np.dtype(schema.vector_type).itemsize
+
+    def _coming_into(self, stage: Collection) -> int:
+        return self._coming[stage.stage_of.name] if stage.stage_of else 0
 
     def _partitions(self, collection: Collection) -> int:
         return collection.partitions << self._splits.get(collection.uid, 0)
@@ -122,7 +126,7 @@ class Backlog:
             return False
         age = now - min(batch.stamp for batch in waiting)
         fullness = _fullness(self._partitions(collection), self._nodes, *self._totals[collection.uid])
-        if self._coming[collection.name] and all(batch.origin for batch in waiting):
+        if self._coming_into(collection):
             return age >= _SEAL_WAVE_AFTER or fullness >= 1
         return age >= _SEAL_AFTER or fullness >= 0.5
 

@@ -16,10 +16,11 @@ from medoid.net.hedging import Hedges
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes, Rpc
 from medoid.protocol.fetching import deadline, patience
-from medoid.protocol.files import Built, Compact, Erase, Seal, Target, Thin
+from medoid.protocol.files import Built, Compact, Erase, Patch, Seal, Target, Thin
 from medoid.storage.disk import is_for_room
 
-M = TypeVar("M", Seal, Compact, Thin, Erase)
+M = TypeVar("M", Seal, Patch, Compact, Thin, Erase)
+B = TypeVar("B", bound=Built)
 
 _AT_ONCE_A_NODE = 4
 _AT_ONCE = 1024
@@ -48,18 +49,18 @@ class Builds:
     async def run(
         self,
         tablet: Tablet,
-        rpc: Rpc[M, Built],
+        rpc: Rpc[M, B],
         order: Callable[[str, list[Target]], M],
         size: int,
         bulk: Sequence[Bytes] = (),
         holders: Sequence[str] = (),
-    ) -> tuple[File, Built]:
+    ) -> tuple[File, B]:
         """Send `order(file name, targets)`, and again to another node if the first fails or is slow.
 
         It goes to one of the `holders` of its input, if those are given, and else to a home.
         """
 
-        async def attempt(builder: Target, targets: list[Target]) -> tuple[File, Built]:
+        async def attempt(builder: Target, targets: list[Target]) -> tuple[File, B]:
             name = self._clock.new_name(self._kind)
             timeout = self._slack * deadline(size)
             message = order(name, targets)

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
-from medoid.catalog.data import Batch, Collection, File, Head, Weights
+from medoid.catalog.data import HEADS, Batch, Collection, File, Head, Weights
 from medoid.catalog.layout import Layout, Segment, Tablet, mean_width
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
@@ -38,6 +38,7 @@ from medoid.rows.schema import HASH, Schema
 from medoid.storage import writes
 from medoid.storage.batch import read_piece
 from medoid.storage.container import Bytes
+from medoid.storage.part_origins import as_part
 from medoid.storage.recounting import united
 
 log = logging.getLogger(__name__)
@@ -45,7 +46,6 @@ log = logging.getLogger(__name__)
 _LEAST_KEY_BYTES = 16  # of a row in a batch
 _MOST_GROWN_FROM = 32
 _RESTS = 1, 3  # seconds, before one of many tablets is tried again
-_UNEVEN = 8  # times its share of the room for fingerprints, which one tablet may take in a seal
 _WORTH_LOGGING = 1 << 30
 
 
@@ -89,13 +89,11 @@ class Epochs:
         if any(batch.record.splits > head.splits for batch in batches):  # there is a later head
             return False
         await self._replicas.know(batch.record.file for batch in batches)
-        start = await self._layouts.load(collection.uid, head, collection.partitions)
-        if head.layout is None:
-            tablets = first_tablets(collection.partitions)
-            start = await homed(self._replicas, collection.uid, tablets)
+        start = await (self._layouts.load(collection.uid, head) if head.layout else self._first(collection))
         async with self._clock.stamp() as stamp:
             began, size = time.monotonic(), sum(batch.record.file.size for batch in batches)
-            sealed = await self._build(collection, head, start, batches, stamp, in_tail=not is_purge)
+            in_tail, oldest = not (is_purge or collection.stage_of), min(imports, default=0)
+            sealed = await self._build(collection, head, start, batches, stamp, oldest, in_tail)
             if size > _WORTH_LOGGING:
                 figures = len(batches), size / 1e9, time.monotonic() - began
                 log.info("%s: %d batches, %.1f GB, were sealed in %.1f s", collection.name, *figures)
@@ -120,18 +118,28 @@ class Epochs:
                     rows=sum(tablet.rows for tablet in new.tablets),
                     checksum=(now.checksum + sum(item.checksum for item in sealed.built)) % MODULUS,
                     died=now.died + sum(item.died for item in sealed.built),
-                    weights=_weights_after(now, layout, sealed.built),
+                    weights=weights_after(now, layout, sealed.built),
                     replaced={number: count for number, count in replaced.items() if number in imports},
-                    grown_from=_grown_from(now, new, sealed.built),
+                    grown_from=grown_from(now, new, sealed.built),
+                    shifts=now.shifts,
                 ), new
 
             return await self._layouts.update(collection, publish, stamp, batches)
+
+    async def _first(self, collection: Collection) -> Layout:
+        """A stage has its collection's tablets and homes, so that its segments can stay where they are."""
+        uid = collection.stage_of.uid if collection.stage_of else collection.uid
+        if collection.stage_of and (head := await HEADS.get(self._context.etcd, uid)) and head.record.layout:
+            layout = await self._layouts.load(uid, head.record)
+            if layout.partitions == collection.partitions:
+                return layout.emptied()
+        return await homed(self._replicas, uid, first_tablets(collection.partitions))
 
     async def seal_aside(
         self, collection: Collection, head: Head, layout: Layout, batches: Sequence[Stored[Batch]], stamp: int
     ) -> Layout:
         """The layout with the epoch after `head` in segments of its own. Nothing is published."""
-        sealed = await self._build(collection, head, layout, batches, stamp, in_tail=False, folds=False)
+        sealed = await self._build(collection, head, layout, batches, stamp, 1, in_tail=False, folds=False)
         new = sealed.apply(layout)
         assert new
         return new
@@ -143,6 +151,7 @@ class Epochs:
         layout: Layout,
         batches: Sequence[Stored[Batch]],
         stamp: int,
+        oldest_import: int,
         in_tail: bool,
         folds: bool = True,
     ) -> _Outcome:
@@ -167,7 +176,7 @@ class Epochs:
 
         ordered = set[Span]()
         bands = bands_of(layout) if any(each.is_ranged for each in bulk) else []
-        is_patient = len(bands) > 1 and any(each.origin for each in bulk)
+        is_patient = len(bands) > 1 and any(as_part(each.origin) for each in bulk)
 
         async def build(
             tablet: Tablet, rows: list[Ragged], known: Bytes | None = None, pulls: Pulls | None = None
@@ -198,7 +207,8 @@ class Epochs:
                     rows=int(share * bulk_rows) + sum(map(len, rows)),
                     inline=[len(table) for table in tables],
                     known=None if known is None else len(known),
-                    most_outdated=int(layout.most_outdated * min(_UNEVEN * share, 1)),
+                    most_outdated=layout.most_outdated_in(tablet.span),
+                    oldest_import=oldest_import,
                     segments=[ref(segment.file) for segment in tablet.segments],
                     fold=fold,
                     folded_size=sum(segment.own_size for segment in folded),
@@ -286,7 +296,7 @@ def _most_rows(batch: Batch, schema: Schema) -> int:
     return batch.file.size // (_LEAST_KEY_BYTES + vector)
 
 
-def _grown_from(head: Head, layout: Layout, sealed: Sequence[Built]) -> dict[int, int]:
+def grown_from(head: Head, layout: Layout, sealed: Sequence[Built]) -> dict[int, int]:
     """For the next head. A lost segment leaves the epoch before its first one whole, so only those count."""
     if any(each.died for each in sealed):
         return {}
@@ -295,7 +305,7 @@ def _grown_from(head: Head, layout: Layout, sealed: Sequence[Built]) -> dict[int
     return dict([each for each in known if each[0] and each[0] + 1 in starts][-_MOST_GROWN_FROM:])
 
 
-def _weights_after(head: Head, layout: Layout, sealed: Sequence[Built]) -> Weights:
+def weights_after(head: Head, layout: Layout, sealed: Sequence[Built]) -> Weights:
     """Rows from before they were noted count at the mean width."""
     before = head.weights or Weights(round(head.rows * mean_width([each for each, _ in layout.stored()])))
     died = sum(item.died_bytes for item in sealed)

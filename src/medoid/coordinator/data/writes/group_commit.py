@@ -27,6 +27,7 @@ from medoid.coordinator.data.writes.write_leader import Mark
 from medoid.net.grouping import Groups
 from medoid.rows.origins import joined
 from medoid.rows.schema import ID
+from medoid.storage.part_origins import origin_of_write
 from medoid.storage.preparing import IdsToDelete, Prepared, Shape, prepare
 
 T = TypeVar("T")
@@ -126,7 +127,9 @@ class GroupCommit:
                 [each.mark for each in joiners],
                 [*common, *_conditions(joiners).values()],
                 [op for each in joiners for op in each.then]
-                + listing(uid, file, prepared, stamp, 0, prepared.fingerprints),
+                + listing(
+                    uid, file, prepared, stamp, origin_of_write(stored.record.turn), prepared.fingerprints
+                ),
             )
         if verdict.is_committed:
             return dict.fromkeys(map(id, joiners), _End.COMMITTED)

@@ -12,7 +12,7 @@ import msgspec
 from xxhash import xxh3_128_hexdigest
 
 from medoid.api.collections import Write
-from medoid.api.importing import PARTS_A_FEED, is_excerpt
+from medoid.api.importing import other_rows
 from medoid.catalog.clock import Clock, floor_allows, horizon_allows, sortable
 from medoid.catalog.data import (
     COLLECTIONS,
@@ -21,7 +21,6 @@ from medoid.catalog.data import (
     IMPORTS,
     PARTS,
     RECEIPTS,
-    REPEATS,
     UNTIMED_RECEIPTS,
     Collection,
     File,
@@ -33,16 +32,16 @@ from medoid.catalog.losses import BEFORE_A_LOSS, BLOCKED, PRINTS_KIND, ROWS_GONE
 from medoid.catalog.tables import Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.collections import Collections
-from medoid.coordinator.data.imports import repeats
 from medoid.coordinator.data.imports.bars import Bars
-from medoid.coordinator.data.imports.service import NAMED, other_rows, still_writing
+from medoid.coordinator.data.imports.earlier import refuse_beside_save
+from medoid.coordinator.data.imports.stages import NAMED, id_in, still_open
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.writes.backlog import Backlog
 from medoid.coordinator.data.writes.group_commit import MOST_BYTES, GroupCommit, Joiner, listing
 from medoid.coordinator.data.writes.overtaking import Hindered, Overtaking
 from medoid.coordinator.data.writes.write_leader import UNSAID, Mark
-from medoid.coordinator.data.writes.yielding import CheckOutdated, let_purges_start
+from medoid.coordinator.data.writes.yielding import CheckOutdated
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.net.loops import for_callers
 from medoid.protocol.files import Taken
@@ -52,7 +51,7 @@ from medoid.rows.origins import after_write, origins_in
 from medoid.rows.placement import hash_ids
 from medoid.rows.schema import ID, Schema
 from medoid.storage.container import Packed
-from medoid.storage.part_origins import origin_of, origin_of_deletes, origin_of_repeat
+from medoid.storage.part_origins import origin_of, origin_of_write
 from medoid.storage.preparing import ArrowRows, Check, IdsToDelete, Prepared, Shape, id_set_of, prepare
 
 _CHECKED_INLINE = 16 << 10
@@ -64,8 +63,14 @@ _ATTEMPTS = 20
 _HOLDS_FLOOR = 10.0  # seconds, while a node reads a part
 _SEALED_KEY_BYTES = 24  # that a row has more in a segment than in its batch
 _RECEIPT_BYTES = 256  # in the catalog
-_OF_PARTS = PARTS, REPEATS
-_OF_IMPORTS = *_OF_PARTS, IMPORT_DELETES
+_OF_IMPORTS = PARTS, IMPORT_DELETES
+
+
+class _Staging(NamedTuple):
+    """The import whose stage a write goes to."""
+
+    collection: Collection
+    running: Stored[Import]
 
 
 class _Once(NamedTuple):
@@ -75,9 +80,8 @@ class _Once(NamedTuple):
     key: str
     guard: Compare
     lease: int = 0
-    origin: int = 0
-    of_files: Stored[Import] | None = None
-    """The import, if later purges bar it from their IDs."""
+    part: int | None = None
+    staging: _Staging | None = None
     by_name: str | None = None
     """Where a second receipt goes, which outlives the collection and so guards a later one of its name."""
     along: tuple[Sequence[Compare], Sequence[Op]] = (), ()
@@ -93,8 +97,22 @@ class _Once(NamedTuple):
 
     @property
     def needs_fingerprints(self) -> bool:
-        """An import sends a lost part again. A purge lists its IDs itself, and must leave no other sign."""
-        return not (self.table in _OF_PARTS or self.along[1])
+        """A staged write has outdated nothing. A purge lists its IDs itself, and must leave no other sign."""
+        return not (self.staging or self.along[1])
+
+    def origin(self, collection: Collection) -> int:
+        """A purge's delete needs no turn, since its bar keeps imports out."""
+        if self.part is not None:
+            return origin_of(collection.turn, self.part)
+        return 0 if self.along[1] else origin_of_write(collection.turn)
+
+    def leader(self, collection: Collection) -> str:
+        """The uid under which its IDs are remembered. So a late write cannot overtake a part either."""
+        return (
+            self.staging.collection.uid
+            if self.staging and not self.staging.running.record.job
+            else collection.uid
+        )
 
     @property
     def keys(self) -> list[str]:
@@ -158,27 +176,23 @@ class Intake:
 
         `by_name` is for a request that has not said which collection of this name it means.
         `along` is more for the transaction that commits the write. `unfolded` is the rows' size, if larger.
-        `during` names an import that the write is no part of, but must not outlast. It keeps the receipt.
+        `during` names an import that stages the write, although it is no numbered part.
         `seen` is the last revision that its sender had seen, and `upload` the seconds that it took to arrive.
         """
+        if (write.import_id is None) != (write.part is None):
+            raise BadRequest("import_id and part go together")
+        if import_id := write.import_id or during:
+            stored, once = await self._once_in_stage(stored.record, import_id, write)
+        elif not along[1]:
+            await refuse_beside_save(self._etcd, stored.record)
         uid = stored.record.uid
         await self._backlog.wait_for_room(stored.record, size, is_part=write.part is not None)
-        if during:
-            running = await still_writing(self._etcd, stored.record, during)
-            along = [*along[0], IMPORTS.unchanged(running)], along[1]
-        once = await self._once(stored.record, write, by_name)
-        along = along[0], [*along[1], *once.along[1]]
+        if not import_id:
+            once = (await self._once(stored.record, write, by_name))._replace(seen=seen)
         once = once._replace(along=along, size=size, upload=upload, request_id=write.request_id)
-        if during and running.record.plan and not once.origin:
-            once = once._replace(origin=origin_of_deletes(running.record.number), of_files=running)
-        if during and once.table is UNTIMED_RECEIPTS:
-            body = ""  # a later run may find fewer of the IDs, or some that have been inserted again
-            key = f"{uid}/{during}/{write.request_id}"
-            once = once._replace(table=IMPORT_DELETES, key=key, by_name=None)
-        if once.table not in _OF_IMPORTS:  # those are wanted for as long as their import is unfinished
-            once = once._replace(seen=seen)
-        alone = partial(self._write_alone, stored, write, check, size, body, unfolded, during)
-        if once.table in _OF_PARTS or any(along) or size > _SMALL or unfolded > 4 * MOST_BYTES:
+        body = "" if during else body  # a later run may find fewer of the IDs
+        alone = partial(self._write_alone, stored, write, check, size, body, unfolded)
+        if once.staging or any(along) or size > _SMALL or unfolded > 4 * MOST_BYTES:
             return await alone(once)
         self._small_writes[uid] += 1
         try:
@@ -230,7 +244,6 @@ class Intake:
         size: int,
         body: str,
         unfolded: int,
-        during: str | None,
         once: _Once,
     ) -> int:
         uid, along, turns = stored.record.uid, once.along, 0
@@ -239,8 +252,8 @@ class Intake:
             collection = stored.record
             shape = await self._shape(collection, size)
             shape = msgspec.structs.replace(shape, all_fingerprints=once.needs_fingerprints, with_id_set=True)
-            if barred := once.of_files and await self._bars.on(collection, once.of_files):
-                shape = msgspec.structs.replace(shape, all_fingerprints=True, barred=barred.digests)
+            if barred := once.staging and await self._bars.on(*once.staging):
+                shape = barred.within(shape)
             async with contextlib.AsyncExitStack() as stamping:
                 taken, stamp = None, await stamping.enter_async_context(self._clock.stamp())
                 if isinstance(check, ByNode):
@@ -274,7 +287,7 @@ class Intake:
                         if (turns := turns + 1) > _ATTEMPTS:
                             raise Unavailable("the write was not made: it keeps missing its turn") from None
                         await stamping.aclose()  # the floor must not wait with it
-                        await self.overtaking.await_turn(uid, hindered.mark)
+                        await self.overtaking.await_turn(once.leader(collection), hindered.mark)
                         has_waited = True
                         continue
                     if earlier and earlier.body not in (body, name):
@@ -284,10 +297,12 @@ class Intake:
                     if earlier:
                         return earlier.rows
                     if now is None or now.record.uid != uid:
+                        await self._check_guard(write, once)
                         raise NotFound(f"collection {collection.name!r} has been dropped")
                     moved, expected, stored = now.revision != stored.revision, stored, now
-                    self._collections.recent[collection.name] = now
-                    before, barred = barred, once.of_files and await self._bars.on(collection, once.of_files)
+                    if not once.staging:
+                        self._collections.recent[collection.name] = now
+                    before, barred = barred, once.staging and await self._bars.on(*once.staging)
                     if before and barred and barred.still_all != before.still_all:
                         # Or a stream of purges would starve a part that is slow to read.
                         if await asyncio.to_thread(barred.may_add, before, prepared.fingerprints or b""):
@@ -296,9 +311,7 @@ class Intake:
                         break
                     if not _fits(prepared, now.record.schema):
                         break
-            await self._check_guard(stored.record, write)
-            if during:
-                await still_writing(self._etcd, stored.record, during)
+            await self._check_guard(write, once)
             if along[0] and not (await self._etcd.txn(along[0], ())).succeeded:
                 raise CheckOutdated("the write was not made: what it was checked against has changed")
             if write.ticket is None and write.import_id is None and not (moved or has_waited or barred):
@@ -392,12 +405,10 @@ class Intake:
         collection = stored.record
         keys = once.keys
         (when, also), under = once.along, collection.uid + "/"
-        if once.table is PARTS:
-            await let_purges_start(self._etcd, collection.uid)
         ops = [*(once.table.put(key, receipt, once.lease) for key in keys), *also]
         if file:
             prints = await self._fingerprints(collection, once, prepared, stamp)
-            ops += listing(collection.uid, file, prepared, stamp, once.origin, prints)
+            ops += listing(collection.uid, file, prepared, stamp, once.origin(collection), prints)
             attributes = merge_attributes(collection.schema.attributes, prepared.attributes)
             schema = after_write(collection.schema, attributes, prepared.origins)
             if schema != collection.schema:
@@ -405,7 +416,7 @@ class Intake:
                     COLLECTIONS.put(collection.name, msgspec.structs.replace(collection, schema=schema))
                 )
         reads = await self.overtaking.commit_alone(
-            collection.uid,
+            once.leader(collection),
             once.mark(prepared.id_set, receipt.body) if file else None,
             [
                 *map(once.table.absent, keys),
@@ -428,11 +439,10 @@ class Intake:
         blocked, rows_gone, now, own, *by_name = reads
         why = cause.record.why if (cause := BLOCKED.one(blocked)) else ""
         earlier = once.table.one(own)
-        # An import learns of a loss when it ends.
         if earlier and (
             why
             or earlier.record.body == BEFORE_A_LOSS
-            or (rows_gone and earlier.created < rows_gone[0].revision and once.table not in _OF_IMPORTS)
+            or (rows_gone and earlier.created < rows_gone[0].revision)
         ):
             raise Conflict(
                 "rows have been lost since an earlier attempt at this write, so it is no longer known "
@@ -459,10 +469,6 @@ class Intake:
 
     async def _once(self, collection: Collection, write: Write, by_name: bool) -> _Once:
         uid, now = collection.uid, await self._clock.now()
-        if (write.import_id is None) != (write.part is None):
-            raise BadRequest("import_id and part go together")
-        if write.import_id is not None and write.part is not None:
-            return await self._once_as_part(collection, write.import_id, write.part, write.request_id)
         named = f"@{collection.name}/{write.request_id}" if by_name and write.request_id else None
         if write.request_id is not None and write.ticket is None:
             return _Once(
@@ -478,32 +484,23 @@ class Intake:
         key = f"{sortable(ticket)}/{uid}/{write.request_id or secrets.token_hex(12)}"
         return _Once(RECEIPTS, key, horizon_allows(ticket), by_name=named and f"{sortable(ticket)}/{named}")
 
-    async def _once_as_part(
-        self, collection: Collection, import_id: str, part: int, name: str | None
-    ) -> _Once:
-        running = await still_writing(self._etcd, collection, import_id)
-        once, number = (
-            _Once(PARTS, f"{running.key}/{part}", IMPORTS.unchanged(running)),
-            running.record.number,
+    async def _once_in_stage(
+        self, collection: Collection, import_id: str, write: Write
+    ) -> tuple[Stored[Collection], _Once]:
+        """Its receipt lasts as long as the stage."""
+        found = await still_open(self._etcd, collection, import_id)
+        table, name = (
+            (IMPORT_DELETES, write.request_id or secrets.token_hex(12))
+            if write.part is None
+            else (PARTS, write.part)
         )
-        if not (plan := running.record.plan):
-            return once._replace(origin=origin_of(number, part))
-        may_be_corrected = is_excerpt(plan.excerpts, part // PARTS_A_FEED)
-        once = once._replace(origin=origin_of(number, part, True, may_be_corrected), of_files=running)
-        if may_be_corrected:
-            calls = await repeats.calling_for(self._etcd, collection.uid, plan.excerpts_of, once.origin)
-            once = once._replace(along=((), calls))
-        if repeat := await repeats.of_part(self._etcd, running, part):
-            key, first = repeat
-            if name and first.body != NAMED + name:
-                raise other_rows(import_id, part)
-            once = once._replace(table=REPEATS, key=key, origin=origin_of_repeat(once.origin))
-        return once
+        once = _Once(table, f"{found.under}{name}", IMPORTS.exists(found.running.key), part=write.part)
+        return found.stage, once._replace(staging=_Staging(collection, found.running))
 
-    async def _check_guard(self, collection: Collection, write: Write) -> None:
+    async def _check_guard(self, write: Write, once: _Once) -> None:
         await self._clock.refresh()
-        if write.import_id is not None:
-            await still_writing(self._etcd, collection, write.import_id)
+        if once.staging:
+            await still_open(self._etcd, once.staging.collection, id_in(once.staging.running))
         elif write.ticket is not None and write.ticket < self._clock.time.horizon:
             raise Conflict(
                 f"the write's ticket is over {self._window:g} s old or from before a restore, so it is no "

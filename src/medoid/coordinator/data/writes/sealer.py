@@ -6,8 +6,9 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from itertools import takewhile
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -28,6 +29,7 @@ from medoid.coordinator.data.writes.epochs import Epochs
 from medoid.errors import Error, Unavailable
 from medoid.protocol.copies import COPIES
 from medoid.storage.disk import is_for_room
+from medoid.storage.part_origins import as_part
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +55,7 @@ class Sealer:
         self._replicas = replicas
         self._epochs = Epochs(context, clock, replicas, layouts)
         self._steps: dict[str, asyncio.Task[None]] = {}
+        self._locks = WeakValueDictionary[str, asyncio.Lock]()
         self._resting: dict[str, float] = {}
         self._room: dict[str, tuple[float, float]] = {}
         """For a collection whose seal has found no room, the bytes of its epochs, and until when."""
@@ -119,8 +122,32 @@ class Sealer:
         return step
 
     async def _step(self, collection: Collection) -> None:
-        """Seal one epoch, or wait while another coordinator does. The lock only saves work."""
-        uid, lease = collection.uid, self._context.lease.id
+        """Seal one epoch, or wait while another coordinator does."""
+        async with self._locked(collection) as is_held:
+            if is_held:
+                await self._seal_epoch(collection)
+
+    @contextlib.asynccontextmanager
+    async def holding_off(self, collection: Collection) -> AsyncIterator[None]:
+        """No seal starts meanwhile, so that long work on the present epoch is not in vain."""
+        while True:
+            async with self._locked(collection) as is_held:
+                if is_held:
+                    yield
+                    return
+
+    @contextlib.asynccontextmanager
+    async def _locked(self, collection: Collection) -> AsyncIterator[bool]:
+        """False after a wait for another holder. The lock only saves work, so its writes pass no fence."""
+        async with self._locks.setdefault(collection.uid, asyncio.Lock()):
+            taking = asyncio.create_task(self._lock(collection.uid))
+            try:
+                yield await asyncio.shield(taking) is not None
+            finally:
+                await asyncio.shield(self._unlock(taking))
+
+    async def _lock(self, uid: str) -> etcd.Entry | None:
+        lease = self._context.lease.id
         take = SEALERS.put(uid, self._context.config.name, lease)
         try:
             if not lease:
@@ -129,17 +156,19 @@ class Sealer:
                 [SEALERS.absent(uid)], [take, SEALERS.read(uid)], [SEALERS.read(uid)]
             )
         except etcd.LeaseEnded:
-            return await asyncio.sleep(_LONGEST_POLL)
+            await asyncio.sleep(_LONGEST_POLL)
+            return None
         (lock,) = outcome.reads[0]
-        if lock.lease != lease:
-            poll = _POLL
-            while (now := await self._etcd.get(lock.key)) and now.revision == lock.revision:
-                await asyncio.sleep(poll := min(1.2 * poll, _LONGEST_POLL))
-            return
-        try:
-            await self._seal_epoch(collection)
-        finally:
-            await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [SEALERS.delete(uid)])
+        if lock.lease == lease:
+            return lock
+        poll = _POLL
+        while (now := await self._etcd.get(lock.key)) and now.revision == lock.revision:
+            await asyncio.sleep(poll := min(1.2 * poll, _LONGEST_POLL))
+        return None
+
+    async def _unlock(self, taking: asyncio.Task[etcd.Entry | None]) -> None:
+        if lock := await taking:
+            await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [etcd.delete(lock.key)])
 
     async def _seal_epoch(self, collection: Collection, through: float = math.inf) -> None:
         uid = collection.uid
@@ -158,12 +187,13 @@ class Sealer:
             )
             latest = COLLECTIONS.one(reads[0])
             imports = {IMPORTS.decode(entry).record.number for entry in reads[1]}
+            imports |= {collection.turn} if collection.stage_of else set()
             purges = {purge.created: purge for purge in unfinished}
             # A purge's delete starts an epoch, so that epochs tell the rows before it from those after.
             waiting = [waiting[0], *takewhile(lambda batch: batch.created not in purges, waiting[1:])]
             if is_purge := waiting[0].created in purges:
-                # It erases that epoch's tombstones, and a part's must stay to outrank lower parts.
-                waiting = list(takewhile(lambda batch: not batch.record.origin, waiting))
+                # It erases that epoch's tombstones, and an earlier release's parts need theirs.
+                waiting = list(takewhile(lambda batch: not as_part(batch.record.origin), waiting))
             if (
                 latest
                 and latest.record.uid == uid

@@ -25,6 +25,7 @@ from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span
 from medoid.rows.schema import HASH
 from medoid.storage.container import Bytes
+from medoid.storage.part_origins import as_part
 from medoid.storage.segment import EPOCH, join
 
 _FEW_TABLETS = 8  # so many are sealed about as fast as the tail is
@@ -47,7 +48,7 @@ def may_take(layout: Layout, batches: Sequence[Batch]) -> bool:
     return (
         len(layout.tablets) > _FEW_TABLETS
         and layout.has_checksums
-        and all(batch.kind and not batch.origin for batch in batches)
+        and all(batch.kind and not as_part(batch.origin) for batch in batches)
         and sum(batch.file.size for batch in batches) <= _allowed(layout, _EPOCH_BYTES)
         and len(layout.tail()) < _MOST_SEGMENTS
     )

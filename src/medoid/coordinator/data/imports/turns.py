@@ -1,0 +1,95 @@
+"""An import's first step, before it looks at any file: it takes its place in the order of changes."""
+
+import asyncio
+import secrets
+import time
+from weakref import WeakValueDictionary
+
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from medoid.api.collections import Turn
+from medoid.catalog.answers import Concluding
+from medoid.catalog.backups import no_restore
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import COLLECTIONS, IMPORTS, RESERVED, Collection, Import, Reserved
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.imports.earlier import abandon_earlier, require_upgrade
+from medoid.coordinator.data.imports.stages import discarding, import_id_of
+from medoid.coordinator.data.quota import RECORD_BYTES, Quota
+from medoid.errors import NotFound, TooLarge
+
+MAX_IMPORTS = 999_999
+
+
+def new_import(number: int, now: int) -> Import:
+    tag = secrets.token_hex(3)
+    return Import(
+        number=number, fingerprint="", source="", started=time.time(), tag=tag, is_staged=True, used=now
+    )
+
+
+class Turns:
+    def __init__(self, context: Context, clock: Clock, quota: Quota) -> None:
+        self._context = context
+        self._etcd = context.etcd
+        self._clock = clock
+        self._quota = quota
+        self._locks = WeakValueDictionary[str, asyncio.Lock]()
+
+    def one_by_one(self, name: str) -> asyncio.Lock:
+        """Each start makes those under way try again, so many at once would swamp the catalog."""
+        return self._locks.setdefault(name, asyncio.Lock())
+
+    async def take(
+        self,
+        name: str,
+        uid: str | None,
+        team: str,
+        annotation: Collection | None = None,
+        concluding: Concluding = lambda _: [],
+    ) -> Turn:
+        """In the collection with that `uid`, or else in whichever has the name now or gets it next.
+
+        `annotation` is a draft of that one, by which purges of its parent reach the import.
+        """
+        await require_upgrade(self._context)
+        await self._quota.reserve(team, catalog=RECORD_BYTES)
+        async with self.one_by_one(name):
+            while True:
+                found = (await self._etcd.txn((), [COLLECTIONS.read(name), RESERVED.read(name)])).reads
+                stored, reserved, draft = COLLECTIONS.one(found[0]), RESERVED.one(found[1]), None
+                if uid and not (stored and stored.record.uid == uid):
+                    raise NotFound(f"collection {name!r} has been dropped")
+                if stored:
+                    if not stored.record.turn and await abandon_earlier(self._etcd, stored.record):
+                        continue
+                    next_one = Reserved(stored.record.uid, stored.record.imports + 1)
+                    when = [COLLECTIONS.unchanged(stored)]
+                    count = COLLECTIONS.put(name, stored.record.in_turn(next_one.turn))
+                else:
+                    last = reserved.record if reserved else Reserved(secrets.token_hex(8), 0)
+                    next_one = replace(last, turn=last.turn + 1)
+                    as_read = RESERVED.unchanged(reserved) if reserved else RESERVED.absent(name)
+                    when = [COLLECTIONS.absent(name), as_read, await no_restore(self._etcd)]
+                    count, draft = (
+                        RESERVED.put(name, next_one),
+                        annotation and replace(annotation, uid=last.uid),
+                    )
+                if next_one.turn > MAX_IMPORTS:
+                    raise TooLarge(f"{name!r} has had {MAX_IMPORTS:,} imports: copy it to a new one")
+                new = replace(new_import(next_one.turn, await self._clock.now()), draft=draft or UNSET)
+                turn = Turn(import_id_of(next_one.uid, new))
+                key = f"{next_one.uid}/{turn.import_id}"
+                ops = [count, IMPORTS.put(key, new), *concluding(turn)]
+                outcome = await self._etcd.txn(when, ops, [IMPORTS.read(key)])
+                if outcome.succeeded or outcome.reads[0]:
+                    return turn
+
+    async def give_back(self, name: str, import_id: str) -> None:
+        """Unless its import has begun to write."""
+        found = (await self._etcd.txn((), [COLLECTIONS.read(name), RESERVED.read(name)])).reads
+        holder = COLLECTIONS.one(found[0]) or RESERVED.one(found[1])
+        held = holder and await IMPORTS.get(self._etcd, f"{holder.record.uid}/{import_id}")
+        if held and held.record.is_staged and not held.record.stage:
+            await self._etcd.txn(*discarding(held, None))

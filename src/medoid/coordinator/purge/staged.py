@@ -1,0 +1,112 @@
+"""A purge's way to what unfinished imports have staged: in its own collection, and in annotations."""
+
+import asyncio
+import math
+from collections import defaultdict
+from typing import NamedTuple
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from medoid.catalog.data import COLLECTIONS, IMPORTS, Collection, Import
+from medoid.catalog.holds import Identity
+from medoid.catalog.purges import BARS, PURGES, Purge
+from medoid.catalog.tables import Stored
+from medoid.coordinator.data.imports.bars import bar_from_annotation
+from medoid.coordinator.data.imports.stages import drop_stray_stages, stage_of
+from medoid.coordinator.data.lineage import Lineage
+from medoid.coordinator.data.plane import Data
+from medoid.coordinator.purge.service import ids_for
+from medoid.errors import Unavailable
+from medoid.rows.schema import ID
+
+
+class _Reached(NamedTuple):
+    annotation: Collection
+    columns: list[str]
+    imports: list[Stored[Import]]
+
+    @property
+    def values(self) -> list[str]:
+        return [name for name in self.columns if name != ID]
+
+
+class Staged:
+    def __init__(self, data: Data, wanted: pa.Table) -> None:
+        self._data = data
+        self._etcd = data.context.etcd
+        self._wanted = wanted
+
+    async def matched(self, purge: Purge) -> list[int]:
+        """The places of its IDs that the stages of its own collection have."""
+        stages = await self._stages(await IMPORTS.scan(self._etcd, purge.uid + "/"))
+        return [place for stage in stages for place in await self._data.stages.find(stage, self._wanted)]
+
+    async def annotations(self, purge: Purge) -> list[str]:
+        """For a dry run: those whose stages have entries that name the rows."""
+        found, ids = [], self._wanted.select([ID])
+        for each in await self._reached(purge, math.inf):
+            for stage in await self._stages(each.imports):
+                found += [each.annotation.name] * await self._data.stages.naming(stage, ids, each.columns)
+        return found
+
+    async def erase(self, stored: Stored[Purge], clean: set[str]) -> Stored[Purge]:
+        """Call it before the annotations are searched, into which a commit may move a stage at any moment.
+
+        `clean` gains the stages that are done, by uid.
+        """
+        purge, eraser = stored.record, self._data.stages
+        await drop_stray_stages(self._etcd)
+        if bar := await BARS.get(self._etcd, stored.key):
+            own = await IMPORTS.scan(self._etcd, purge.uid + "/")
+            for stage in await self._stages(
+                [each for each in own if bar.record.binds(each.record.number)], clean
+            ):
+                await eraser.erase(stage, self._wanted)
+                clean.add(stage.uid)
+        for each in await self._reached(purge, stored.created):
+            ids = self._wanted[ID]
+            await bar_from_annotation(
+                self._etcd, self._data.blobs, each.annotation, each.imports, stored, ids, each.columns
+            )
+            for stage in await self._stages(each.imports, clean):
+                stored = await self._noting(stored, each.annotation)
+                if ID in each.columns:
+                    await eraser.erase(
+                        stage, await asyncio.to_thread(ids_for, ids, Identity.of(each.annotation))
+                    )
+                if each.values:
+                    await eraser.erase(stage, self._wanted.select([ID]), each.values)
+                clean.add(stage.uid)
+        return stored
+
+    async def _noting(self, stored: Stored[Purge], annotation: Collection) -> Stored[Purge]:
+        """So that it waits for the replaced files, which bear the annotation's name."""
+        if annotation.uid in stored.record.staged_in:
+            return stored
+        purge = replace(stored.record, staged_in=[*stored.record.staged_in, annotation.uid])
+        outcome = await self._etcd.txn([PURGES.unchanged(stored)], [PURGES.put(stored.key, purge)])
+        if not outcome.succeeded:
+            raise Unavailable("its record has changed meanwhile")
+        return replace(stored, record=purge, revision=outcome.revision)
+
+    async def _stages(self, imports: list[Stored[Import]], but: set[str] | None = None) -> list[Collection]:
+        found = [await stage_of(self._etcd, each.record) for each in imports]
+        return [each.record for each in found if each and each.record.uid not in (but or ())]
+
+    async def _reached(self, purge: Purge, asked_at: float) -> list[_Reached]:
+        """The annotations with earlier imports, or with any job's, which may save what it read before."""
+        by_uid = defaultdict[str, list[Stored[Import]]](list)
+        for each in () if purge.part_of else await IMPORTS.scan(self._etcd):
+            if each.created < asked_at or each.record.job:
+                by_uid[each.key.partition("/")[0]].append(each)
+        if not by_uid:
+            return []
+        known = {uid: each.record.draft for uid, its in by_uid.items() for each in its if each.record.draft}
+        known |= {each.record.uid: each.record for each in await COLLECTIONS.scan(self._etcd)}
+        aim, reached = (await Lineage.read(self._etcd)).aim_of(purge, asked_at), []
+        for uid in by_uid.keys() & known.keys():
+            links = known[uid].links.items()
+            if columns := [name for name, its in links if aim.takes(its.name, its.uid, its.owner)]:
+                reached.append(_Reached(known[uid], columns, by_uid[uid]))
+        return reached

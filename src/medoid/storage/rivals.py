@@ -1,0 +1,73 @@
+"""The IDs that both a stage and its collection have a version of. The one with the later turn wins."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from medoid.rows import ragged
+from medoid.rows.placement import Span
+from medoid.rows.ragged import Ragged
+from medoid.rows.schema import HASH, ID
+from medoid.storage.recounting import fingerprints
+from medoid.storage.segment import ALL_KEYS, DELETED, EPOCH, ORIGIN, group_by_id, join, outlasts
+from medoid.storage.sorted_rows import SortedRows
+
+
+class Rivals(NamedTuple):
+    """The tables have keys, sorted by hash."""
+
+    replaced: pa.Table
+    """The collection's live rows that lose."""
+    replacing: int
+    """How many of those lose to a row, and not to a delete."""
+    gave_way: pa.Table
+    """The stage's live rows that lose."""
+    later: pa.Table
+    """The collection's newest versions that win, and so must be written again after the stage's."""
+    met: list[bytes]
+    """For each staged segment, the fingerprints of its IDs that the collection has a version of."""
+
+
+def find_rivals(
+    own: Sequence[SortedRows], staged: Sequence[SortedRows], span: Span, turn: int
+) -> Rivals | None:
+    """Each list has a tablet's segments, oldest first. Only keys are read."""
+    hashes = np.sort(np.concatenate([_hashes(each, each.rows_of(span)) for each in staged]))
+    if not len(old := join([each.keys_with(hashes) for each in own])):
+        return None
+    shared = np.unique(old[HASH].to_numpy())
+    new = [each.keys_with(shared) for each in staged]
+    both = join([each.select(ALL_KEYS) for each in (old, *new)])
+    order, followed = group_by_id(both)
+    last_old = np.flatnonzero((order < len(old)) & followed & np.roll(order >= len(old), -1))
+    ends = np.flatnonzero(~followed)
+    olds, news = order[last_old], order[ends[ends.searchsorted(last_old)]]
+    is_later, is_row = outlasts(both[ORIGIN].to_numpy()[olds], turn), ~both[DELETED].to_numpy()
+    return Rivals(
+        both.take(olds[~is_later & is_row[olds]]),
+        int(np.count_nonzero(~is_later & is_row[olds] & is_row[news])),
+        both.take(news[is_later & is_row[news]]),
+        both.take(olds[is_later]),
+        [fingerprints(each[HASH].to_numpy()) for each in new],
+    )
+
+
+def patch_of(own: Sequence[SortedRows], span: Span, later: pa.Table, epoch: int) -> Ragged:
+    """A copy of the `later` versions, in that epoch. They keep their origins, and so their turns."""
+    found = []
+    for each in own:
+        rows = each.rows_of(span)
+        if len(places := np.flatnonzero(np.isin(_hashes(each, rows), later[HASH].to_numpy()))):
+            found.append(each.copied(rows, None, places))
+    versions = ragged.join(found)
+    order, followed = group_by_id(versions.full)
+    is_wanted = pc.is_in(versions.full[ID], later[ID].combine_chunks()).to_numpy()
+    newest = versions.gather(order[~followed & is_wanted[order]])
+    return newest.with_column(EPOCH, np.full(len(newest), epoch, np.uint32))
+
+
+def _hashes(segment: SortedRows, rows: slice) -> np.ndarray:
+    return segment.lent(rows, [HASH]).full[HASH].to_numpy()
