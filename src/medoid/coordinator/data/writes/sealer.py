@@ -132,7 +132,7 @@ class Sealer:
         """No seal starts meanwhile, so that long work on the present epoch is not in vain."""
         while True:
             async with self._locked(collection) as is_held:
-                if is_held:
+                if is_held or not self._context.lease.id:
                     yield
                     return
 
