@@ -12,7 +12,7 @@ from medoid.api.jobs import ARROW
 from medoid.catalog.lease import Lease
 from medoid.coordinator.context import Context, CoordinatorConfig
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.data.writes.overtaking import ARBITRATE
+from medoid.coordinator.data.writes.overtaking import DECIDE
 from medoid.coordinator.members import Members
 from medoid.net.peers import Peers
 from medoid.rows.ipc import decode_table, encode_table
@@ -93,11 +93,11 @@ class Tracked:
         return asyncio.run(read())
 
 
-class _WithoutArbiters(Peers):
+class _WithoutWriteLeaders(Peers):
     """Each seems to have ended its term, so this process commits, and a test can hold those commits back."""
 
     async def call(self, url, rpc, *arguments, **options):
-        if rpc is ARBITRATE:
+        if rpc is DECIDE:
             return None
         return await super().call(url, rpc, *arguments, **options)
 
@@ -109,7 +109,7 @@ async def coordinator(cluster, **settings):
     config = CoordinatorConfig(
         name="test", machine="test", url="", etcd=(), security=cluster.security, **settings
     )
-    async with cluster.etcd() as store, _WithoutArbiters(cluster.security) as peers:
+    async with cluster.etcd() as store, _WithoutWriteLeaders(cluster.security) as peers:
         members = Members(store, peers)
         await members.refresh()
         yield Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members))

@@ -20,8 +20,8 @@ from medoid.api.collections import BeginImport, Write
 from medoid.api.jobs import ARROW
 from medoid.catalog import etcd
 from medoid.catalog.data import BATCHES
-from medoid.coordinator.data.writes import arbiter, overtaking
-from medoid.coordinator.data.writes.arbiter import UNSAID
+from medoid.coordinator.data.writes import overtaking, write_leader
+from medoid.coordinator.data.writes.write_leader import UNSAID
 from medoid.errors import Stale, Unavailable
 from medoid.net.peers import Peers, Unreachable
 from medoid.rows.batches import from_json_rows
@@ -342,7 +342,7 @@ async def test_a_coordinator_that_reaches_no_other_seldom_ends_their_term(cluste
 
 
 async def test_overtaken_writes_that_come_together_still_share_their_batches(cluster, points, monkeypatch):
-    monkeypatch.setattr(arbiter, "_SHORTEST_TURN", 600)  # however slow the box
+    monkeypatch.setattr(write_leader, "_SHORTEST_TURN", 600)  # however slow the box
     own_ids = range(10, 30)
     points.insert(own_ids, np.ones((20, 2)), version=0)
     async with coordinator(cluster) as data:

@@ -82,7 +82,7 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def id_set_of(hashes: np.ndarray) -> bytes:
-    """The hashes in order, as an arbiter compares them."""
+    """The hashes in order, as a write leader compares them."""
     return np.sort(hashes).tobytes()
 
 

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 
 from aiohttp import web
 
-from medoid.coordinator.data.writes.arbiter import SLOWEST_UPLOAD
+from medoid.coordinator.data.writes.write_leader import SLOWEST_UPLOAD
 from medoid.coordinator.http.allowance import Allowance
 from medoid.coordinator.http.metrics import RECEIVED
 from medoid.errors import BadRequest, TooLarge

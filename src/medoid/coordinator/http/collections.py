@@ -34,8 +34,8 @@ from medoid.coordinator.data.dropped import stand_ins
 from medoid.coordinator.data.imports.half_saved import refuse_half_saved
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
-from medoid.coordinator.data.writes.arbiter import UNSAID
 from medoid.coordinator.data.writes.intake import is_handed_over
+from medoid.coordinator.data.writes.write_leader import UNSAID
 from medoid.coordinator.data.writes.yielding import CheckOutdated
 from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.bodies import UPLOAD_SECONDS

@@ -14,7 +14,7 @@ from medoid.catalog import coordinators
 from medoid.catalog.member import roster
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.usage import RECORD_USAGE
-from medoid.coordinator.data.writes.overtaking import ARBITRATE, SUCCEED
+from medoid.coordinator.data.writes.overtaking import DECIDE, SUCCEED
 from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access
 from medoid.coordinator.http.backups import BackupRoutes
@@ -59,7 +59,7 @@ class PublicApi:
         )
         self._usage = data.usage
         serve(app, RECORD_USAGE, data.usage.record)
-        serve(app, ARBITRATE, data.intake.overtaking.arbitrate)
+        serve(app, DECIDE, data.intake.overtaking.decide)
         serve(app, SUCCEED, data.intake.overtaking.succeed)
         self._router.add(
             *routes,

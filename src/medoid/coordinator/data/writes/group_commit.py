@@ -1,6 +1,6 @@
 """Small writes that reach one collection together share a batch and a transaction.
 
-The transaction requires all that each of them would, and leaves each its own receipt. Their arbiter
+The transaction requires all that each of them would, and leaves each its own receipt. Their write leader
 lets them share an ID only if their order is as good as any. This is only a short cut: a write that it does
 not commit goes on alone, and that finds out why.
 """
@@ -22,8 +22,8 @@ from medoid.catalog.etcd import MAX_OPS, Compare, Op
 from medoid.catalog.losses import BLOCKED, CONTENTS, Contents
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.replicas.files import Replicas
-from medoid.coordinator.data.writes.arbiter import Mark
 from medoid.coordinator.data.writes.overtaking import Overtaking
+from medoid.coordinator.data.writes.write_leader import Mark
 from medoid.net.grouping import Groups
 from medoid.rows.origins import joined
 from medoid.rows.schema import ID

@@ -38,10 +38,10 @@ from medoid.coordinator.data.imports.bars import Bars
 from medoid.coordinator.data.imports.service import NAMED, other_rows, still_writing
 from medoid.coordinator.data.quota import Quota, collection_bytes
 from medoid.coordinator.data.replicas.files import Replicas
-from medoid.coordinator.data.writes.arbiter import UNSAID, Mark
 from medoid.coordinator.data.writes.backlog import Backlog
 from medoid.coordinator.data.writes.group_commit import MOST_BYTES, GroupCommit, Joiner, listing
 from medoid.coordinator.data.writes.overtaking import Hindered, Overtaking
+from medoid.coordinator.data.writes.write_leader import UNSAID, Mark
 from medoid.coordinator.data.writes.yielding import CheckOutdated, let_purges_start
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.net.loops import for_callers

@@ -1,6 +1,6 @@
-"""Taking each write to its collection's arbiter, which keeps a late one from undoing those that overtook it.
+"""Taking each write to its collection's write leader, which keeps a late one from undoing later ones.
 
-The first coordinator to commit becomes the arbiter, and any that cannot reach it has it replaced. That is
+The first coordinator to commit becomes the leader, and any that cannot reach it has it replaced. That is
 safe at any moment: it stops the commits of the earlier term, and all that those wrote counts as any ID. But a
 slow write lands only in a term that lasts, so two that are cut off from each other must not take turns.
 """
@@ -21,22 +21,22 @@ from medoid.catalog.data import HEADS
 from medoid.catalog.etcd import Compare, Entry, Op, conditions_of_this_task, traces_of_this_task
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.writes.arbiter import (
-    ARBITERS,
+from medoid.coordinator.data.writes.recent_writes import RecentWrites
+from medoid.coordinator.data.writes.write_leader import (
     LAST_WRITES,
-    Arbiter,
+    WRITE_LEADERS,
     Commit,
     Mark,
     Term,
     Verdict,
     Wait,
+    WriteLeader,
 )
-from medoid.coordinator.data.writes.recent_writes import RecentWrites
 from medoid.errors import Stale, Unavailable
 from medoid.net.loops import for_callers
 from medoid.net.wire import Rpc
 
-_COMMIT_WITHIN = 5.0  # seconds, since an arbiter that is cut off from etcd still answers pings
+_COMMIT_WITHIN = 5.0  # seconds, since a write leader that is cut off from etcd still answers pings
 _ATTEMPTS = 10
 _SEIZE_EVERY = 15.0  # seconds, for a coordinator that reaches no other
 _NO_CHANGE = etcd.delete("never-written")  # a write, so its task's fence and permit apply
@@ -48,7 +48,7 @@ class Case(msgspec.Struct, frozen=True):
     order: Commit | Wait
 
 
-ARBITRATE: Rpc[Case, Verdict | None] = Rpc("arbitrate", Case, Verdict | None)  # type: ignore[arg-type]
+DECIDE: Rpc[Case, Verdict | None] = Rpc("arbitrate", Case, Verdict | None)  # type: ignore[arg-type]
 SUCCEED = Rpc("succeed-arbiter", tuple[str, int], type(None))  # a uid, and the revision of its term
 
 
@@ -65,7 +65,7 @@ class Overtaking:
         self._etcd = context.etcd
         self._recent = RecentWrites()
         self._terms: dict[str, Stored[Term]] = {}
-        self._own: dict[str, Arbiter] = {}
+        self._own: dict[str, WriteLeader] = {}
         self._seized_at: dict[str, float] = {}
         self._changing = WeakValueDictionary[str, asyncio.Task[None]]()
 
@@ -107,16 +107,16 @@ class Overtaking:
             )
         return not verdict.is_committed
 
-    async def arbitrate(self, case: Case, _: object = None) -> Verdict | None:
+    async def decide(self, case: Case, _: object = None) -> Verdict | None:
         """None if that is not this process's term."""
         if (changing := self._changing.get(case.uid)) and not changing.done():
             await asyncio.shield(changing)  # others may learn of a new term first
-        if (arbiter := self._own.get(case.uid)) and arbiter.term.record == case.term:
-            return await asyncio.shield(for_callers(arbiter.decide(case.order)))
+        if (leader := self._own.get(case.uid)) and leader.term.record == case.term:
+            return await asyncio.shield(for_callers(leader.decide(case.order)))
         return None
 
     async def succeed(self, term: tuple[str, int], _: object = None) -> None:
-        """Replace an arbiter that the caller cannot reach."""
+        """Replace a write leader that the caller cannot reach."""
         uid, revision = term
         if not (changing := self._changing.get(uid)) or changing.done():  # or it may wait for that caller
             await self._change_term(uid, revision, is_out_of_reach=False)
@@ -130,10 +130,10 @@ class Overtaking:
                 return Verdict(self._etcd.revision, [])
             case, url, verdict = Case(uid, term.record, order), term.record.url, None
             if not (is_out_of_reach := url != self._context.config.url):
-                verdict = await self.arbitrate(case)
+                verdict = await self.decide(case)
             elif peers.is_up(url):
                 with contextlib.suppress(Unavailable):
-                    verdict, is_out_of_reach = await peers.call(url, ARBITRATE, case, timeout=timeout), False
+                    verdict, is_out_of_reach = await peers.call(url, DECIDE, case, timeout=timeout), False
             if verdict:
                 self._etcd.revision = max(self._etcd.revision, verdict.revision)  # the reply names it
                 return verdict
@@ -147,7 +147,7 @@ class Overtaking:
         await asyncio.shield(changing)
 
     async def _hand_over(self, uid: str, revision: int) -> None:
-        """To a third coordinator if possible, which the last arbiter may reach as well."""
+        """To a third coordinator if possible, which the last write leader may reach as well."""
         peers, parted = self._context.peers, (self._context.config.url, self._terms[uid].record.url)
         for other in await coordinators.list_all(self._etcd):
             if other.url not in parted and peers.is_up(other.url):
@@ -160,7 +160,7 @@ class Overtaking:
             await self._take_over(uid, revision)
             if uid in self._own:
                 self._seized_at[uid] = time.monotonic()
-        elif (term := await ARBITERS.get(self._etcd, uid + "/")) and term.revision == revision:
+        elif (term := await WRITE_LEADERS.get(self._etcd, uid + "/")) and term.revision == revision:
             raise Unavailable(
                 "this coordinator reaches no other, and one of them commits these writes: try again"
             )
@@ -169,13 +169,15 @@ class Overtaking:
 
     async def _take_over(self, uid: str, revision: int) -> None:
         key, own = uid + "/", Term(secrets.token_hex(8), self._context.config.url)
-        reads = [ARBITERS.read(key), LAST_WRITES.read(key)]
-        same = ARBITERS.not_written_after(key, revision)
-        outcome = await self._etcd.txn([same, HEADS.exists(uid)], [ARBITERS.put(key, own), *reads], reads)
-        if (term := ARBITERS.one(outcome.reads[0])) != self._terms.pop(uid, None):
+        reads = [WRITE_LEADERS.read(key), LAST_WRITES.read(key)]
+        same = WRITE_LEADERS.not_written_after(key, revision)
+        outcome = await self._etcd.txn(
+            [same, HEADS.exists(uid)], [WRITE_LEADERS.put(key, own), *reads], reads
+        )
+        if (term := WRITE_LEADERS.one(outcome.reads[0])) != self._terms.pop(uid, None):
             self._own.pop(uid, None)
         if term:
             self._terms[uid] = term
             if term.record == own:
                 last_write = sum(entry.revision for entry in outcome.reads[1])
-                self._own[uid] = Arbiter(self._etcd, self._recent, term, last_write)
+                self._own[uid] = WriteLeader(self._etcd, self._recent, term, last_write)

@@ -1,4 +1,4 @@
-"""An arbiter, before a catalog that is a dictionary, and by a clock that leaps to the next timer."""
+"""A write leader, before a catalog that is a dictionary, and by a clock that leaps to the next timer."""
 
 import asyncio
 import random
@@ -11,8 +11,16 @@ import pytest
 from medoid.catalog import etcd, records
 from medoid.catalog.etcd import Entry, Outcome
 from medoid.coordinator.data.writes import recent_writes
-from medoid.coordinator.data.writes.arbiter import ARBITERS, UNSAID, Arbiter, Commit, Mark, Term, Wait
 from medoid.coordinator.data.writes.recent_writes import RecentWrites
+from medoid.coordinator.data.writes.write_leader import (
+    UNSAID,
+    WRITE_LEADERS,
+    Commit,
+    Mark,
+    Term,
+    Wait,
+    WriteLeader,
+)
 
 
 class Leaping(selectors.DefaultSelector):
@@ -38,8 +46,8 @@ def now():
 class Scene:
     def __init__(self, delay=lambda: 0.01, last_write=0):
         self.revision, self.delay, self.receipts, self.calls = 10, delay, {}, {}
-        self.term = Entry(ARBITERS.prefix + "uid/", records.encode(Term("a", "")), 1, 1, 0)
-        self.arbiter = Arbiter(self, RecentWrites(), ARBITERS.decode(self.term), last_write)
+        self.term = Entry(WRITE_LEADERS.prefix + "uid/", records.encode(Term("a", "")), 1, 1, 0)
+        self.leader = WriteLeader(self, RecentWrites(), WRITE_LEADERS.decode(self.term), last_write)
 
     async def txn(self, when, then, otherwise):
         await asyncio.sleep(self.delay())
@@ -55,8 +63,8 @@ class Scene:
     async def serve(self, name, ids, seen, **more):
         """As a coordinator does. False stands for 412."""
         mark = Mark(name, np.array(sorted(ids), np.uint64).tobytes(), seen, name, **more)
-        while not (await self.arbiter.decide(Commit([mark], [], [etcd.put(name, b"")]))).is_committed:
-            if any((await self.arbiter.decide(Wait(mark))).hindered):
+        while not (await self.leader.decide(Commit([mark], [], [etcd.put(name, b"")]))).is_committed:
+            if any((await self.leader.decide(Wait(mark))).hindered):
                 return False
         return True
 
@@ -164,4 +172,4 @@ def test_a_commit_without_an_answer_ends_the_term():
     scene = Scene(fail)
     with pytest.raises(etcd.Unreachable):
         run(scene.serve("in doubt", [1], 10))
-    assert run(scene.arbiter.decide(Commit([], [], []))) is None
+    assert run(scene.leader.decide(Commit([], [], []))) is None

@@ -1,7 +1,7 @@
 """A write never lands on top of one that may have begun after its sender gave up.
 
 Nothing in a late copy says that it was given up. It only names a revision that its sender had seen. So all of
-a collection's commits pass one arbiter, which lets a write through in two cases:
+a collection's commits pass one write leader, which lets a write through in two cases:
 
 - None of its IDs has been written since that revision, or is being written.
 - It has waited for its turn, and its sender has seen that come. All that share the turn had begun by then.
@@ -38,12 +38,12 @@ class Term(msgspec.Struct, frozen=True):
     url: str
 
 
-ARBITERS = Table("arbiters/", Term, InBackup.DROPPED, by_uid=True)  # uid/
+WRITE_LEADERS = Table("arbiters/", Term, InBackup.DROPPED, by_uid=True)  # uid/
 LAST_WRITES = Table("last-writes/", bool, InBackup.DROPPED, by_uid=True)  # uid/; each commit puts it
 
 
 class Mark(msgspec.Struct, frozen=True, array_like=True):
-    """What an arbiter knows of a write."""
+    """What a write leader knows of a write."""
 
     name: str
     """The same however often the write is asked for, and only for the same IDs."""
@@ -83,7 +83,7 @@ class _Turn(NamedTuple):
     seconds: float
 
 
-class Arbiter:
+class WriteLeader:
     """Of one collection, for one term. Each of its transactions requires that the term lasts.
 
     A caller must not cancel `decide`.
@@ -208,12 +208,14 @@ class Arbiter:
     ) -> Outcome:
         try:
             outcome = await self._etcd.txn(
-                [*when, ARBITERS.unchanged(self.term)], then, [*otherwise, ARBITERS.read(self.term.key)]
+                [*when, WRITE_LEADERS.unchanged(self.term)],
+                then,
+                [*otherwise, WRITE_LEADERS.read(self.term.key)],
             )
         except BaseException:  # it may still land at any time, unless another term begins
             self._end()
             raise
-        if not outcome.succeeded and ARBITERS.one(outcome.reads[-1]) != self.term:
+        if not outcome.succeeded and WRITE_LEADERS.one(outcome.reads[-1]) != self.term:
             self._end()
         return outcome
 
