@@ -93,6 +93,17 @@ def test_a_name_that_two_have_must_say_whose_it_is(rows, name):
     assert (found.ids, found.columns) == ([7], {"newer.n": ["text 7"]})
 
 
+def test_any_column_may_be_called_by_its_collections_name(rows, name, tmp_path):
+    rows.annotate("spelt").insert(pa.table({"id": ROWS, "score": ROWS % 3, "group": ROWS % 2}))
+    short = {"where": "score > 0 and n < 99", "weight": "score", "balance": "group", "columns": ["score"]}
+    long = {"where": f"spelt.score > 0 and {name}.n < 99", "weight": "spelt.score", "balance": "spelt.group"}
+    one, other = rows.select(4, with_="spelt", **short), rows.select(4, with_="spelt", **short | long)
+    assert (one.ids, one.value) == (other.ids, other.value)
+    assert rows.dedup(0.95, with_="spelt", prefer="spelt.score", recompute=True).points == COUNT
+    said = cli("export", name, tmp_path / "out", "--with", "spelt", "--where", "spelt.score = 1").out
+    assert f"exported {COUNT // 3} rows" in said and "digest" not in said
+
+
 @pytest.mark.parametrize(("points", "marked"), [(COUNT, 150), (150, COUNT)])
 def test_either_side_may_have_split_its_partitions(client, name, points, marked):
     rows = client.create_collection(name, 8, id_type="string", partitions=3, split_at=100)

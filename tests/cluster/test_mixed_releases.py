@@ -8,11 +8,13 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+import medoid
 from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS, IMPORTS, Import
-from medoid.catalog.jobs import ROWS, JobCatalog, job_blob
+from medoid.catalog.jobs import JOBS, ROWS, JobCatalog, job_blob
 from medoid.catalog.layout import digest_of
 from medoid.coordinator.data.imports.service import import_id_of
+from medoid.coordinator.jobs.adopting import storing_alone
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.protocol.nodes import NodeInfo
@@ -91,22 +93,18 @@ def leave_saving(cluster, result, stale, job, algorithm=ALGORITHM_VERSION - 1):
 
 
 @pytest.mark.parametrize(("kind", "asked", "other"), [("select", 5, 9), ("dedup", 0.9, 0.6)])
-def test_an_adopted_job_keeps_nothing_that_the_last_release_had_stored(cluster, days, kind, asked, other):
+def test_a_job_mixes_nothing_with_what_another_algorithm_has_stored(cluster, days, kind, asked, other):
     def saved(name):
         return cluster.client().collection(name).snapshot().digest
 
     expected, stale = getattr(days, kind)(asked, save_as=f"{kind}-expected"), getattr(days, kind)(other)
     half_saved, job = leave_saving(cluster, expected, stale, name := f"{kind}-adopted")
-    assert job.wait().to_arrow().to_pylist() == expected.to_arrow().to_pylist()
+    with pytest.raises(medoid.Unavailable, match="another release: submit it again"):
+        job.wait()
+    again = getattr(days, kind)(asked, save_as=name)
+    assert again.to_arrow().to_pylist() == expected.to_arrow().to_pylist()
     assert saved(name) == saved(f"{kind}-expected")
     assert cluster.client().collection(name).info.uid != half_saved, "whose parts would count as stored"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-mixes-saved-verdicts.md")
-def test_a_job_keeps_nothing_from_a_while_in_which_the_last_release_drove_it(cluster, days):
-    expected = days.dedup(0.9)
-    _, job = leave_saving(cluster, expected, days.dedup(0.6), "handed-back", ALGORITHM_VERSION)
-    assert job.wait().to_arrow().to_pylist() == expected.to_arrow().to_pylist()
 
 
 def test_a_split_is_stored_in_the_format_that_the_first_release_refuses(cluster):
@@ -149,3 +147,17 @@ async def test_a_node_whose_record_is_of_too_early_a_release_is_not_used(start_c
     cluster.start("node-0")
     cluster.wait_healthy()
     rows.check()
+
+
+async def test_a_driver_stores_nothing_once_another_algorithm_has_taken_its_job(cluster, days):
+    """It was paused, and the last release has started the job over."""
+    async with cluster.etcd() as store:
+        done = (await JOBS.get(store, days.dedup(0.9).job)).record
+        own = replace(done, info=replace(done.info, job="taken-over", state="running"))
+        await store.txn((), [JOBS.put("taken-over", own)])
+        alone = await storing_alone(store, own)
+        await store.txn((), [JOBS.put("taken-over", replace(own, algorithm=ALGORITHM_VERSION - 1))])
+        assert not (await store.txn(alone, ())).succeeded
+        with pytest.raises(medoid.Unavailable, match="another release"):
+            await storing_alone(store, own)
+        await store.txn((), [JOBS.delete("taken-over")])

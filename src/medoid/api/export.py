@@ -33,6 +33,8 @@ class Selecting(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     """Only the IDs and these attributes, or `vector`: a list, or names with commas between them."""
     with_: str | list[str] | None = msgspec.field(default=None, name="with")
     """Likewise annotations, each NAME or NAME@SNAPSHOT, whose columns count as attributes."""
+    allow_unjudged: bool = False
+    """Read saved verdicts also for rows that are newer than their job."""
 
 
 def listed(names: str | list[str] | None) -> list[str] | None:

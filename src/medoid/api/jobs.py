@@ -47,6 +47,8 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Several filters must all hold."""
     with_: str | list[str] | UnsetType = msgspec.field(default=UNSET, name="with")
     """Annotations, each NAME or NAME@SNAPSHOT, whose columns can be used as attributes are."""
+    allow_unjudged: bool | UnsetType = UNSET
+    """Read saved verdicts also for rows that are newer than their job."""
     given_where: str | UnsetType = UNSET
     """A filter: these rows are given too."""
     save_as: Name | UnsetType = UNSET

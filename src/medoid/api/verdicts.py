@@ -34,6 +34,7 @@ class SubmitVerdicts(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     job: JobId | None = None
     where: str | list[str] | None = None
     with_: str | list[str] | UnsetType = msgspec.field(default=UNSET, name="with")
+    allow_unjudged: bool | UnsetType = UNSET
     save_as: Name | UnsetType = UNSET
     seed: int = 0
     timeout: Timeout | None = None

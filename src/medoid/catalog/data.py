@@ -46,6 +46,14 @@ class Relative(msgspec.Struct, frozen=True, array_like=True):
         return Relative(collection.name, collection.uid, collection.owner)
 
 
+class Judged(msgspec.Struct, frozen=True):
+    """The snapshot of its parent on which a job gave an annotation's verdicts."""
+
+    snapshot: str
+    epoch: int
+    are_picks: bool
+
+
 class Collection(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     uid: str
@@ -64,6 +72,7 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
     """An earlier release drops this when it rewrites the record."""
     annotates: Relative | UnsetType = UNSET
     matched_against: Relative | UnsetType = UNSET
+    judged: Judged | UnsetType = UNSET
 
     @property
     def least_format(self) -> int:

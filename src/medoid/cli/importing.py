@@ -109,6 +109,7 @@ def abandon(collection: str, import_id: str) -> None:
     "--columns", metavar="A,B", callback=options.names, help="Only the IDs and these attributes, or `vector`."
 )
 @options.with_annotations
+@options.allow_unjudged
 @click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished.")
 @click.option("--write-by", type=_WORKERS, help="By default the nodes, if they are allowed to write there.")
 @_DETACH
@@ -129,9 +130,11 @@ def export(target: str, folder: str, as_json: bool, detach: bool, **values: Any)
         return print_json(done)
     earlier = f"; {done.resumed:,} were written by an earlier run" if done.resumed else ""
     by = "; written by the nodes" if done.transfer else ""
+    is_whole = not (values["where"] or values["columns"] is not None or values["with_"])
+    digest = f", digest {done.digest}" if is_whole else ""  # it is the whole snapshot's
     click.echo(
         f"exported {counted(done.rows, 'row')} of {name}@{done.snapshot} as {counted(done.files, 'file')} "
-        f"in {time.monotonic() - began:.1f} s, digest {done.digest}{earlier}{by}"
+        f"in {time.monotonic() - began:.1f} s{digest}{earlier}{by}"
     )
 
 

@@ -74,8 +74,13 @@ with_annotations = click.option(
     "--with", "with_", metavar="NAME[@SNAPSHOT]", multiple=True, help="Use this annotation's columns too."
 )
 
+allow_unjudged = click.option(
+    "--allow-unjudged", is_flag=True, help="Read saved verdicts also for rows that are newer than their job."
+)
+
 running = together(
     with_annotations,
+    allow_unjudged,
     click.option("--save-as", metavar="NAME", help="Make an annotation with the answer for each row."),
     click.option("--recompute", is_flag=True, help="Use no stored result and no cached task output."),
     click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished."),

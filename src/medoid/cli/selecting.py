@@ -85,7 +85,7 @@ def take_files(
     """
     target, paths = values.pop("target"), values.pop("paths")
     reading = options.chosen({name: values.pop(name) for name in _FILE_OPTIONS})
-    if paths and (values["with_"] or values["save_as"] is not None):
+    if paths and (values["with_"] or values["allow_unjudged"] or values["save_as"] is not None):
         raise click.UsageError("annotations live on a cluster, so --with and --save-as do not go with --from")
     if paths:
         return "", list(paths), reading

@@ -74,12 +74,12 @@ def _run(kind: str, values: dict[str, Any]) -> None:
     out, as_json = values.pop("out"), values.pop("as_json")
     target, paths, reading = take_files(values, _FOR_AGAINST if kind == "match" else ())
     request = options.chosen(values)
-    request.pop("recompute", None)  # these jobs always do
     if (detach := request.pop("detach", False)) and (paths or out):
         raise click.UsageError("--detach goes with neither --from nor --out; see `medoid jobs result`")
     if out:
         writers.check_table_path(out)
     if paths:
+        request.pop("recompute", None)
         return deliver(_run_here(kind, paths, reading, request, out), out, as_json)
     from medoid.client.client import Client
 

@@ -535,6 +535,7 @@ class Collection:
         return job
 
     def _submit_verdicts(self, kind: type[SubmitVerdicts], **options: Any) -> Job:
+        options.pop("recompute", None)  # these jobs always do
         check_names(options, [name for name in kind.__struct_fields__ if name not in ("collection", "job")])
         _check_finite(options)
         fields = _take_annotating(options) | {name: plain(value) for name, value in options.items()}
@@ -594,7 +595,8 @@ class Collection:
 
 def _take_annotating(options: dict[str, Any]) -> dict[str, Any]:
     """Those that are not used are left out."""
-    taken = {name: options.pop(name, None) for name in ("with_", "given_where", "save_as")}
+    taken = {name: options.pop(name, None) for name in ("with_", "allow_unjudged", "given_where", "save_as")}
+    taken["allow_unjudged"] = plain(taken["allow_unjudged"]) or None
     taken["given_where"] = all_of(plain(taken["given_where"]))
     if taken["save_as"] is not None:
         checked_name(taken["save_as"])

@@ -24,7 +24,7 @@ from medoid.exporting.parts import Parts, Read
 from medoid.exporting.stores import is_remote, store_at
 from medoid.pool import Pool
 from medoid.readers.files import PathLike, shown
-from medoid.rows.annotating import joined_schema
+from medoid.rows.annotating import joined_schema, short_names
 from medoid.rows.selection import Selection
 
 _WRITERS = 8
@@ -67,6 +67,7 @@ class ExportOptions(TypedDict, total=False):
     where: str | Sequence[str] | None
     columns: str | Sequence[str] | None
     with_: str | Sequence[str]
+    allow_unjudged: bool
 
 
 def export_request(folder: PathLike, options: Mapping[str, Any]) -> ExportRows:
@@ -107,8 +108,11 @@ def export(
     taken = [own, *(take(find(other), snapshot if at else None) for other, at, snapshot in named)]
     source, *annotations = (f"{each.collection}@{each.name}" for each in taken)
     choice: dict[str, Any] = {"where": asked.where, "columns": asked.columns, "with_": annotations or None}
-    schema = joined_schema({each.collection: each.schema for each in taken})
-    selection = Selection.of(schema, asked.where, listed(asked.columns))
+    choice["allow_unjudged"] = asked.allow_unjudged
+    schema = joined_schema(schemas := {each.collection: each.schema for each in taken})
+    selection = Selection.of(
+        schema, asked.where, listed(asked.columns), short_names(schemas) if annotations else {}
+    )
     contents = Contents.of(
         source,
         schema,

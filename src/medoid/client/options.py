@@ -69,6 +69,7 @@ class Options(TypedDict, total=False):
 
 class JobOptions(Options, total=False):
     with_: str | Sequence[str] | None
+    allow_unjudged: bool
     save_as: str | None
     snapshot: str | None
     partial: bool
@@ -80,9 +81,11 @@ class VerdictJobOptions(TypedDict, total=False):
     where: str | Sequence[str] | None
     seed: int
     with_: str | Sequence[str] | None
+    allow_unjudged: bool
     save_as: str | None
     snapshot: str | None
     partial: bool
+    recompute: bool
     timeout: float | None
 
 

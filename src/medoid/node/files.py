@@ -28,6 +28,7 @@ from medoid.node.segments import Segments, can_hold
 from medoid.node.shares import Shares
 from medoid.node.shelf import Shelf
 from medoid.protocol import files as calls
+from medoid.protocol.annotations import COUNT_UNJUDGED
 from medoid.protocol.fetching import fetch, lay_out
 from medoid.protocol.files import FileRef, Inventory
 from medoid.rows.ipc import encode_table
@@ -86,6 +87,7 @@ class Files:
         serve(app, calls.COMPACT, segments.compact)
         serve(app, calls.THIN, segments.thin)
         serve(app, calls.ROWS, self._shares.rows)
+        serve(app, COUNT_UNJUDGED, self._shares.count_unjudged)
         Recounts(self._shelf).add_routes(app)
 
     async def background(self) -> None:

@@ -10,7 +10,7 @@ from medoid.net.peers import Peers
 from medoid.net.wire import Rpc
 from medoid.protocol.fetching import fetch_rows
 from medoid.protocol.files import FileRef, Join, PartitionRef, Rows
-from medoid.rows.annotating import filled
+from medoid.rows.annotating import Names, filled
 from medoid.rows.schema import Schema
 
 
@@ -24,6 +24,19 @@ class Naming(msgspec.Struct, frozen=True):
 
 NAMING = Rpc("files.naming", Naming, type(None))
 """The reply's bulk has their IDs, each with the epoch of its last such version."""
+
+
+class Unjudged(msgspec.Struct, frozen=True):
+    """Those of the rows that were not live at another epoch, and may pass a filter."""
+
+    rows: Rows
+    epoch: int
+    where: str | None
+    names: Names
+    """The filter's conditions on any other columns are taken to hold."""
+
+
+COUNT_UNJUDGED = Rpc("files.unjudged", Unjudged, int)
 
 
 async def fetch_entries(peers: Peers, partition: PartitionRef) -> Callable[[pa.Table], pa.Table]:

@@ -35,6 +35,14 @@ def names_of(schemas: Mapping[str, Schema]) -> dict[str, Names]:
     return names
 
 
+def short_names(schemas: Mapping[str, Schema]) -> Names:
+    """For each COLLECTION.NAME that needs no collection's name, the name that the column goes by."""
+    names = names_of(schemas)
+    taken = {name for its in names.values() for name in its}
+    long = {f"{owner}.{own}": name for owner, its in names.items() for name, own in its.items()}
+    return {name: short for name, short in long.items() if name not in taken}
+
+
 def joined_schema(schemas: Mapping[str, Schema]) -> Schema:
     """The parent's is the first."""
     columns = sorted(

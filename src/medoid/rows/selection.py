@@ -1,6 +1,6 @@
 """Some of a snapshot's rows and columns."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Self
 
 import msgspec
@@ -8,7 +8,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.errors import BadRequest
-from medoid.rows.filters import all_of, check_filter, columns_in, filter_mask
+from medoid.rows.filters import all_of, check_filter, columns_in, filter_mask, renamed
 from medoid.rows.schema import ID, VECTOR, Schema
 
 
@@ -18,12 +18,19 @@ class Selection(msgspec.Struct, frozen=True):
     """Attributes, and maybe VECTOR. The IDs always come too."""
 
     @classmethod
-    def of(cls, schema: Schema, where: str | Sequence[str] | None, columns: Sequence[str] | None) -> Self:
+    def of(
+        cls,
+        schema: Schema,
+        where: str | Sequence[str] | None,
+        columns: Sequence[str] | None,
+        short_names: Mapping[str, str] = {},
+    ) -> Self:
         """From what a user has asked for."""
         if (condition := all_of(where)) is not None:
-            check_filter(condition, schema)
+            check_filter(condition := renamed(condition, short_names), schema)
         known = {"id": ID, ID: ID} | ({"vector": VECTOR, VECTOR: VECTOR} if schema.dim else {})
         known |= {name: name for name in schema.attributes}
+        columns = columns and [short_names.get(name, name) for name in columns]
         for name in (name for name in columns or () if name not in known):
             names = ", ".join(repr(each) for each in known if not each.startswith("$"))
             raise BadRequest(f"unknown column {name!r}; the columns are: {names}")

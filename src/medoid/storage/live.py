@@ -50,6 +50,12 @@ class Live:
         counts = map(np.count_nonzero, np.split(self._is_live, self._ends[1:-1]))
         return int(sum(each.id_width * count for (each, _), count in zip(self._cuts, counts, strict=False)))
 
+    def without(self, other: "Live") -> "Live":
+        """The versions that the same segments and span do not have live at another epoch."""
+        kept = copy.copy(self)
+        kept._is_live = self._is_live & ~other._is_live
+        return kept
+
     def where(self, schema: Schema, columns: Names, passes: Callable[[pa.Table], np.ndarray]) -> "Live":
         """Those that pass a test on some columns. It sees every live row, in any order."""
         if not len(self):

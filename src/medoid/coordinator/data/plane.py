@@ -17,6 +17,7 @@ from medoid.coordinator.data.replicas.blobs import Blobs
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.search import Search
 from medoid.coordinator.data.snapshots import Snapshots
+from medoid.coordinator.data.unjudged import SavedVerdicts
 from medoid.coordinator.data.usage import RECORD_EVERY, Usage
 from medoid.coordinator.data.writes.backlog import Backlog
 from medoid.coordinator.data.writes.intake import Intake
@@ -44,6 +45,7 @@ class Data:
             context, clock, replicas, self.layouts, self.sealer, self.blobs, self.collections, quota
         )
         self.import_order = ImportOrder(context, replicas, self.layouts, self.sealer, self.search)
+        self.verdicts = SavedVerdicts(context, self.snapshots)
         self.rolls = Rolls(context, clock, replicas)
 
     async def health(self) -> Health:

@@ -27,6 +27,7 @@ from medoid.catalog.data import (
     SNAPSHOTS,
     Collection,
     Head,
+    Judged,
     Relative,
     SnapshotRecord,
     in_the_way,
@@ -51,7 +52,7 @@ from medoid.coordinator.data.writes.sealer import Sealer
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.protocol.files import PartitionRef
-from medoid.rows.annotating import joined_schema, names_of
+from medoid.rows.annotating import Names, joined_schema, names_of, short_names
 from medoid.rows.digest import rows_digest
 from medoid.rows.filters import columns_in
 from medoid.rows.schema import ID, Schema
@@ -82,6 +83,7 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     """One has been made for it."""
     owner: str = ""
     relatives: tuple[tuple[str, Relative], ...] = ()
+    judged: Judged | None = None
 
     def sources(self, ids_as: str) -> list[Source]:
         """For a job whose answer has this snapshot's IDs in that column."""
@@ -91,6 +93,10 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
             for column, relative in each.relatives
             if column != ID
         ]
+
+    @property
+    def short_names(self) -> Names:
+        return short_names({each.collection: each.schema for each in self.joined})
 
     def cited_as(self, role: Role) -> Cited:
         return Cited(
@@ -248,6 +254,7 @@ class Snapshots:
             has_frame=bool(record.frame),
             owner=collection.owner,
             relatives=tuple(collection.relatives.items()),
+            judged=collection.judged or None,
         )
 
     async def create(

@@ -31,9 +31,13 @@ async def chosen(
         return snapshot, EVERYTHING
     snapshot = await data.snapshots.annotated(snapshot, listed(asked.with_) or [], partial, team)
     await asyncio.to_thread(refuse_shared_names, snapshot, [all_of(asked.where)], listed(asked.columns) or ())
-    return snapshot, await asyncio.to_thread(
-        Selection.of, snapshot.schema, asked.where, listed(asked.columns)
+    selection = await asyncio.to_thread(
+        Selection.of, snapshot.schema, asked.where, listed(asked.columns), snapshot.short_names
     )
+    if not asked.allow_unjudged:
+        columns = selection.result(snapshot.schema).attributes
+        await data.verdicts.require_judged(snapshot, selection.where, columns)
+    return snapshot, selection
 
 
 class DownloadRoutes:

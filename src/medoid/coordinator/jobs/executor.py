@@ -39,6 +39,8 @@ class Executor:
         self._data = data
         self._admission = Admission()
         self._framing: dict[Execution, Snapshot] = {}
+        self.queued: set[str] = set()
+        """The IDs of the work that waits for admission."""
         self.crews = Crews(context)
         self.frame = Frames(data, partial(self._all, _SYSTEM, "frame")).of
 
@@ -83,7 +85,12 @@ class Executor:
             counting = self.stream(work.team, "count", work.snapshot, Request(where=where), {})
             (passing,) = [msgspec.msgpack.decode(output.report) async for output in counting]
             claim = Claim.of(load_of(work.job, passing), fleet.cores, fleet.memory)
-        async with self._admission.place(work.team, claim):
+        async with contextlib.AsyncExitStack() as stack:
+            self.queued.add(work.id)
+            try:
+                await stack.enter_async_context(self._admission.place(work.team, claim))
+            finally:
+                self.queued.discard(work.id)
             if must_wait:
                 waited = time.monotonic() - asked
                 log.info(

@@ -143,7 +143,9 @@ class Run:
         if self._execution:
             return self._execution.driver.waiting_for
         record = self._record
-        return self._executor.frame_waits_for(record.collection_uid, record.info.snapshot) or _ITS_TURN
+        if record.info.job in self._executor.queued:
+            return _ITS_TURN
+        return self._executor.frame_waits_for(record.collection_uid, record.info.snapshot)
 
     @property
     def stalled_for(self) -> float:
@@ -168,7 +170,7 @@ class Run:
             async with deadline, running(self._watch_token()):
                 if record.info.options or record.info.save_as:
                     store = self._data.context.etcd
-                    await self._patiently(partial(adopting.start_over, store, record, [ROWS, _PICKS]))
+                    await self._patiently(partial(adopting.storing_alone, store, record))
                 result = encode_table(await self._answer())
                 await self._patiently(lambda: self._data.quota.reserve(record.info.team, jobs=len(result)))
                 await self._patiently(lambda: self._end(result))
@@ -218,11 +220,13 @@ class Run:
     async def _end(self, result: pa.Buffer) -> None:
         record, data = self._record, self._data
         with permitted_by(await permit_of(data.context.etcd, record.token, record.work)):
-            if not record.info.save_as:
+            if not (record.info.options or record.info.save_as):
                 return await end_job(self._catalog, data, record, result)
-            await end_job(self._catalog, data, record, result, *await last_step(data, record))
+            alone = await adopting.storing_alone(data.context.etcd, record)
+            when, also = await last_step(data, record) if record.info.save_as else ([], [])
+            await end_job(self._catalog, data, record, result, [*alone, *when], also)
         if (await data.context.etcd.txn(still_running(record.info), ())).succeeded:
-            raise Unavailable("its annotation changed while the job ended")
+            raise Unavailable("its record or its annotation changed while the job ended")
 
     async def _answer(self) -> pa.Table:
         table, info = await self._patiently(self._compute), self._record.info

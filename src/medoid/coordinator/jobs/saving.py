@@ -9,7 +9,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from medoid.api.collections import AUTOMATIC, Write
-from medoid.catalog.data import COLLECTIONS, IMPORTS, SNAPSHOTS, Collection, Import, Relative
+from medoid.catalog.data import COLLECTIONS, IMPORTS, SNAPSHOTS, Collection, Import, Judged, Relative
 from medoid.catalog.etcd import Compare, Op, permitted_by
 from medoid.catalog.jobs import JOBS, JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
@@ -19,7 +19,6 @@ from medoid.coordinator.data.imports.half_saved import unfinished_save
 from medoid.coordinator.data.imports.service import import_id_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.intake import ByNode
-from medoid.coordinator.jobs.adopting import is_adopted
 from medoid.coordinator.jobs.execution import Execution
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.protocol.files import Taken
@@ -45,7 +44,7 @@ async def left_over(data: Data, name: str, team: str) -> Collection | None:
         job = await JOBS.get(store, begun.source.removeprefix(_SOURCE))
         if job is None or job.record.info.state in ("refused", "cancelled"):
             return known.record
-        if _import_of(job.record).fingerprint != begun.fingerprint:  # it is a later job, or has started over
+        if _import_of(job.record).fingerprint != begun.fingerprint:  # it is a later job
             return known.record
     raise Conflict(f"collection {name!r} exists already: drop it, or give --save-as another name")
 
@@ -114,7 +113,8 @@ async def _annotation(data: Data, record: JobRecord, nearest: IdType | None) -> 
     new = await data.collections.draft_annotation(
         name, parent, info.team, begun.fingerprint, columns, against
     )
-    new = replace(new, imports=1, noted_id_columns=[])
+    judged = Judged(info.snapshot, record.epoch, are_picks=not info.options)
+    new = replace(new, imports=1, noted_id_columns=[], judged=judged)
     importing = IMPORTS.put(f"{new.uid}/{import_id_of(new, begun)}", begun)
     return await data.collections.get(
         name, (await data.collections.add(new, [importing], still_running(info))).uid
@@ -122,7 +122,6 @@ async def _annotation(data: Data, record: JobRecord, nearest: IdType | None) -> 
 
 
 def _import_of(record: JobRecord) -> Import:
-    """An adopted job does not resume the import that has the other version's parts."""
     info = record.info
-    name = digest_of(info.job, info.submitted, *[record.digest] * is_adopted(record))
+    name = digest_of(info.job, info.submitted)
     return Import(number=1, fingerprint=name, source=_SOURCE + info.job, started=time.time(), tag=name[:6])

@@ -37,6 +37,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
+from medoid.coordinator.jobs.columns import reads_of, with_short_names
 from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.requests import Requests, set_aside, set_given_aside
@@ -295,6 +296,7 @@ class Jobs:
             raise BadRequest(f"{asked.collection!r} is an annotation: run the job on its parent, with --with")
         names = [asked.with_] if isinstance(asked.with_, str) else asked.with_ or []
         snapshot = await self._data.snapshots.annotated(snapshot, names, asked.partial, team)
+        asked, own = await asyncio.to_thread(with_short_names, asked, own, snapshot.short_names)
         # A copy of this request may have been accepted meanwhile, and have made the annotation.
         if asked.save_as and not await self._may_save(job, asked.save_as, team):
             return None
@@ -303,6 +305,8 @@ class Jobs:
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
         several = await asyncio.to_thread(_several, asked, snapshot)
+        if not asked.allow_unjudged:
+            await self._data.verdicts.require_judged(snapshot, *await asyncio.to_thread(reads_of, asked, own))
         if isinstance(asked.given_where, str):
             several.setdefault("given", []).append(
                 await self._executor.ids(team, snapshot, asked.given_where)

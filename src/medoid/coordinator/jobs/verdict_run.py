@@ -12,6 +12,7 @@ from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS, File
 from medoid.catalog.jobs import ROWS, job_blob, part_name, still_running
 from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.jobs.adopting import storing_alone
 from medoid.coordinator.jobs.driver import STUCK_SECONDS
 from medoid.coordinator.jobs.execution import Execution
 from medoid.coordinator.jobs.run import Run
@@ -119,6 +120,7 @@ class VerdictRun(Run):
                 file = File(order.name, kept.size, kept.digest, kept.holders)
                 put = BLOBS.put(blob, await data.replicas.completed(file, stamp, order.targets))
                 when = [*still_running(info), floor_allows(stamp), BLOBS.absent(blob)]
+                when += await storing_alone(data.context.etcd, self._record)
                 outcome = await data.context.etcd.txn(when, [put], [BLOBS.read(blob)])
             if not (outcome.succeeded or outcome.reads[0]):
                 raise Unavailable("a part of the answer was stored too late")

@@ -120,7 +120,7 @@ def unquote(quoted: str) -> str:
 def _parser() -> "Lark":
     from lark import Lark
 
-    return Lark(_GRAMMAR, start="any", parser="lalr", lexer="basic")
+    return Lark(_GRAMMAR, start="any", parser="lalr", lexer="basic", propagate_positions=True)
 
 
 def _check_size(tree: "Tree") -> None:
