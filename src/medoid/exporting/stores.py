@@ -7,6 +7,7 @@ import posixpath
 import re
 import secrets
 from collections.abc import Container, Iterator
+from functools import partial
 from typing import Any
 
 from medoid.api.locations import decoded
@@ -14,6 +15,7 @@ from medoid.errors import BadRequest, Error, Unavailable
 from medoid.readers.files import PathLike, cause_of, shown
 from medoid.readers.listing import tidied
 from medoid.readers.outages import may_pass
+from medoid.storage.conditional import write_conditionally
 
 OF_ONE_MACHINE = errno.EIO, errno.ESTALE, errno.ENOTCONN, errno.ETIMEDOUT, errno.EMFILE, errno.ENOMEM
 UPLOAD_MEMORY = 128 << 20
@@ -47,8 +49,11 @@ def refuse_unwritable(url: PathLike) -> None:
 def upload(store: Any, file: str, key: str, exclusive: bool = False) -> None:
     """It appears whole or not at all."""
     if store.async_impl:  # an object store, which sees to that itself
-        options: dict[str, Any] = {"mode": "create"} if exclusive else {}
-        store.put_file(file, key, **options, **(_S3_UPLOAD if "s3" in store.protocol else {}))
+        put = partial(store.put_file, file, key, **(_S3_UPLOAD if "s3" in store.protocol else {}))
+        if exclusive:
+            write_conditionally(partial(put, mode="create"))
+        else:
+            put()
     else:
         store.put_file(file, draft := posixpath.join(posixpath.dirname(key), draft_name()))
         if exclusive and store.exists(key):

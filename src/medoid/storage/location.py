@@ -15,7 +15,8 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import unquote
 
-from medoid.errors import HIDDEN, BadRequest, Unavailable, without_credentials
+from medoid.errors import HIDDEN, BadRequest, Error, Unavailable, without_credentials
+from medoid.storage.conditional import write_conditionally
 from medoid.storage.private import sync_folder, write_new
 
 T = TypeVar("T")
@@ -148,7 +149,8 @@ class _Store:
                 if outcome.set_running_or_notify_cancel():
                     outcome.set_result(work(*arguments))
             except Exception as error:  # each library has errors of its own
-                outcome.set_exception(self._failure(f"{type(error).__name__}: {error}"))
+                kind = "" if isinstance(error, Error) else f"{type(error).__name__}: "
+                outcome.set_exception(self._failure(f"{kind}{error}"))
             finally:
                 self._threads.release()
 
@@ -256,11 +258,13 @@ class _Remote(_Store):
 
     def write(self, name: str, content: bytes, exclusive: bool, within: str) -> None:
         filesystem, path = self._open(name)
-        if filesystem.async_impl:  # an object store, which shows an object only once it is whole
+        if filesystem.async_impl and not exclusive:  # an object store shows an object only once it is whole
+            filesystem.pipe_file(path, content, mode="overwrite")
+        elif filesystem.async_impl:
             try:
-                filesystem.pipe_file(path, content, mode="create" if exclusive else "overwrite")
+                write_conditionally(lambda: filesystem.pipe_file(path, content, mode="create"))
             except OSError:  # s3fs does not always say that the name is taken with FileExistsError
-                if not (exclusive and filesystem.exists(path)):
+                if not filesystem.exists(path):
                     raise
         elif not (exclusive and filesystem.exists(path)):
             filesystem.makedirs(folder := posixpath.dirname(path), exist_ok=True)
