@@ -7,3 +7,4 @@
   numbers with no index beside them are still taken.
 - **Test.** `tests/readers/test_kept.py`.
 - **Cost.** None that was noticed.
+- **Since 0.7.0.** A lone column that the rows have too is refused ([why](../guessing-only-to-refuse.md)).

@@ -35,3 +35,5 @@ that is both another model's table and a valid shard of other points, byte for b
 No row is lost in this case. Every one is read, and the first line of the output has the count.
 
 The tests are in `tests/readers/test_ids_of_rows.py` and `test_whole_input.py`. The second has an expected failure for each of the two cases that cannot be told.
+
+Closed in 0.7.0. Names no longer decide: the first option above was taken, and the two models' tables get a note ([why](../guessing-only-to-refuse.md)).

@@ -8,3 +8,4 @@
 - **Left.** The bytes do not always tell. Versions `1.5` and `1.50` with none between them are one number unless they are quoted, and prices of just `1.1` and `1.10` are text, with a note.
 - **Test.** `test_prices_in_two_spellings_are_numbers` in `tests/readers/test_whole_input.py`. One of its cases, and `test_versions_that_are_far_apart_stay_text`, are expected failures. No rule can pass both them and their opposites.
 - **Cost.** None.
+- **Closed** in 0.7.0. Two such spellings are refused until `--types` says which is meant, and the tests named above were replaced ([why](../guessing-only-to-refuse.md)).

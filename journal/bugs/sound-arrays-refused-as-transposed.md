@@ -12,3 +12,4 @@
   features make, so no test of the values can refuse one and read the other. An `.npy` holds nothing else: its order flag is set by any `.T`, also the one that puts the points in rows.
   The first has a test that is expected to fail.
 - **Since.** The refusal now needs a model's width in rows and none in columns ([what-files-hold](../what-files-hold.md)).
+- **Since 0.7.0.** The shape alone gives the note ([why](../guessing-only-to-refuse.md)).

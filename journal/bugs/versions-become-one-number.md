@@ -8,3 +8,4 @@
 - **Left.** Without `1.1` in the same import, nothing tells `1.10` from a price. Quotes do.
 - **Test.** `test_versions_that_would_be_one_number_stay_text` in `tests/readers/test_whole_input.py`.
 - **Cost.** Hand-typed prices with both `1.1` and `1.10` [may become text](prices-become-text.md). A reader's header between nodes has one more field at its end, which earlier releases pass over.
+- **Closed** in 0.7.0. The pair is refused until `--types` says which is meant ([why](../guessing-only-to-refuse.md)).

@@ -410,7 +410,7 @@ def test_a_first_row_with_plain_integers_is_a_row(first):
 def test_integers_are_read_when_named_and_said_to_be_integers(caplog):
     parquet("d/a.parquet", v=pa.array([[1, 255]], pa.list_(pa.uint8())))
     assert read(vector_column="v")[VECTOR] == [[1, 255]]
-    assert "integers (uint8)" in caplog.text
+    assert "integers, read as numbers" in caplog.text
 
 
 @pytest.mark.parametrize(("file", "save"), [("a.npy", npy), ("a.csv", table)])

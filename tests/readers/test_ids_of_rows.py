@@ -1,4 +1,4 @@
-"""IDs must tell the rows of a path apart, and row numbers must not pass for a frame's index."""
+"""IDs must tell the rows of a command apart, and row numbers must not pass for a frame's index."""
 
 import numpy as np
 import pandas as pd
@@ -66,7 +66,7 @@ def test_corrections_and_copies_are_read():
     parquet("d/1.parquet", id=NUMBERS, emb=ROWS)
     assert len(read()[ID]) == 24
     parquet("d/1.parquet", id=NUMBERS, emb=(-X).tolist())
-    assert read(["d", "d/1.parquet"])[VECTOR][12:] == (-X).tolist()
+    assert read(["d", "d/1.parquet"], as_given=True)[VECTOR][12:] == (-X).tolist()
 
 
 def written_twice(stems):
@@ -84,16 +84,18 @@ def test_counted_files_that_restart_their_ids_are_refused_when_named(stems):
     with pytest.raises(BadRequest, match="would lose 100%"):
         read(paths)
     assert len(read(paths, as_given=True)[ID]) == 24
-    parquet(paths[1], id=NUMBERS[3:], emb=ROWS[:9])
-    assert len(read(paths)[ID]) == 21
+    parquet(paths[1], id=NUMBERS[10:], emb=ROWS[:2])
+    assert len(read(paths)[ID]) == 14
 
 
 @pytest.mark.parametrize(
     "stems",
     ["old new", "day1 day2", "v0 v1", "v1.0 v1.2", "a_0_try1 a_0_try2", "2024-01-01 2024-02-11", "v1/0 v2/0"],
 )
-def test_a_later_path_replaces_every_row_of_an_earlier_one(stems):
-    assert read(written_twice(stems))[VECTOR][12:] == (-X).tolist()
+def test_a_later_path_replaces_every_row_of_an_earlier_one_only_as_given(stems):
+    with pytest.raises(BadRequest, match="would lose 100%"):
+        read(paths := written_twice(stems))
+    assert read(paths, as_given=True)[VECTOR][12:] == (-X).tolist()
 
 
 def test_a_sample_of_the_ids_is_enough(monkeypatch):

@@ -215,7 +215,8 @@ def batch(part, **more):
 def test_every_value_of_a_batch_reaches_its_rows():
     about = {"included": ["embeddings", "metadatas"], "uris": None}
     jsonl("a.jsonl", *(batch(slice(*ends), split="test", **about) for ends in [(0, 9), (9, 11), (11, 12)]))
-    assert read("a.jsonl") == {ID: IDS, VECTOR: ROWS, "metadatas.n": NUMBERS, "split": ["test"] * 12}
+    rows = read("a.jsonl", attributes=["metadatas.n", "split"])
+    assert rows == {ID: IDS, VECTOR: ROWS, "metadatas.n": NUMBERS, "split": ["test"] * 12}
     jsonl("a.jsonl", batch(slice(6), labels=[1] * 6), batch(slice(6, 12), labels=[1] * 5))
     with pytest.raises(BadRequest, match="'labels' has no entry for each row"):
         read("a.jsonl")

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 
 import numpy as np
 import pandas as pd
@@ -38,8 +39,9 @@ def test_what_is_no_rows_own_is_left_out_and_named(value, is_metadata, caplog):
     if is_metadata:
         npy("d/vectors.npy", X)
     jsonl("d/meta.json", batch if is_metadata else batch | {"embeddings": ROWS})
-    assert read() == {ID: NAMES, VECTOR: ROWS, "split": ["test"] * 12, "meta.n": NUMBERS}
-    assert "not scalar attributes: 'other" in caplog.text
+    assert read() == {ID: NAMES, VECTOR: ROWS, "meta.n": NUMBERS}
+    assert re.search("not stored.*: 'other", caplog.text) and re.search("'split'.*--attributes", caplog.text)
+    assert read(attributes=["split"]) == {ID: NAMES, VECTOR: ROWS, "split": ["test"] * 12}
 
 
 @pytest.mark.parametrize("key", ["{}.note", "note_{}", "{}"])
@@ -50,7 +52,9 @@ def test_a_value_under_a_rows_id_is_not_shared(key):
 
 def test_a_setting_may_have_a_number_that_is_an_id():
     jsonl("a.json", {"ids": NUMBERS, "embeddings": ROWS, "model": "embedding-3-small", "dim": 6})
-    assert read("a.json") == {ID: NUMBERS, VECTOR: ROWS, "model": ["embedding-3-small"] * 12, "dim": [6] * 12}
+    assert read("a.json") == {ID: NUMBERS, VECTOR: ROWS}
+    rows = read("a.json", attributes=["model", "dim"])
+    assert rows == {ID: NUMBERS, VECTOR: ROWS, "model": ["embedding-3-small"] * 12, "dim": [6] * 12}
 
 
 def test_objects_with_the_ids_in_another_order_are_refused():

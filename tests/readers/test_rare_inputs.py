@@ -207,7 +207,10 @@ def test_a_list_is_not_read_by_a_column_that_is_an_attribute_of_the_rows():
     parquet("cut.parquet", key=[0, 1], id=[11, 10])
     with pytest.raises(BadRequest, match="'id' is also an attribute"):
         points.select(12, exclude="cut.parquet")
-    parquet("alone.parquet", id=[0, 1])
+    parquet("alone.parquet", id=[11, 10])
+    with pytest.raises(BadRequest, match=r"also an attribute.* named '\$id'"):
+        points.select(12, exclude="alone.parquet")
+    parquet("alone.parquet", **{"$id": [0, 1]})
     points.score([0, 1], columns=["id"]).write("picks.csv")
     for path in "alone.parquet", "picks.csv":
         assert sorted(points.select(12, exclude=path).ids) == list(range(2, 12))

@@ -311,7 +311,7 @@ def test_a_file_with_more_words_in_its_name_may_be_another_version(ending, stems
     with pytest.raises(BadRequest, match="more than one set") as refused:
         read()
     assert stems[1].partition("/")[0].rstrip("16") in str(refused.value)
-    assert len(read([f"d/{stem}.{ending}" for stem in stems])[VECTOR]) == 19
+    assert len(read([f"d/{stem}.{ending}" for stem in stems], as_given=has_ids)[VECTOR]) == 19
 
 
 @pytest.mark.parametrize("ending", TABLES)

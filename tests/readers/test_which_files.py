@@ -143,7 +143,12 @@ def test_a_logged_table_is_refused_when_a_shell_names_its_files(log):
 
 def test_the_files_that_deltas_log_has_as_current_may_be_named():
     shards("t/old.parquet", "t/marked.parquet", "t/a=1/new one.parquet", "t/stray.parquet")
-    jsonl(f"t/_delta_log/{0:020}.json", *({"add": {"path": f"{name}.parquet"}} for name in ("old", "marked")))
+    added = ({"add": {"path": f"{name}.parquet"}} for name in ("old", "marked"))
+    jsonl(
+        f"t/_delta_log/{0:020}.json",
+        {"protocol": {"minReaderVersion": 3, "readerFeatures": ["deletionVectors"]}},
+        *added,
+    )
     jsonl(
         f"t/_delta_log/{1:020}.json",
         {"remove": {"path": "old.parquet"}},

@@ -86,9 +86,9 @@ def test_a_list_of_objects_gives_no_attribute_but_may_hold_the_vector(counts, ca
     assert "'objects.label'" in caplog.text.partition("not stored")[2]
 
 
-def column(cells, path="a.csv"):
+def column(cells, path="a.csv", **options):
     table(path, [["emb", "n"], *zip(ROWS, cells, strict=False)])
-    return read(path)["n"]
+    return read(path, **options)["n"]
 
 
 def test_a_number_may_have_an_exponent_with_no_sign(caplog):
@@ -131,13 +131,15 @@ def test_named_shards_that_restart_their_ids_are_refused(stems, order):
     assert read(paths, as_given=True)[VECTOR][12:] == (-X).tolist()
 
 
-def test_versions_that_would_be_one_number_stay_text(caplog):
+def test_versions_that_would_be_one_number_need_their_type():
     versions = ["1.1", "1.9", "1.10"]
-    assert column([*versions, "2"]) == [*versions, "2"] and "'1.1', '1.10'" in caplog.text
     for number, version in enumerate(versions):
         parquet(f"d/version={version}/a.parquet", id=IDS[number::3], emb=ROWS[number::3])
         table(f"e/{number}.csv", [["id", "emb", "version"], [number, ROWS[number], version]])
-    assert read()["version"][::4] == read("e")["version"] == versions
+    for path, step in ("d", 4), ("e", 1):
+        with pytest.raises(BadRequest, match=r"'1\.1', '1\.10'.*--types version=string"):
+            read(path)
+        assert read(path, types={"version": "string"})["version"][::step] == versions
     for numbers in ["1.10", "1.25", "2.50"], ["0.5", "0.50", "0.05"], ["1", "1.0", "10"]:
         assert column(numbers) == list(map(float, numbers))
 
@@ -178,7 +180,12 @@ def test_urls_that_are_named_bring_no_deleted_rows_of_a_table(tmp_path, log):
     with web_server(tmp_path) as server:
         urls = [f"{server.url}/t/data/{name}.parquet" for name in "ab"]
         assert read(urls)[ID] == IDS
-        jsonl(f"t/{log}", {"add": {"path": "data/a.parquet"}}, {"remove": {"path": "data/b.parquet"}})
+        jsonl(
+            f"t/{log}",
+            {"protocol": {"minReaderVersion": 1}},
+            {"add": {"path": "data/a.parquet"}},
+            {"remove": {"path": "data/b.parquet"}},
+        )
         with pytest.raises(BadRequest, match="deleted and outdated rows"):
             read(urls)
         assert read(urls[0], as_given="delta" not in log)[ID] == IDS[:6]
@@ -270,21 +277,27 @@ def test_saved_picks_erase_no_attribute_of_their_rows():
     assert read()[ID] == [*IDS, IDS[0]]
 
 
-@pytest.mark.xfail(strict=True, reason="a setting for the whole batch has the same bytes")
 def test_a_text_about_one_row_of_a_batch_stays_out_of_the_others():
     jsonl("a.json", {"ids": IDS, "embeddings": ROWS, "note": "the third is of Ann"})
     assert "note" not in read("a.json")
 
 
-@pytest.mark.xfail(strict=True, reason="two shards of one model's vectors may have the same bytes")
-def test_two_models_tables_with_neither_ids_nor_texts_are_refused():
-    parquet("d/resnet50.parquet", emb=ROWS)
-    parquet("d/resnet101.parquet", emb=X[:, ::-1].tolist())
-    with pytest.raises(BadRequest):
-        read()
+@pytest.mark.parametrize("stems", ["resnet50 resnet101", "minilm mpnet", "minilm/0 mpnet/0"])
+def test_two_models_tables_with_neither_ids_nor_texts_are_pointed_out(stems, caplog):
+    for stem, rows in zip(stems.split(), (ROWS, X[1:, ::-1].tolist()), strict=True):
+        parquet(f"d/{stem}.parquet", emb=rows, label=["a"] * len(rows))
+    assert len(read()[ID]) == 23
+    (note,) = (each for each in caplog.messages if "several models" in each)
+    assert all(f"d/{stem}.parquet" in note for stem in stems.split())
 
 
-@pytest.mark.xfail(strict=True, reason="a file and its correction have the same bytes")
+@pytest.mark.parametrize("stems", ["part-0 part-1", "emb1 emb2", "0/emb 1/emb", "lang=en/a lang=fr/a"])
+def test_shards_with_neither_ids_nor_texts_get_no_note(stems, caplog):
+    for stem, rows in zip(stems.split(), (ROWS, X[1:, ::-1].tolist()), strict=True):
+        parquet(f"d/{stem}.parquet", emb=rows)
+    assert len(read()[ID]) == 23 and len(caplog.messages) == 1
+
+
 def test_named_files_with_unlike_names_may_not_restart_their_ids():
     parquet("books.parquet", id=NUMBERS, emb=ROWS)
     parquet("web.parquet", id=NUMBERS, emb=(-X).tolist())
@@ -334,22 +347,19 @@ def test_integers_in_pandas_spelling_do_not_miss_rows_whose_ids_are_texts():
             open_source("a.csv", into=Schema(dim=dim, id_type="string"))
 
 
-_LOOK_ALIKE = pytest.mark.xfail(strict=True, reason="versions and prices may have the same bytes")
-
-
-@_LOOK_ALIKE
-def test_versions_that_are_far_apart_stay_text():
-    assert column(["1.5", "1.50"]) == ["1.5", "1.50"]
-
-
 @pytest.mark.parametrize(
-    "prices",
+    "cells",
     [
+        ["1.5", "1.50"],
+        ["1.1", "1.10"],
+        ["2.1", "2.100", "3"],
         ["1.5", "9.99", "10.25", "1.50"],
         ["0.5", "0.50", "0.75"],
         ["0.1", "0.2", "0.3", "0.10", "0.20", "0.30"],
-        pytest.param(["1.1", "1.10"], marks=_LOOK_ALIKE),
     ],
 )
-def test_prices_in_two_spellings_are_numbers(prices):
-    assert column(prices) == list(map(float, prices))
+def test_two_spellings_of_a_number_are_prices_or_versions_as_the_user_says(cells):
+    with pytest.raises(BadRequest, match="--types n=float64 or --types n=string"):
+        column(cells)
+    assert column(cells, types={"n": "string"}) == cells
+    assert column(cells, types={"n": "float64"}) == list(map(float, cells))

@@ -23,6 +23,7 @@ from medoid.api.export import Selecting
 from medoid.api.jobs import Failure
 from medoid.api.locations import decoded
 from medoid.errors import BadRequest, Conflict, without_credentials
+from medoid.rows.schema import AttributeType
 
 MAX_FILES = 100_000
 MAX_LISTED = 100_000
@@ -42,6 +43,7 @@ class ImportFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     id_column: _Text | None = None
     vector_column: _Text | None = None
     attributes: list[_Text] | None = None
+    types: dict[_Text, AttributeType] | None = None
     id_from_path: _Text | None = None
     on_bad_row: Literal["refuse", "skip"] = "refuse"
     as_given: bool = False

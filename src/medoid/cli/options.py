@@ -23,6 +23,15 @@ def names(context: click.Context, option: click.Parameter, text: str | None) -> 
     return None if text is None else [name.strip() for name in text.split(",") if name.strip()]
 
 
+def _types(context: click.Context, option: click.Parameter, text: str | None) -> dict[str, str] | None:
+    types: dict[str, str] = {}
+    for pair in names(context, option, text) or ():
+        name, _, kind = map(str.strip, pair.rpartition("="))
+        if not name or types.setdefault(name, kind) != kind:
+            raise click.BadParameter(f"give each column one type, as in version=string, not {pair!r}")
+    return types or None
+
+
 def _number_or_auto(text: str) -> float | str:
     try:
         return text if text == "auto" else float(text)
@@ -36,6 +45,12 @@ reading = together(
     click.option("--id-column", metavar="C", help="The column of IDs, if it is not clear."),
     click.option("--vector-column", metavar="C", help="The column or array of vectors, if it is not clear."),
     click.option("--attributes", metavar="A,B", callback=names, help="Keep only these other columns."),
+    click.option(
+        "--types",
+        metavar="A=TYPE,B=TYPE",
+        callback=_types,
+        help="Read columns as string, float64, int64, ...",
+    ),
     click.option("--metadata", metavar="PATH", help="The Parquet shards that go with .npy or .npz shards."),
     click.option(
         "--id-from-path", metavar="PREFIX", help="Make IDs from PREFIX, the file's name and the row."

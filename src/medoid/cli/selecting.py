@@ -20,6 +20,7 @@ _FILE_OPTIONS = (
     "vector_column",
     "metadata",
     "attributes",
+    "types",
     "id_from_path",
     "on_bad_row",
     "as_given",

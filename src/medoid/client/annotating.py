@@ -19,7 +19,7 @@ from medoid.readers.source import Source
 from medoid.rows.annotating import NEAREST
 from medoid.rows.schema import Schema
 
-_OPTIONS = ("id_column", "attributes", "on_bad_row", "as_given", "expected_rows")
+_OPTIONS = ("id_column", "attributes", "types", "on_bad_row", "as_given", "expected_rows")
 
 
 def import_entries(

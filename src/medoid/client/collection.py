@@ -52,6 +52,7 @@ from medoid.client.options import (
     check_names,
     is_table,
     plain,
+    scalars_only,
     split_options,
     with_subject,
 )
@@ -142,7 +143,9 @@ class Collection:
             batch = from_arrays(ids, vectors, attributes)
         elif is_table(ids):
             check_names(attributes, ("id_column", "vector_column"))
-            batch = from_table(ids, **attributes, has_vectors=bool(self.schema.dim))
+            stored = self.schema.attributes
+            batch = from_table(ids, **attributes, has_vectors=bool(self.schema.dim), stored=stored)
+            batch = scalars_only(batch, stored)
         elif not self.schema.dim:
             batch = entries_from_arrays(ids, attributes)
         else:

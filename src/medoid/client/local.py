@@ -28,6 +28,7 @@ from medoid.client.options import (
     is_table,
     open_files,
     plain,
+    scalars_only,
     split_options,
     with_subject,
 )
@@ -49,10 +50,8 @@ from medoid.jobs.tasks import Job, Output, Stage
 from medoid.kernels.threads import map_in_threads
 from medoid.readers import read_ids
 from medoid.readers.files import File
-from medoid.rows.attributes import attribute_type
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.checks import BadRow, check_rows, infer_schema, with_attributes
-from medoid.rows.columns import listed
 from medoid.rows.digest import checksums, rows_digest, total
 from medoid.rows.filters import all_of, filter_mask
 from medoid.rows.origins import after_write, origins_in, unwritten
@@ -93,7 +92,7 @@ class Points:
                 raise BadRequest("id_column and vector_column name columns of a table, and this is an array")
             batch = from_arrays(ids, vectors, attributes)
         elif ids is None and attributes is None:
-            batch = _scalars_only(from_table(vectors, id_column, vector_column, for_collection=False))
+            batch = scalars_only(from_table(vectors, id_column, vector_column, for_collection=False))
         else:
             raise BadRequest("a table holds its own IDs and attributes; name the IDs with id_column")
         if not len(batch):
@@ -105,6 +104,7 @@ class Points:
         self.id_column = id_column
         self.skipped: list[BadRow] = []
         self.files: list[File] = []
+        self._ignored_columns: Sequence[str] = ()
         self._file_options: Mapping[str, Any] = {}
         self._last: tuple[object, Result] | None = None
         """The latest result, and all that its picks depend on."""
@@ -113,8 +113,8 @@ class Points:
             default_partitions(len(batch)) if partitions is None else plain(partitions)
         )
         rows = with_attributes(check_rows(_in_chunks(batch), schema, self._map), schema)
-        if not is_table(vectors):
-            is_bare = ids is None and (attributes is None or not len(attributes))
+        if VECTOR not in getattr(vectors, "column_names", ()):  # files have raised their own
+            is_bare = not is_table(vectors) and ids is None and (attributes is None or not len(attributes))
             for doubt in doubts(to_matrix(rows[VECTOR][:MAX_DIM]), len(rows) if is_bare else None):
                 _log.warning(doubt)
         self.schema: Schema = after_write(unwritten(schema), schema.attributes, origins_in(rows))
@@ -139,6 +139,7 @@ class Points:
         points = cls(rows, partitions=partitions, placement_key=key, threads=threads)
         points.name, points.skipped, points.id_column = "files", list(skipped), source.id_column
         points.files, points._file_options = source.files_read, options
+        points._ignored_columns = source.ignored_columns
         return points
 
     def __len__(self) -> int:
@@ -252,7 +253,8 @@ class Points:
     def read_ids(self, path: str) -> pa.ChunkedArray:
         """The IDs in a file, as the options that take a list read it."""
         taken = [] if self.id_column is None else [self.id_column]
-        return read_ids(path, self.schema.id_type, self.id_column, self.schema.attributes, taken)
+        others = {*self.schema.attributes, *self._ignored_columns}
+        return read_ids(path, self.schema.id_type, self.id_column, others, taken)
 
     def _job(self, kind: str, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
         request, several = split_options(options, self.schema, self.read_ids)
@@ -310,18 +312,6 @@ def _in_chunks(batch: pa.Table) -> pa.Table:
     return batch.set_column(
         place, batch.field(place), pa.chunked_array([c for part in parts for c in part.chunks])
     )
-
-
-def _scalars_only(batch: pa.Table) -> pa.Table:
-    """Nothing is stored, so a column of tokens or images may simply be left out."""
-    others = [
-        f.name
-        for f in batch.schema
-        if f.name not in (ID, VECTOR) and f.type != pa.null() and not attribute_type(f.type)
-    ]
-    if others:
-        _log.warning(f"left out, as they are not scalar attributes: {listed(others)}")
-    return batch.drop_columns(others)
 
 
 class _Trace:

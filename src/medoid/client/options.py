@@ -1,7 +1,8 @@
 """What Python callers pass, in process and on a cluster, and its conversion."""
 
+import logging
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 from typing import Any, Literal, TypeAlias, TypedDict
@@ -16,10 +17,14 @@ from medoid.jobs.request import ID_LISTS, ObjectiveName, Request, Routing
 from medoid.readers import Source, open_source
 from medoid.readers.files import shown
 from medoid.readers.options import read_options
+from medoid.rows.attributes import attribute_type
+from medoid.rows.columns import listed
 from medoid.rows.filters import all_of
-from medoid.rows.foreign import is_dataset, native
+from medoid.rows.foreign import is_dataset, is_stored_table, native
 from medoid.rows.ids import are_padded, cast_ids
-from medoid.rows.schema import Schema
+from medoid.rows.schema import ID, VECTOR, AttributeType, Schema
+
+_log = logging.getLogger(__name__)
 
 Paths: TypeAlias = PathLike | Iterable[PathLike]
 IdList: TypeAlias = Result | PathLike | Iterable[Any]
@@ -94,6 +99,7 @@ class FileOptions(TypedDict, total=False):
     vector_column: str
     metadata: Paths
     attributes: Sequence[str]
+    types: Mapping[str, AttributeType]
     id_from_path: str
     on_bad_row: Literal["refuse", "skip"]
     as_given: bool
@@ -201,4 +207,18 @@ def plain(value: Any) -> Any:
 
 def is_table(rows: Any) -> bool:
     """Whether `rows` has named columns, as Arrow tables and data frames do."""
-    return isinstance(rows, Mapping | pa.RecordBatchReader) or hasattr(rows, "columns") or is_dataset(rows)
+    is_foreign = is_dataset(rows) or is_stored_table(rows)
+    return isinstance(rows, Mapping | pa.RecordBatchReader) or hasattr(rows, "columns") or is_foreign
+
+
+def scalars_only(batch: pa.Table, attributes: Container[str] = ()) -> pa.Table:
+    """Columns of tokens or images are left out, as in files. Those that must be `attributes` are not."""
+    others = [
+        each.name
+        for each in batch.schema
+        if each.name not in (ID, VECTOR) and each.name not in attributes
+        if each.type != pa.null() and not attribute_type(each.type)
+    ]
+    if others:
+        _log.warning(f"left out, as they are not scalar attributes: {listed(others)}")
+    return batch.drop_columns(others)

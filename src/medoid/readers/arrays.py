@@ -25,7 +25,7 @@ from medoid.rows.vectors import MAX_DIM, check_dim
 
 # Each row is its length as an int32, then its values.
 _VECS = {".fvecs": "<f4", ".ivecs": "<i4", ".bvecs": "u1"}
-# Two uint32s, rows and length, then all the values.
+# Two uint32s or two uint64s, rows and length, then all the values.
 _BINS = {".fbin": "<f4", ".f16bin": "<f2", ".u8bin": "u1", ".i8bin": "i1"}
 _TENSOR_TYPES = {"F16": "<f2", "BF16": "<u2", "F32": "<f4", "F64": "<f8", "BOOL": "?"} | {
     f"{kind.upper()}{8 * size}": f"<{kind}{size}" for kind in "iu" for size in (1, 2, 4, 8)
@@ -82,10 +82,8 @@ class ArrayReader(Reader):
         if self.rows:
             self.dim = check_dim(vectors.shape[1] if file.suffix not in _VECS else vectors.dtype[1].shape[0])
         self.vector_type = "float16" if vectors.dtype.char == "e" else "float32"
-        if vectors.dtype.kind in "iu" and not vectors.bfloat16:
-            if vectors.dtype.name == "uint16" and not (vector_column or self.vector):
-                raise NoVectors(_UINT16)
-            self.note_integers(vectors.dtype.name)
+        if vectors.dtype.name == "uint16" and not (vectors.bfloat16 or vector_column or self.vector):
+            raise NoVectors(_UINT16)
         self._arrays = {VECTOR: vectors}
         for name, array in arrays.items():
             self.names.append(name)
@@ -199,11 +197,21 @@ def _infer_schema(source: Any, suffix: str) -> dict[str, _Array]:
     if suffix == ".safetensors":
         return _safetensors(source, size)
     if suffix in _BINS:
-        shape = tuple(np.frombuffer(_exactly(source, 8), "<u4").tolist())
-        return {"": _sized(_Array(shape, np.dtype(_BINS[suffix]), 8), size)}
+        return {"": _bin(source, np.dtype(_BINS[suffix]), size)}
     dim = check_dim(int.from_bytes(_exactly(source, 4), "little")) if size else 1
     row = np.dtype([("dim", "<i4"), ("values", _VECS[suffix], (dim,))])
     return {VECTOR: _sized(_Array((-(-size // row.itemsize), 1), row, 0), size)}
+
+
+def _bin(source: Any, dtype: np.dtype, size: int) -> _Array:
+    """The file's size tells the two headers apart. Read as the short one, a long one mostly has no length."""
+    head = bytes(_exactly(source, 16 if size >= 16 else 8))
+    short, long = (
+        _Array(tuple(np.frombuffer(head[:end], kind).tolist()), dtype, end)
+        for kind, end in (("<u4", 8), ("<u8", 16))
+    )
+    is_long = size >= 16 and _end(short) != size and (_end(long) == size or not short.shape[1])
+    return _sized(long if is_long else short, size)
 
 
 def _npy(source: Any, size: int) -> _Array:
@@ -251,8 +259,12 @@ def _safetensors(source: Any, size: int) -> dict[str, _Array]:
     return arrays
 
 
+def _end(array: _Array) -> int:
+    return array.start + math.prod(array.shape) * array.dtype.itemsize
+
+
 def _sized(array: _Array, size: int) -> _Array:
-    needed = array.start + math.prod(array.shape) * array.dtype.itemsize
+    needed = _end(array)
     if needed != size or min(array.shape, default=0) < 0:
         fault = "it is cut short" if size < needed else "it has bytes left over"
         raise BadRequest(f"{fault}: {array.shape[:1]} rows need {needed:,} bytes, and it has {size:,}")

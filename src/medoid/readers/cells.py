@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Callable, Set
-from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -19,7 +18,6 @@ _LOCAL_DATE = r"[0-9]{1,4}(?P<gap>[./ -])([0-9]{1,2}|[A-Za-z]{3,9})(?P=gap)[0-9]
 _ROUNDED = r"^-?([1-9]([.,][0-9]+[eE]\+?|[eE]\+)[0-9]+|[1-9][0-9]{15,}\.0+)$"
 _VERSION = r"[0-9]+(\.(0|[1-9][0-9]{0,2}))?"
 _MOST_VERSIONS = 256
-_LONGEST_STEP = 20  # what follows the point counts up in versions, and is scattered in prices
 _SAVETXT = r"-?[0-9]\.[0-9]{18}e[+-][0-9]+"
 
 # Missing values, in a column that otherwise holds no text. Among text, NA may be Namibia.
@@ -80,12 +78,8 @@ def versions(cells: pa.Array, known: Set[str] = frozenset()) -> set[str] | None:
 
 def same_number(texts: Set[str]) -> list[str]:
     """Two of these versions that would be one float, if there are any."""
-    minors = sorted({0, *(int(text.partition(".")[2] or 0) for text in texts)})
-    longer = [minor for minor in minors if minor >= 10]
-    are_padded = len(longer) > 1 and not any(minor % 10 for minor in longer)
-    if are_padded or any(later - earlier > _LONGEST_STEP for earlier, later in pairwise(minors)):
-        return []
-    return next(([text, f"{text}0"] for text in sorted(texts) if "." in text and f"{text}0" in texts), [])
+    pairs = ([text, text + zeros] for text in sorted(texts) if "." in text for zeros in ("0", "00"))
+    return next((pair for pair in pairs if pair[1] in texts), [])
 
 
 def rounded(cells: pa.Array) -> pa.Array:

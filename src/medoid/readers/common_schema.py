@@ -1,7 +1,7 @@
 """The one schema that holds the rows of all the shards."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, get_args
 
 import numpy as np
@@ -14,7 +14,7 @@ from medoid.readers.reader import Reader, widest
 from medoid.readers.shard import Shard
 from medoid.rows.attributes import convertible
 from medoid.rows.columns import find_id_column, listed
-from medoid.rows.schema import AttributeType, IdType
+from medoid.rows.schema import AttributeType, IdType, Schema
 from medoid.rows.vectors import check_dim
 
 
@@ -91,10 +91,28 @@ def common_dim(shards: Sequence[Shard], required: int | None) -> int:
         return check_dim(dim)
 
 
+def check_types(
+    declared: Mapping[str, AttributeType], names: Sequence[str], id_column: str | None, into: Schema | None
+) -> None:
+    """`names` are the input's columns, but for its IDs and vectors."""
+    if unknown := [name for name in declared if name not in (*names, id_column)]:
+        raise BadRequest(f"there is no column {listed(unknown)} for --types; the choices are {listed(names)}")
+    for name, kind in declared.items():
+        if name == id_column and kind not in get_args(IdType):
+            raise BadRequest(f"column {name!r} has the IDs, so its type is int64 or string, not {kind}")
+        stored = into and (into.id_type if name == id_column else into.attributes.get(name))
+        if stored not in (None, kind):
+            raise Conflict(f"the collection has {name!r} as {stored}, and --types cannot make it {kind}")
+
+
 def common_attributes(
-    shards: Sequence[Shard], names: Sequence[str], required: dict[str, AttributeType]
+    shards: Sequence[Shard],
+    names: Sequence[str],
+    stored: Mapping[str, AttributeType],
+    declared: Mapping[str, AttributeType],
 ) -> dict[str, AttributeType]:
-    """The type of each of the named columns that can be an attribute."""
+    """The type of each of the named columns that can be an attribute. The collection has those `stored`."""
+    required = {**stored, **declared}
     attributes = {}
     for name in names:
         readers = [shard.columns[name] for shard in shards if name in shard.columns]
@@ -102,12 +120,15 @@ def common_attributes(
         holds_lists = name not in required and any(name in each.unusable for each in readers)
         if holds_lists and all(each.is_empty(name) for each in readers if name in each.kinds):
             continue
-        if any(name in each.kinds or (name in required and name in each.untyped) for each in readers):
-            attributes[name] = _common_kind(name, readers, required.get(name))
+        is_typed = any(name in each.kinds or (name in required and name in each.untyped) for each in readers)
+        if is_typed or name in declared:
+            attributes[name] = _common_kind(name, readers, required.get(name), name in declared)
     return attributes
 
 
-def _common_kind(name: str, readers: list[Reader], required: AttributeType | None) -> AttributeType:
+def _common_kind(
+    name: str, readers: list[Reader], required: AttributeType | None, is_declared: bool
+) -> AttributeType:
     """Every file that has values in this column must be able to give them."""
     held = {
         reader: reader.kinds.get(name) or reader.untyped.get(name) or reader.unusable.get(name)
@@ -126,14 +147,19 @@ def _common_kind(name: str, readers: list[Reader], required: AttributeType | Non
     if kind == "float64" and not required and all(name in each.versions for each in floats):
         pair = cells.same_number({text for each in floats for text in each.versions[name]})
         if pair and all(each.is_text for each in readers):
-            kind = "string"
-            floats[0].notes[name] = f"column {name!r} is text, since {listed(pair)} would be one number"
+            raise BadRequest(
+                f"{floats[0].file.name}: column {name!r} has {listed(pair)}, which may be one number or two "
+                f"versions; say which with --types {name}=float64 or --types {name}=string"
+            )
     for sent, some in senders.items():
         for reader in some:
             is_readable = name in reader.kinds or name in reader.untyped
-            if not (is_readable and (convertible(sent, kind) or (reader.is_text and kind == "string"))):
+            is_parsed = reader.is_text and (is_declared or kind == "string")
+            is_numbered = name in reader.class_labels and kind == "int64"
+            if not (is_readable and (convertible(sent, kind) or is_parsed or is_numbered)):
                 others = (f"{rs[0].file.name} as {k}" for k, rs in senders.items() if k != sent)
-                other = f"the collection as {kind}" if required else next(others, f"other files as {kind}")
+                owner = "--types" if is_declared else "the collection"
+                other = f"{owner} as {kind}" if required else next(others, f"other files as {kind}")
                 raise Conflict(
                     f"{reader.file.name} has column {name!r} as {sent}, and {other}; "
                     "use --attributes to leave it out"

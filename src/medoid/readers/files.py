@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, NamedTuple
 from urllib.parse import unquote
 
@@ -25,13 +25,12 @@ import xxhash
 from medoid.api.locations import decoded
 from medoid.errors import HIDDEN, BadRequest, Forbidden, NotFound, Unavailable, without_credentials
 from medoid.readers import listing, tar_files
-from medoid.readers.outages import may_pass
+from medoid.readers.listed_keys import ListedKeys
+from medoid.readers.outages import has_changed, may_pass
 
 PathLike = str | os.PathLike[str]
 UrlToFs = Callable[[str], tuple[Any, str]]
 
-# Other protocols, such as tar and ftp, may read all their files through one position or connection.
-_CONCURRENT = {"local", "http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
 _TURNS = weakref.WeakKeyDictionary[Any, threading.RLock]()
 _ARCHIVES = weakref.WeakKeyDictionary[Any, "File"]()  # by their OpenFiles
 _COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".zstd": "zstd", ".lz4": "lz4"}
@@ -40,6 +39,7 @@ _VERSION_KEYS = (
     *("mtime", "LastModified", "Last-Modified", "last_modified", "updated", "modify", "modificationTime"),
     *("ETag", "etag", "Content-MD5", "Digest", "sha", "blob_id", "CRC"),
 )
+_CHANGED = "it has changed while it was read"
 _AN_END = 1 << 13
 # What the libraries raise on a file that is damaged or is not what its name says.
 _READ_ERRORS = (
@@ -67,6 +67,7 @@ class File:
     tag: str = field(default="", repr=False, compare=False)  # a store's own name for its content
     ends: str = field(default="", repr=False, compare=False)  # `ends_now`, as another process found them
     is_matched: bool = field(default=False, repr=False, compare=False)  # so no user has spelled its name
+    keys: ListedKeys | None = field(default=None, repr=False, compare=False)  # that were listed with it
     _spelling: str = field(init=False, repr=False)
 
     def __post_init__(self) -> None:
@@ -95,7 +96,7 @@ class File:
         """Differs once its bytes do. A tar has no checksums, and often no real times."""
         if not self.is_in_tar:
             return self.tag or self.changed
-        with _turn_at(self.filesystem):  # each step back would unpack a compressed one from its start
+        with turn_at(self.filesystem):  # each step back would unpack a compressed one from its start
             return self.content
 
     @property
@@ -192,7 +193,7 @@ class File:
 
     def check_unchanged(self) -> None:
         """Few formats would show that they were rewritten between two reads."""
-        with _turn_at(self.filesystem):
+        with turn_at(self.filesystem):
             self.filesystem.invalidate_cache(self.path)
             now = _file(self.filesystem, self.path, self.name)
         # A store may give a file's time in one way when it lists it, and in another when it is asked.
@@ -200,7 +201,7 @@ class File:
         if self.ends and not (is_same_version and self.has_version):
             is_same_version = now.size == self.size and self.ends_now == self.ends
         if now.size != self.size or not is_same_version:
-            raise BadRequest("it has changed while it was read")
+            raise BadRequest(_CHANGED)
         # An archive's members are listed once, so they never seem to change.
         if archive := _archive(self.filesystem, self.name):
             archive.check_unchanged()
@@ -231,16 +232,16 @@ def _archive(filesystem: Any, name: str) -> File | None:
     return _ARCHIVES[opened] if opened else None
 
 
-def _turn_at(filesystem: Any) -> AbstractContextManager[object]:
-    protocols = {filesystem.protocol} if isinstance(filesystem.protocol, str) else set(filesystem.protocol)
-    return nullcontext() if protocols & _CONCURRENT else _TURNS.setdefault(filesystem, threading.RLock())
+def turn_at(filesystem: Any) -> AbstractContextManager[object]:
+    is_shared = listing.is_concurrent(filesystem)
+    return nullcontext() if is_shared else _TURNS.setdefault(filesystem, threading.RLock())
 
 
 class _InTurn:
     """An open file, each of whose calls has the filesystem to itself."""
 
     def __init__(self, filesystem: Any, path: str, in_order: bool) -> None:
-        self._turn = _turn_at(filesystem)
+        self._turn = turn_at(filesystem)
         with self._turn:
             self._file = filesystem.open(path, "rb")
         if not in_order and (cache := getattr(self._file, "cache", None)) and cache.name == "readahead":
@@ -294,6 +295,8 @@ def reading(name: str) -> Iterator[None]:
     except Exception as error:
         if "://" not in name and not isinstance(error, _READ_ERRORS):  # each protocol has errors of its own
             raise
+        if has_changed(error):
+            raise BadRequest(f"{name}: {_CHANGED}") from None
         kind = Unavailable if may_pass(error) and "://" in name else BadRequest
         raise kind(f"{name} cannot be read: {cause_of(error, name)}") from None
 
@@ -313,6 +316,11 @@ def is_pipe(path: PathLike) -> bool:
 
 def find_files(path: PathLike, confinement: UrlToFs | None = None) -> list[Found]:
     """A file or a folder, or each that a pattern matches."""
+    return search_for(path, confinement)()
+
+
+def search_for(path: PathLike, confinement: UrlToFs | None) -> Callable[[], list[Found]]:
+    """The requests of `find_files`, which any thread may make."""
     from medoid.readers.web_files import url_to_fs  # slow to import, and most commands read no file
 
     name = shown(given := "::".join(map(decoded, os.fspath(path).split("::"))))
@@ -327,7 +335,12 @@ def find_files(path: PathLike, confinement: UrlToFs | None = None) -> list[Found
             raise BadRequest(str(error)) from None
         filesystem.invalidate_cache()  # fsspec reuses the instance, with listings of any age
         _archive(filesystem, name)
-        literal = _untyped_parts(given) if listing.is_local(filesystem) else 0
+    literal = _untyped_parts(given) if listing.is_local(filesystem) else 0
+    return partial(_search, filesystem, root, name, literal)
+
+
+def _search(filesystem: Any, root: str, name: str, literal: int) -> list[Found]:
+    with reading(name), turn_at(filesystem):
         if tar_files.is_tar(filesystem) and not filesystem.isfile(root):
             tar_files.check_end(filesystem)
         # A key may really have two slashes, but what medoid writes under such a URL has one.
@@ -343,7 +356,7 @@ def _named_by(filesystem: Any, root: str, name: str, literal: int) -> list[Found
     # A file's own name may hold a "[". A server may answer anything to a "*".
     may_be_a_name = listing.is_local(filesystem) or not (is_pattern and "*" in root)
     if may_be_a_name and (listing.is_there if is_pattern else listing.look_up)(filesystem, root):
-        return [_found(filesystem, root, name)]
+        return [_found(filesystem, root, name, ListedKeys())]
     return find_matches(filesystem, root, literal) if is_pattern else []
 
 
@@ -356,15 +369,15 @@ def _untyped_parts(given: str) -> int:
 
 def find_matches(filesystem: Any, pattern: str, literal: int = 0) -> list[Found]:
     pattern = listing.with_single_slashes(filesystem, pattern, literal)
-    paths = dict.fromkeys(listing.matches(filesystem, pattern, literal))
+    paths = dict.fromkeys(listing.matches(filesystem, pattern, literal, keys := ListedKeys()))
     wanted = pattern.split("/")
     fixed = listing.first_wild(filesystem, wanted, literal) or 0
-    found, hidden, set_apart, links = [], set[str](), list[File](), dict[str, str]()
+    taken, hidden, set_apart, links = [], set[str](), list[File](), dict[str, str]()
     for path in sorted(paths, key=lambda path: _natural(listing.unquoted(filesystem, path))):
         place = listing.without_query(filesystem, path)
         if start := _hidden_start(place, fixed, wanted[fixed:]):
             hidden.add(name_of(filesystem, start))
-            set_apart += [] if _is_left_over(place, fixed) else found_at(filesystem, path).files
+            set_apart += [] if _is_left_over(place, fixed) else found_at(filesystem, path, keys).files
         elif place != path and place in paths:  # another view of a file that has a plain link
             hidden.add(name_of(filesystem, path))
         elif links.setdefault(place, path) != path and _is_named_like(place, pattern):
@@ -373,7 +386,8 @@ def find_matches(filesystem: Any, pattern: str, literal: int = 0) -> list[Found]
                 "name each URL to read"
             )
         else:
-            found.append(found_at(filesystem, path))
+            taken.append(path)
+    found = listing.side_by_side(filesystem, partial(found_at, filesystem, keys=keys), taken)
     for first in found[:1]:
         first.hidden.extend(sorted(hidden))
         first.set_apart.extend(set_apart)
@@ -399,8 +413,8 @@ def _is_left_over(path: str, fixed: int) -> bool:
     return any(map(listing.is_leftover, path.split("/")[fixed:]))
 
 
-def found_at(filesystem: Any, path: str) -> Found:
-    found = _found(filesystem, path, name_of(filesystem, path))
+def found_at(filesystem: Any, path: str, keys: ListedKeys | None = None) -> Found:
+    found = _found(filesystem, path, name_of(filesystem, path), keys or ListedKeys())
     return found._replace(files=[replace(file, is_matched=True) for file in found.files])
 
 
@@ -410,31 +424,38 @@ def name_of(filesystem: Any, path: str) -> str:
     return f"{name}::{name_of(archive.filesystem, archive.resolved)}" if archive else name
 
 
-def _found(filesystem: Any, root: str, name: str) -> Found:
-    if (listing.look_up(filesystem, root) or {}).get("type") != "directory":
-        return Found(name, [_file(filesystem, root, name)], False, [], [])
+def _found(filesystem: Any, root: str, name: str, keys: ListedKeys) -> Found:
+    if (listing.look_up(filesystem, root, keys) or {}).get("type") != "directory":
+        return Found(name, [_file(filesystem, root, name, keys)], False, [], [])
     files, hidden, set_apart, top = dict[File, None](), set(), list[File](), name.rstrip("/")
-    for path in sorted(listing.files_under(filesystem, root), key=_natural):
+
+    def examined(path: str) -> tuple[str, File | None]:
         inside = path.removeprefix(root.rstrip("/") + "/")
+        return inside, None if _is_left_over(inside, 0) else _file(filesystem, path, f"{top}/{inside}", keys)
+
+    paths = sorted(listing.files_under(filesystem, root, keys), key=_natural)
+    for inside, file in listing.side_by_side(filesystem, examined, paths):
         if start := _hidden_start(inside, 0):
             hidden.add(f"{top}/{start}")
-            set_apart += [] if _is_left_over(inside, 0) else [_file(filesystem, path, f"{top}/{inside}")]
-        else:
-            file = _file(filesystem, path, f"{top}/{inside}")
-            # What a folder holds twice, by way of a link, is judged as a copy would be.
+            set_apart += [file] if file else []
+        elif file:  # what a folder holds twice, by way of a link, is judged as a copy would be
             files[replace(file, resolved=inside) if file in files else file] = None
     return Found(name, list(files), True, sorted(hidden), set_apart)
 
 
-def _file(filesystem: Any, path: str, name: str) -> File:
+def _file(filesystem: Any, path: str, name: str, keys: ListedKeys | None = None) -> File:
     if listing.is_local(filesystem):
         info = listing.look_up(filesystem, path) or {"size": os.lstat(path).st_size}  # of a dead link
         resolved = posixpath.join(os.path.realpath(posixpath.dirname(path)), posixpath.basename(path))
+    elif keys and keys.knows(path) and (listed := keys.info(path)):
+        if hasattr(filesystem, "check"):  # a confined one would have refused to be asked
+            filesystem.check(path)
+        info, resolved = listed, path
     else:
         info, resolved = listing.uncached(filesystem).info(path), path
     changed = str([info.get(key) for key in _VERSION_KEYS])
     tag = str(info.get("ETag") or info.get("etag") or "").strip('"')
-    return File(filesystem, path, name, info["size"] or 0, changed, resolved, tag)
+    return File(filesystem, path, name, info["size"] or 0, changed, resolved, tag, keys=keys)
 
 
 def _natural(path: str) -> tuple[list[Any], str]:

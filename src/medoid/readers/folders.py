@@ -47,6 +47,7 @@ _VARIANT = re.compile(
 _SHARD_NUMBER = re.compile(
     r"(?i)(?<![a-z0-9])(rank|gpu|worker|node|proc|shard|part|batch|chunk|block|split|step)?[0-9]+|[0-9]+$"
 )
+_FIRST_SHARD = re.compile(r"(?<![0-9])0*[01](?![0-9])")
 _SHARD_CODE = re.compile(r"(?i)=[^/]*|(?<![a-z0-9])([0-9a-f-]{8,}(?![a-z0-9])|[0-9a-f]+$)")
 
 
@@ -165,8 +166,8 @@ def refuse_missing_shards(files: Sequence[File], advice: str) -> None:
         raise BadRequest(f"{missing}; fetch the others, or {advice}")
 
 
-def check_versions(shards: Sequence[Shard], id_column: str | None, pool: Executor) -> None:
-    """Refuse other vectors for the same points.
+def check_versions(shards: Sequence[Shard], id_column: str | None, pool: Executor) -> list[str]:
+    """Refuse other vectors for the same points, and return a note on files that nothing tells from those.
 
     A name with more words than another's is a version of it, unless their points differ. So is any other
     series that begins with the same points, or has as many rows and nothing to tell its points by.
@@ -183,13 +184,30 @@ def check_versions(shards: Sequence[Shard], id_column: str | None, pool: Executo
             is_version = plain and re.fullmatch(r"[^=]*[^\W\d][^=]*", _SHARD_NUMBER.sub("", words[at]))
             if plain and is_version and not (many(plain) and many(plain).isdisjoint(many(shard))):
                 raise _versions(plain, shard)
-    first, sets = dict[object, Shard](), list(series.values()) if len(series) > 1 else []
-    for own, told in zip(sets, pool.map(points, (own[0] for own in sets)), strict=True):
-        key = told if len(told) == _TELLING else (sum(each.rows for each in own), len(told) > 1 and told)
-        if first.setdefault(key, own[0]) is not own[0]:
-            raise _versions(first[key], own[0])
     bare = [each for each in shards if not id_column and not ID_NAMES & set(map(str.lower, each.columns))]
+    # Shards count from 0 or 1. Without that, a number may be a model's, as in resnet50 and resnet101.
+    doubted = {each for own in series.values() for each in own[: 1 if _counts_up(own) else 2]} & {*bare}
+    firsts = [own[0] for own in series.values()] if len(series) > 1 else []
+    asked = list(dict.fromkeys([*firsts, *(each for each in bare if each in doubted and len(doubted) > 1)]))
+    told, first = dict(zip(asked, pool.map(points, asked), strict=True)), dict[object, Shard]()
+    for own, shard in zip(series.values(), firsts, strict=False):
+        seen = told[shard]
+        key = seen if len(seen) == _TELLING else (sum(each.rows for each in own), len(seen) > 1 and seen)
+        if first.setdefault(key, shard) is not shard:
+            raise _versions(first[key], shard)
     _refuse_shared_texts(bare if len(bare) > 1 else [], pool)
+    untold = [each.name for each in asked if each in doubted and len(told[each]) < min(each.rows, _TELLING)]
+    note = (
+        f"{listed(untold, 4)} have no IDs or texts to tell their points by, and are read as different points"
+    )
+    return [f"{note}; if they are several models' vectors, {_NAME_THEM}"] if len(untold) > 1 else []
+
+
+def _counts_up(series: Sequence[Shard]) -> bool:
+    paths = [base_of(each.vectors.file) for each in series]
+    common = posixpath.commonprefix(paths).rstrip("0123456789")
+    has_first = any(_FIRST_SHARD.search(path.removeprefix(common)) for path in paths)
+    return has_first or bool(series[0].vectors.file.partition)
 
 
 def _refuse_shared_texts(shards: Sequence[Shard], pool: Executor) -> None:
@@ -215,7 +233,11 @@ class Points(Question, frozen=True):
     rows: int = _TELLING
 
     def __call__(self, shard: Shard) -> frozenset[str]:
-        kinds = {name: reader.kinds[name] for name, reader in shard.columns.items() if name in reader.kinds}
+        kinds = {
+            name: reader.kinds[name]
+            for name, reader in shard.columns.items()
+            if name in reader.kinds and name not in reader.class_labels
+        }
         ids = {
             name: kind for name, kind in kinds.items() if name.lower() in ID_NAMES or name == self.id_column
         }

@@ -1,7 +1,7 @@
 """Which reader a file calls for: by its name's ending, or else by the signature at its start."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from medoid.errors import BadRequest, Forbidden
 from medoid.readers import arrays
@@ -57,7 +57,11 @@ def foreign_format(file: File) -> str | None:
 
 
 def open_reader(
-    file: File, vector_column: str | None = None, has_vectors: bool = True, stands_alone: bool = False
+    file: File,
+    vector_column: str | None = None,
+    has_vectors: bool = True,
+    stands_alone: bool = False,
+    attributes: Sequence[str] | None = None,
 ) -> Reader:
     """Unless it `stands_alone`, a file without vectors is metadata: its rows go with another's, by place."""
     is_metadata = not (has_vectors or stands_alone)
@@ -76,9 +80,8 @@ def open_reader(
                 raise NoVectors("it holds arrays, and no table of IDs and values")
             if kind in _TYPED:
                 return _TYPED[kind](file, vector_column, has_vectors)
-            reader = (JsonReader if kind == "JSON" else CsvReader)(
-                file, vector_column, has_vectors, is_metadata
-            )
+            how = file, vector_column, has_vectors, is_metadata
+            reader = JsonReader(*how, attributes) if kind == "JSON" else CsvReader(*how)
             if reader.names == [BARE] and not stands_alone:
                 return ListReader(file, reader.texts(BARE), reader.kinds.get(BARE) == "string")
             return reader
@@ -102,10 +105,14 @@ class Open(Question, frozen=True):
     vector_column: str | None = None
     has_vectors: bool = True
     stands_alone: bool = False
+    attributes: tuple[str, ...] | None = None
+
+    def reader(self, file: File) -> Reader:
+        return open_reader(file, self.vector_column, self.has_vectors, self.stands_alone, self.attributes)
 
     def __call__(self, file: File) -> Reader | BadRequest:
         try:
-            return open_reader(file, self.vector_column, self.has_vectors, self.stands_alone)
+            return self.reader(file)
         except Forbidden:  # which says nothing about the file
             raise
         except BadRequest as error:

@@ -10,7 +10,7 @@ import pyarrow as pa
 from medoid.api.export import Kinds, Stamp
 from medoid.errors import BadRequest, encodable
 from medoid.readers.files import File, reading
-from medoid.readers.formats import Open, open_reader
+from medoid.readers.formats import Open
 from medoid.readers.reader import Columns, Reader
 from medoid.readers.shard import LeftOut, Shard
 from medoid.rows.schema import AttributeType, Origin, VectorType
@@ -79,6 +79,7 @@ class _Facts(msgspec.Struct, array_like=True):
     vector_type: VectorType
     notes: dict[str, str]
     versions: dict[str, set[str]] = {}
+    class_labels: set[str] = set()
 
 
 class ReaderHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -161,7 +162,7 @@ class _Described(Reader):
     @cached_property
     def _opened(self) -> Reader:
         try:
-            reader = open_reader(self.file, self.how.vector_column, self.how.has_vectors)
+            reader = self.how.reader(self.file)
         except BadRequest:
             self._check_facts()
             raise

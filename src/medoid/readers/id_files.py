@@ -25,7 +25,7 @@ from medoid.readers.typed_tables import NO_END, refuse_cut_streams
 from medoid.rows.attributes import Column, is_text
 from medoid.rows.columns import ID_NAMES, ID_WORD, PICKS, find_id_column, is_frame_index, is_result, listed
 from medoid.rows.ids import cast_ids, refuse_mask
-from medoid.rows.schema import ARROW_TYPES, IdType
+from medoid.rows.schema import ARROW_TYPES, ID, IdType
 from medoid.rows.vector_columns import FAULT
 
 _SETTINGS = {("state", ".json"), ("dataset_info", ".json")}  # of a Hugging Face data set
@@ -108,10 +108,12 @@ def refuse_rivals(
     advice: str,
 ) -> None:
     """Refuse a table if `name` may not be the column with the rows' IDs. The rest is as for `read_ids`."""
-    if len(reader.names) < 2 or reader.stamp or is_result(reader.names):
+    if is_result(reader.names) or (reader.stamp and name == reader.stamp.id_column):
         return
-    if name in attributes and sum(not is_frame_index(each) for each in reader.names) > 1:
+    if name in attributes:
         raise BadRequest(f"{name!r} is also an attribute of the rows, and may be no ID; {advice}")
+    if imported and name not in imported and name.lower() in ID_NAMES - {"id", "ids"}:
+        raise BadRequest(f"the rows' IDs are from {listed(imported)}, and {name!r} may be others; {advice}")
     for other in _rivals(reader, name, id_type, attributes, imported):
         raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
 
@@ -149,9 +151,10 @@ def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
 def _lists_at(path: PathLike) -> tuple[list[File], list[str]]:
     """The files to read, and the names of the others. An ID that is passed over leaks."""
     matches = find_files(path)
+    if is_several := matches[0].is_folder or matches[0].name != shown(path):
+        refuse_logged_table([file for each in matches for file in each.files], "name each list to read")
     files = [file for each in matches for file in (_lists_in(each) if each.is_folder else each.files)]
-    if matches[0].is_folder or matches[0].name != shown(path):
-        refuse_logged_table(files, "name each list to read")
+    if is_several:
         folders.refuse_missing_shards(files, "name each list to read")
     for each in matches:
         folders.refuse_set_apart(each, _may_hold_ids)
@@ -239,9 +242,10 @@ def _from_file(
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
         if name != id_column:
-            advice = "save them alone, in a .txt file or a column named 'id'"
+            free = ID if "id" in attributes else "id"
+            advice = f"save the IDs alone, in a .txt file or a column named {free!r}"
             refuse_rivals(reader, name, id_type, attributes, imported, advice)
-        if name not in ("id", BARE, id_column):
+        if name not in ("id", ID, BARE, id_column):
             log.info(f"{file.name}: the IDs are taken from its column {name!r}")
         reader.id_type(name)  # refuses IDs that were rounded
         if id_type == "string":

@@ -5,7 +5,7 @@ import io
 import json
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import islice
 from typing import Any
 
@@ -15,10 +15,10 @@ import pyarrow as pa
 from medoid.errors import BadRequest, TooLarge
 from medoid.readers import cells
 from medoid.readers.files import File, reading
-from medoid.readers.json_shapes import Row, rows_in
+from medoid.readers.json_shapes import Row, Spare, rows_in
 from medoid.readers.reader import MATRIX_KEYS, Columns, Reader, widest
 from medoid.rows.attributes import MAX_ATTRIBUTES, cast_attribute
-from medoid.rows.columns import ID_NAMES, MOST_NESTED, is_result
+from medoid.rows.columns import ID_NAMES, MOST_NESTED, is_result, listed
 from medoid.rows.schema import ARROW_TYPES, ID, VECTOR, AttributeType
 from medoid.rows.values import CONVERSION_ERRORS, column_of
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, VectorColumns
@@ -41,13 +41,21 @@ class _Infinity:
 class JsonReader(Reader):
     is_text = True
 
-    def __init__(self, file: File, vector_column: str | None, has_vectors: bool, is_metadata: bool) -> None:
+    def __init__(
+        self,
+        file: File,
+        vector_column: str | None,
+        has_vectors: bool,
+        is_metadata: bool,
+        attributes: Sequence[str] | None,
+    ) -> None:
+        """`attributes` are those that the user has named."""
         super().__init__(file)
         self._has_vectors, self._is_metadata = has_vectors, is_metadata
         self._vectors: VectorColumns | None = None
         self._types: dict[str, set[type]] = {}
         self._too_wide: set[str] = set()
-        self._spare: Row = {}
+        self._spare = Spare(attributes or ())
         self._is_result = False
         for block in self._blocks():
             if not self.rows and all(FAULT in row for row in block):
@@ -62,8 +70,14 @@ class JsonReader(Reader):
                 if self.dim is None and all(FAULT in row for row in block):
                     raise BadRequest(block[0][FAULT])
             self._infer_schema(block)
+        if self._spare.settings and attributes is None:
+            names = listed(sorted(self._spare.settings))
+            self.notes["$settings"] = (
+                f"not stored, as a batch has one value for all its rows: {names}. "
+                "If it holds for each of them, name it in --attributes"
+            )
         self.is_one_vector = self.rows == 1 and file.suffix == ".json"
-        self.names = [*self._types, *sorted({*self._too_wide, *self._spare} - self._types.keys())]
+        self.names = [*self._types, *sorted({*self._too_wide, *self._spare.others} - self._types.keys())]
         self.all_null = {name for name, seen in self._types.items() if not seen}
         for name in self.names:
             seen = self._types.get(name, {dict})
@@ -77,7 +91,7 @@ class JsonReader(Reader):
                     self.untyped[name] = "string"
 
     def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
-        for name in {*columns, *(name.partition(".")[0] for name in columns)} & self._spare.keys():
+        for name in {*columns, *(name.partition(".")[0] for name in columns)} & self._spare.others.keys():
             raise BadRequest(
                 f"in some batches {name!r} has no entry for each row; use --attributes without it"
             )

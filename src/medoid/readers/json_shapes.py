@@ -1,7 +1,7 @@
 """The rows that one JSON value holds."""
 
-import re
-from collections.abc import Iterable, Set
+from collections.abc import Container, Iterable, Set
+from dataclasses import dataclass, field
 from typing import Any
 
 from medoid.errors import BadRequest
@@ -17,8 +17,19 @@ _DEEPEST = 8
 _SETTING_LENGTH = 256  # of a text that stands for all of a batch's rows
 
 
-def rows_in(value: Any, place: str, alone: bool, has_vectors: bool, spare: Row) -> Iterable[Row]:
-    """`alone` says that the value is the whole file. `spare` collects what is left out, as no row's own."""
+@dataclass
+class Spare:
+    """What a file's batches hold that is no row's own."""
+
+    shared: Container[str] = ()
+    """The keys whose values the user wants in every row of their batch."""
+    settings: set[str] = field(default_factory=set)
+    """The other keys with one value. It may be about one row, whose purge would leave it in the others."""
+    others: Row = field(default_factory=dict)
+
+
+def rows_in(value: Any, place: str, alone: bool, has_vectors: bool, spare: Spare) -> Iterable[Row]:
+    """`alone` says that the value is the whole file. `spare` collects what is left out."""
     if not alone and type(value) is dict and FAULT not in value and not any(map(_is_nested, value.values())):
         return (value,)  # the usual line, for which the tests below would double the time
     if isinstance(value, list) and (not has_vectors or _holds_rows(value, alone)):
@@ -59,7 +70,7 @@ def _batch_ids(columns: Row, has_vectors: bool) -> list[Any] | None:
     return first if has_vectors and (len(first) > 1 or says_batch) and len(first) in nests else None
 
 
-def _from_document(value: Row, flat: Row, has_vectors: bool, spare: Row) -> Iterable[Row]:
+def _from_document(value: Row, flat: Row, has_vectors: bool, spare: Spare) -> Iterable[Row]:
     """A file that is one object, with no ID of its own."""
     if not has_vectors:
         return _from_only_list(value, flat)
@@ -105,19 +116,22 @@ def _may_be_ids(name: str, values: list[Any]) -> bool:
     return "." not in name and bool(ID_WORD.search(name) or set(map(type, values)) == {int})
 
 
-def _from_columns(batch: Row, ids: list[Any], has_vectors: bool, spare: Row) -> Iterable[Row]:
-    """A list with an entry for each row is a column, and a setting holds for all. The rest is no row's."""
+def _from_columns(batch: Row, ids: list[Any], has_vectors: bool, spare: Spare) -> Iterable[Row]:
+    """A list with an entry for each row is a column. The rest is no row's."""
     lists, settings, keys = Row(), Row(), set(map(str, ids))
     columns = _flattened(batch, are_columns=True, ids=keys) if ids else {}
     for name, each in columns.items():
-        if isinstance(each, list) and len(each) == len(ids) and each != spare.get(name):
+        if isinstance(each, list) and len(each) == len(ids) and each != spare.others.get(name):
             lists[name] = each
-        elif name in batch and not (
-            isinstance(each, list | dict) or any(_is_of_a_row(text, keys) for text in (name, each))
-        ):
-            settings |= {} if name.lower() in ID_NAMES else {name: each}
-        elif each:
-            spare[name if isinstance(each, list) or name in batch else name.partition(".")[0] + ".*"] = each
+        elif name not in batch or isinstance(each, list | dict):
+            key = name if isinstance(each, list) or name in batch else name.partition(".")[0] + ".*"
+            spare.others |= {key: each} if each else {}
+        elif name in spare.shared and name.lower() not in ID_NAMES:
+            if len(str(each)) > _SETTING_LENGTH:
+                raise BadRequest(f"{name!r} has over {_SETTING_LENGTH} characters, too many for every row")
+            settings[name] = each
+        elif each is not None:
+            spare.settings.add(name)
     for name in (name for name, each in columns.items() if name not in lists and _is_nest(each)):
         has_others = ids[0] is not None and any(map(_is_nest, lists.values()))
         if has_vectors and (VECTOR_WORD.search(name) or not has_others):
@@ -128,14 +142,6 @@ def _from_columns(batch: Row, ids: list[Any], has_vectors: bool, spare: Row) -> 
             raise BadRequest(f"a batch has its IDs in one order, and in {name!r} in another; sort them alike")
     rows = zip(*lists.values(), strict=True)
     return (_flattened(dict(zip(lists, row, strict=True))) | settings for row in rows)
-
-
-def _is_of_a_row(text: Any, ids: Set[str]) -> bool:
-    """Whether it is an ID, has one other than a number among its words, or is too long for a setting."""
-    if type(text) is not str or len(text) > _SETTING_LENGTH or text in ids:
-        return type(text) is str
-    words = (re.escape(one) for one in ids if one in text and not one.isdigit())
-    return any(re.search(rf"(?<![^\W_]){one}(?![^\W_])", text) for one in words)
 
 
 def _row(value: Any, place: str, has_vectors: bool) -> Row:

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Executor
 from functools import partial
+from itertools import chain, compress
 from typing import Any
 
 from medoid.api.export import MARKER, UNFINISHED
@@ -17,12 +18,13 @@ from medoid.readers.files import (
     Found,
     PathLike,
     UrlToFs,
-    find_files,
     find_matches,
     found_at,
     name_of,
     reading,
+    search_for,
     shown,
+    turn_at,
 )
 from medoid.readers.formats import FORMATS, Open, format_of
 from medoid.readers.json_rows import is_json
@@ -54,30 +56,33 @@ class Layout:
     ) -> None:
         self.notes: list[str] = []
         self._pool, self._named = pool, options.vector_column
-        self._attempt, self._confinement = Open(self._named, has_vectors, not has_vectors), confinement
+        kept = None if options.attributes is None else tuple(options.attributes)
+        self._attempt = Open(self._named, has_vectors, not has_vectors, kept)
         self._tables: dict[File, Reader | BadRequest] = {}
         self._one_by_one, self._doubted = set[File](), list[File]()
         # fsspec gives each thread a filesystem of its own, on which the same file would be another.
         each_of: Any = pool.map if confinement else map
-        by_path: list[list[Found]] = list(each_of(self._find, paths))
-        given: list[Found] = [each for own in each_of(self._find, metadata) for each in own]
-        self.paths = [[file for each in own for file in each.files] for own in by_path]
-        found, doubted = [each for own in by_path for each in own], [] if options.as_given else self._doubted
+        searches = list(each_of(partial(search_for, confinement=confinement), named := [*paths, *metadata]))
+        by_path = list(pool.map(self._find, named, searches))
+        found, given = (list(chain(*own)) for own in (by_path[: len(paths)], by_path[len(paths) :]))
+        doubted = [] if options.as_given else self._doubted
         if not options.as_given:
-            refuse_logged_table([file for own in self.paths for file in own], _GO_ON, self._one_by_one)
+            refuse_logged_table(
+                [file for each in found + given for file in each.files], _GO_ON, self._one_by_one
+            )
         for file in (file for each in found for file in each.files if file.place.endswith("/" + MARKER)):
             raise BadRequest(f"{file.name} says that {UNFINISHED}")
         self._folders = [each for each in found if each.is_folder]
         self._by_name = {each.files[0] for each in found if not each.is_folder}
         tables = [file for each in given for file in _metadata_in(each)]
         files = _without([file for each in found for file in each.files], tables)
-        readable = [file for file in files if file in self._by_name or folders.has_format(file)]
+        readable = list(compress(files, pool.map(self._is_readable, files)))
         self._opened = dict(zip(readable, pool.map(self._attempt, readable), strict=True))
         holders = self._holders() if has_vectors else self._entry_tables(options.id_column)
         readers = self._one_set([each for each in holders if each.is_array] or holders)
         taken = [each.file for each in readers]
         if readers and readers[0].is_array and not tables:
-            tables = self._tables_for(readers, holders, files) or _siblings(taken)
+            tables = self._tables_for(readers, holders, files) or _siblings(taken, pool)
         used = {*taken, *tables} if taken else set()
         for each in found:
             if used.isdisjoint(each.files) and (each.is_folder or not taken):
@@ -90,7 +95,7 @@ class Layout:
         self.shards = list(map(Shard, readers, partners))
         for inside in (set(folder.files) for folder in self._folders):
             own = [shard for shard in self.shards if shard.rows and shard.vectors.file in inside]
-            folders.check_versions(own, options.id_column, pool)
+            self.notes += folders.check_versions(own, options.id_column, pool)
         for each in found:
             folders.refuse_set_apart(each, partial(self._holds_rows, used, readers))
         if not options.is_share and not (len(taken) == 1 and taken[0] in self._one_by_one):
@@ -100,14 +105,18 @@ class Layout:
         hidden = [name for each in found + given for name in each.hidden]
         self._leave_out(_without(files, taken + paired), readers, hidden)
 
+    def _is_readable(self, file: File) -> bool:
+        return file in self._by_name or folders.has_format(file)
+
     def _as_metadata(self, files: list[File]) -> list[Reader | BadRequest]:
         new = [file for file in files if file not in self._tables]
-        self._tables.update(zip(new, self._pool.map(Open(has_vectors=False), new), strict=True))
+        attempt = Open(has_vectors=False, attributes=self._attempt.attributes)
+        self._tables.update(zip(new, self._pool.map(attempt, new), strict=True))
         return [self._tables[file] for file in files]
 
-    def _find(self, path: PathLike) -> list[Found]:
+    def _find(self, path: PathLike, search: Callable[[], list[Found]]) -> list[Found]:
         """A shell may have named files on this machine, but a URL that is named is meant."""
-        found = find_files(path, self._confinement)
+        found = search()
         is_named = found[0].name == shown(path) and not found[0].is_folder
         self._one_by_one.update(found[0].files if is_named else ())
         self._doubted += [file for each in found for file in each.files if file.is_local or not is_named]
@@ -267,24 +276,28 @@ def _metadata_in(found: Found) -> list[File]:
     raise BadRequest(f"{found.name} {_NO_FILE}")
 
 
-def _siblings(arrays: list[File]) -> list[File]:
+def _siblings(arrays: list[File], pool: Executor) -> list[File]:
     """Metadata where its writers put it: under the same name, or in LAION's `metadata` folder."""
-    filesystems = {}
+    beside = {}
     for file in arrays:
         if file.place != file.path:  # a signature is good for one file only
             continue
         parent, name = posixpath.split(file.folder)
         own = posixpath.join(file.folder, listing.quoted(file.filesystem, file.stem) + ".parquet")
-        filesystems[posixpath.join(parent, "metadata") if name in _LAION_FOLDERS else own] = file.filesystem
-    found = []
-    for path, filesystem in filesystems.items():
-        with reading(name_of(filesystem, path)):
-            if listing.is_web(filesystem) and not path.endswith(".parquet"):  # there a folder is a page
-                if listing.is_there(filesystem, f"{path}/"):
-                    found += find_matches(filesystem, f"{glob.escape(path)}/*.parquet")
-            elif listing.is_there(filesystem, path):
-                found.append(found_at(filesystem, path))
+        beside[posixpath.join(parent, "metadata") if name in _LAION_FOLDERS else own] = file
+    found = chain(*pool.map(_sibling, beside, beside.values()))
     return [file for each in found for file in each.files if file.suffix == ".parquet"]
+
+
+def _sibling(path: str, array: File) -> list[Found]:
+    filesystem = array.filesystem
+    with reading(name_of(filesystem, path)), turn_at(filesystem):
+        if listing.is_web(filesystem) and not path.endswith(".parquet"):  # there a folder is a page
+            is_there = listing.is_there(filesystem, f"{path}/")
+            return find_matches(filesystem, f"{glob.escape(path)}/*.parquet") if is_there else []
+        return (
+            [found_at(filesystem, path, array.keys)] if listing.is_there(filesystem, path, array.keys) else []
+        )
 
 
 def _shard(file: File) -> int | None:

@@ -8,15 +8,25 @@ import os
 import posixpath
 import re
 import secrets
-from collections.abc import Callable, Iterator, Sequence
-from typing import Any
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+from typing import Any, TypeVar
 from urllib.parse import quote, unquote
 
 from medoid.errors import BadRequest, Unavailable
+from medoid.pool import Pool
 from medoid.readers import tar_files
+from medoid.readers.listed_keys import Info, ListedKeys
 from medoid.readers.web_pages import ENDING
 
-Info = dict[str, Any]
+S = TypeVar("S")
+T = TypeVar("T")
+
+# Other protocols, such as tar and ftp, may read all their files through one position or connection.
+_CONCURRENT = {"local", "http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
+_REQUESTS = 16  # at a time
+_asking = threading.local()
 
 # The drafts, logs and copies of Spark, Hadoop, Hive, medoid, editors, version control and operating systems.
 _LEFTOVER = re.compile(
@@ -33,6 +43,25 @@ def is_local(filesystem: Any) -> bool:
 
 def is_web(filesystem: Any) -> bool:
     return "http" in uncached(filesystem).protocol
+
+
+def is_concurrent(filesystem: Any) -> bool:
+    protocol = filesystem.protocol
+    return not _CONCURRENT.isdisjoint([protocol] if isinstance(protocol, str) else protocol)
+
+
+def side_by_side(filesystem: Any, ask: Callable[[S], T], subjects: Sequence[S]) -> list[T]:
+    """A request for each file or folder must not wait for the one before, where each takes a round trip."""
+    is_nested = getattr(_asking, "is_on", False)  # or the requests would multiply with each level of folders
+    if len(subjects) < 2 or is_nested or is_local(filesystem) or not is_concurrent(filesystem):
+        return list(map(ask, subjects))
+
+    def asked(subject: S) -> T:
+        _asking.is_on = True  # the thread ends with the pool
+        return ask(subject)
+
+    with Pool(_REQUESTS) as pool:
+        return list(pool.map(asked, subjects))
 
 
 def uncached(filesystem: Any) -> Any:
@@ -56,17 +85,19 @@ def without_query(filesystem: Any, path: str) -> str:
     return path.partition("?")[0] if is_web(filesystem) else path
 
 
-def look_up(filesystem: Any, path: str) -> Info | None:
+def look_up(filesystem: Any, path: str, keys: ListedKeys | None = None) -> Info | None:
+    if keys and keys.knows(path):
+        return keys.info(path)
     try:
         return uncached(filesystem).info(path)
     except (FileNotFoundError, NotADirectoryError):
         return None
 
 
-def is_there(filesystem: Any, path: str) -> bool:
+def is_there(filesystem: Any, path: str, keys: ListedKeys | None = None) -> bool:
     """For a name that the user did not give. Some stores deny whatever they lack, such as a made-up name."""
     try:
-        return look_up(filesystem, path) is not None
+        return look_up(filesystem, path, keys) is not None
     except PermissionError:
         try:
             look_up(filesystem, _made_up(posixpath.dirname(path)))
@@ -75,10 +106,10 @@ def is_there(filesystem: Any, path: str) -> bool:
         raise
 
 
-def files_under(filesystem: Any, root: str) -> list[str]:
+def files_under(filesystem: Any, root: str, keys: ListedKeys) -> list[str]:
     """A folder of leftovers may stand for all that is in it."""
     if _lists_keys(filesystem):
-        return [key for key in filesystem.find(root) if not key.endswith("/")]
+        return [key for key in keys.under(filesystem, root) if not key.endswith("/")]
     walk = _walk(filesystem, root, lambda path: not is_leftover(path))
     return [path for path, is_folder in walk if not is_folder or is_leftover(path)]
 
@@ -106,7 +137,7 @@ def tidied(key: str) -> str:
     return re.sub(r"/(\.?(/|$))+", "/", key)
 
 
-def matches(filesystem: Any, pattern: str, literal: int = 0) -> list[str]:
+def matches(filesystem: Any, pattern: str, literal: int = 0, keys: ListedKeys | None = None) -> list[str]:
     """The files and folders that a pattern names, by way of links too."""
     from fsspec.utils import glob_translate
 
@@ -130,8 +161,11 @@ def matches(filesystem: Any, pattern: str, literal: int = 0) -> list[str]:
         return []
     found, walk = [], _walk(filesystem, root, may_lead_on, top)
     is_shallow = len(parts) == fixed + 1 and parts[-1] != "**"
-    if _lists_keys(filesystem) and not (is_shallow and all(each["name"].rstrip("/") != root for each in top)):
-        walk = _keys(filesystem, root)
+    if _lists_keys(filesystem):
+        keys = keys or ListedKeys()
+        keys.add(top)
+        if not (is_shallow and all(each["name"].rstrip("/") != root for each in top)):
+            walk = _with_folders(keys.under(filesystem, root), root)
     for path, is_folder in walk:
         plain = root + re.sub("/+", "/", path.removeprefix(root))
         names = (unquoted(filesystem, each) for each in (plain, without_query(filesystem, plain)))
@@ -142,23 +176,25 @@ def matches(filesystem: Any, pattern: str, literal: int = 0) -> list[str]:
     return found
 
 
-def _keys(filesystem: Any, root: str) -> Iterator[tuple[str, bool]]:
+def _with_folders(keys: Iterable[str], root: str) -> Iterator[tuple[str, bool]]:
     """As `_walk` gives them, from a store's own listing."""
     folders = set()
-    for key in filesystem.find(root):
+    for key in keys:
         folders |= {key[: end.start()] for end in re.finditer("(?<=[^/])/", key) if end.start() > len(root)}
         if not key.endswith("/"):
             yield key, False
     yield from ((folder, True) for folder in folders)
 
 
-def held(filesystem: Any, folder: str, names: Sequence[str], by_page: bool) -> list[str]:
+def held(
+    filesystem: Any, folder: str, names: Sequence[str], by_page: bool, keys: ListedKeys | None = None
+) -> list[str]:
     """Those of these folders that lie in a folder. A web server may answer any name.
 
     So its page is read, or else a made-up name is tried too.
     """
     if not is_web(filesystem):
-        return [name for name in names if is_there(filesystem, f"{folder}/{name}")]
+        return [name for name in names if is_there(filesystem, f"{folder}/{name}", keys)]
     if not by_page:
         there = [name for name in names if is_there(filesystem, f"{folder}/{name}/")]
         return there if there and not is_there(filesystem, f"{_made_up(folder)}/") else []
@@ -192,21 +228,31 @@ def _walk(
         return
     if entries is None:
         entries = _entries(filesystem, folder)
-    for entry in entries:
-        path, kind = entry["name"].rstrip("/"), entry["type"]
-        name = posixpath.basename(path)
-        # In an archive, "." may be a folder like any other.
-        if path == folder.rstrip("/") or (name in (".", "..") and path != "."):
-            continue
-        if kind == "other" and is_web(filesystem):
-            kind = "directory" if enters(path) and _is_web_folder(filesystem, path) else "file"
-        elif kind not in ("file", "directory") and enters(path):
-            # A link that leads nowhere may be to a disk that is not mounted, unless it is named like a file.
-            is_file = ENDING.search(name) or name.startswith(".")
-            kind = ((look_up(filesystem, path) if is_file else filesystem.info(path)) or entry)["type"]
-        yield path, kind == "directory"
-        if kind == "directory" and enters(path):
-            yield from _walk(filesystem, path, enters, None, above | {place})
+    # In an archive, "." may be a folder like any other.
+    inside = [
+        entry
+        for entry in entries
+        if (path := entry["name"].rstrip("/")) != folder.rstrip("/")
+        if posixpath.basename(path) not in (".", "..") or path == "."
+    ]
+    for own in side_by_side(filesystem, partial(_branch, filesystem, enters, above | {place}), inside):
+        yield from own
+
+
+def _branch(
+    filesystem: Any, enters: Callable[[str], bool], above: frozenset[str], entry: Info
+) -> list[tuple[str, bool]]:
+    """An entry of a folder, and what lies under it."""
+    path, kind = entry["name"].rstrip("/"), entry["type"]
+    name = posixpath.basename(path)
+    if kind == "other" and is_web(filesystem):
+        kind = "directory" if enters(path) and _is_web_folder(filesystem, path) else "file"
+    elif kind not in ("file", "directory") and enters(path):
+        # A link that leads nowhere may be to a disk that is not mounted, unless it is named like a file.
+        is_file = ENDING.search(name) or name.startswith(".")
+        kind = ((look_up(filesystem, path) if is_file else filesystem.info(path)) or entry)["type"]
+    below = _walk(filesystem, path, enters, None, above) if kind == "directory" and enters(path) else ()
+    return [(path, kind == "directory"), *below]
 
 
 def _is_web_folder(filesystem: Any, url: str) -> bool:

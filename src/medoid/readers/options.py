@@ -1,11 +1,14 @@
 """The options that say how files are read."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 
 from medoid.errors import BadRequest
+from medoid.rows.schema import AttributeType
+
+_TYPES = get_args(AttributeType)
 
 
 class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -18,6 +21,7 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
     skip_bad_rows: bool = False
     as_given: bool = False  # go on although rows may be missing, deleted, or known by other IDs
     is_share: bool = False  # other importers bring the other shards
+    types: Mapping[str, AttributeType] = {}  # of columns, in place of those that their values suggest
 
 
 def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOptions:
@@ -33,4 +37,16 @@ def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOpt
         skip_bad_rows=on_bad_row == "skip",
         as_given=given.get("as_given", False),
         is_share=given.get("expected_rows") is not None,
+        types=_types(given.get("types") or {}),
     )
+
+
+def _types(given: object) -> dict[str, AttributeType]:
+    if not isinstance(given, Mapping):
+        raise BadRequest("types must lead from names of columns to types, as {'version': 'string'} does")
+    for name, kind in given.items():
+        if not isinstance(name, str) or kind not in _TYPES:
+            raise BadRequest(
+                f"column {name!r} cannot have the type {kind!r}; the types are {', '.join(_TYPES)}"
+            )
+    return dict(given)

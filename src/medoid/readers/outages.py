@@ -5,6 +5,7 @@ import re
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, wait
+from http import HTTPStatus
 from typing import Any, TypeVar
 
 from medoid.errors import Unavailable
@@ -20,7 +21,16 @@ _OUT_OF_REACH = re.compile(
 _LONGEST_CALL = 540.0  # seconds, within the ten minutes for which a transfer may stand still
 
 
+def has_changed(error: BaseException) -> bool:
+    """Whether a store refused a read because the file is no longer the one that was opened."""
+    if type(error).__name__ == "FileExpired" or HTTPStatus.PRECONDITION_FAILED in _statuses(error):
+        return True
+    return error.__cause__ is not None and has_changed(error.__cause__)
+
+
 def may_pass(error: BaseException) -> bool:
+    if has_changed(error):  # to which s3fs gives the errno of a busy store
+        return False
     if any(_OUT_OF_REACH.search(kind.__name__) for kind in type(error).__mro__):
         return True
     if getattr(error, "errno", 0) in _BUSY or any(each in PASSING_STATUSES for each in _statuses(error)):

@@ -53,6 +53,7 @@ class Reader(ABC):
         self.dim: int | None = None
         self.vector_type: VectorType = "float32"
         self.notes: dict[str, str] = {}  # what the user should know, by the column or topic that it is about
+        self.class_labels: set[str] = set()  # of numbers that have names, and can be read as either
         self.versions: dict[str, set[str]] = {}  # the texts of a column of floats that may be such as 1.10
 
     def names_vectors(self) -> bool:
@@ -88,11 +89,6 @@ class Reader(ABC):
 
     def keep_empty_rows(self, at_the_end: bool) -> None:  # noqa: B027
         """Count rows of empty cells from now on, since the places of the others say what they are."""
-
-    def note_integers(self, dtype: object) -> None:
-        self.notes["$integers"] = (
-            f"its vectors are integers ({dtype}), read as numbers and not as bits or bytes"
-        )
 
     def texts(self, name: str) -> pa.Array:
         """A whole column. Text keeps its spelling, and other formats their type."""

@@ -67,7 +67,8 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
             if doubt and self.schema.dim and not start:
                 with reading(shard.name):
                     bare_rows = None if columns else self.rows
-                    for text in doubts(to_matrix(batch.rows[VECTOR]), bare_rows, self.names_vectors):
+                    first = to_matrix(batch.rows[VECTOR])
+                    for text in doubts(first, bare_rows, self.names_vectors, shard.rows):
                         doubt(f"{shard.name}: {text}")
             return batch if left_out is None else _without(batch, start, left_out[start : start + len(piece)])
 

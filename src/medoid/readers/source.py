@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from functools import cached_property
 from itertools import accumulate
+from typing import cast
 
 import msgspec
 import pyarrow as pa
@@ -73,7 +74,7 @@ def checked_source(layout: Layout, options: ReadOptions, into: Schema | None, po
     source.notes = layout.notes + source.notes
     if source.id_column is not None and not options.as_given:
         erasing.refuse_erasing(layout.shards, source.recipe)
-        repeats.refuse_repeats(repeats.by_path(layout.shards, layout.paths), source.recipe, pool)
+        repeats.refuse_repeats(layout.shards, source.recipe, pool)
     return source
 
 
@@ -110,16 +111,19 @@ class Source:
         names = list(
             dict.fromkeys(name for shard in shards for name in shard.columns if name != self.id_column)
         )
+        common_schema.check_types(options.types, names, self.id_column, into)
+        id_type = cast(IdType, options.types.get(self.id_column or "", id_type))
         attributes = common_schema.common_attributes(
-            shards, self._wanted(names), into.attributes if into else {}
+            shards, self._wanted(names), into.attributes if into else {}, options.types
         )
         if is_no_match:  # a header has no types
             known = _OF_A_MATCH | (into.attributes if into else {})
             attributes = {name: known[name] for name in self._wanted(names) if name in known} | attributes
         self.ignored_columns = [name for name in names if name not in attributes]
         numbered = self.id_column is None and options.id_from_path is None
+        guessed = {*attributes, self.id_column} - options.types.keys()
         self.notes = account.notes(
-            shards, {*attributes, self.id_column}, self.ignored_columns, options.attributes is None, numbered
+            shards, guessed, self.ignored_columns, options.attributes is None, numbered
         )
         stamps = {shard.vectors.stamp for shard in shards}
         stamp = stamps.pop() if len(stamps) == 1 else None

@@ -6,84 +6,123 @@ import posixpath
 import re
 from collections import defaultdict
 from collections.abc import Container, Sequence
+from functools import partial
 from typing import Any
 from urllib.parse import unquote
 
 from medoid.errors import BadRequest, Forbidden, Unavailable
 from medoid.readers import listing
 from medoid.readers.files import File, reading
+from medoid.readers.listed_keys import ListedKeys
 
 _LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
+# Files that only such a table has, whatever its folders are called.
+_ICEBERG = re.compile(r".*/v?[0-9]+(-[0-9a-f-]{36})?(\.gz)?\.metadata\.json(\.gz)?")
+_LANCE = re.compile(r".*/(_versions/[0-9]+\.manifest|_deletions/[0-9-]+\.(arrow|bin)|data/[^/]*\.lance)")
+# Neither changes what a file without a deletion vector means.
+_DELTA_FEATURES = {"deletionVectors", "timestampNtz"}
 
 
 def refuse_logged_table(files: Sequence[File], advice: str, named: Container[File] = ()) -> None:
     """Only Delta's log is read, and only to let its current files be `named` one by one."""
-    under = defaultdict[str, list[File]](list)
+    under = defaultdict[Any, defaultdict[str, list[File]]](lambda: defaultdict(list))
     for file in files:
-        folder = re.sub(r"(/[^/=]+(=|%3[Dd])[^/]*)+$", "", file.folder)
-        is_signed = file in named and file.place != file.path  # for that file alone
-        # Spark streams CSV and JSON too.
-        while (
-            folder.strip("/")
-            and (file.suffix == ".parquet" or file.stem.startswith("part-"))
-            and not is_signed
-        ):
-            under[folder].append(file)
-            if re.fullmatch("https?:(//[^/]*)?|", folder := posixpath.dirname(folder)):
-                break  # a site's front page lists no folder above
-    without_folders = set[File]()
-    for folder, inside in (
-        (folder, inside) for folder, inside in under.items() if inside[0] not in without_folders
-    ):
-        filesystem, is_named = inside[0].filesystem, inside[0] in named
-        with reading(inside[0].name):
-            try:
-                kind = _kind_around(inside[0], folder, is_named)
-            except Unavailable:
-                if not (listing.is_web(filesystem) and all(file in named for file in inside)):
-                    raise
-                without_folders.update(inside)  # a server of files may fail on any other name
-                continue
-            current = _current_files(filesystem, folder) if kind == "Delta" and is_named else ()
-        for file in inside if kind else ():
-            if not (file in named and listing.unquoted(filesystem, file.path) in current):
-                raise BadRequest(
-                    f"{file.name} is in a table of {kind}, whose files include deleted and outdated rows; "
-                    f"write the current rows as plain Parquet, or {advice}"
-                )
+        if _LANCE.fullmatch(file.place):
+            raise BadRequest(
+                f"{file.name} is in a table of Lance, which only its own library can read; write the rows as "
+                "Parquet, or in Python pass lance.dataset(PATH) to medoid.select or insert"
+            )
+        if _ICEBERG.fullmatch(file.place):
+            raise _refusal(file, "Iceberg", advice)
+        for folder in _folders_above(file, file in named):
+            under[file.filesystem][folder].append(file)
+    for filesystem, folders in under.items():
+        check = partial(_check_folder, advice, named, set[File]())
+        listing.side_by_side(filesystem, check, list(folders.items()))
+
+
+def _refusal(file: File, kind: str, advice: str) -> BadRequest:
+    return BadRequest(
+        f"{file.name} is in a table of {kind}, whose files include deleted and outdated rows, and may lack "
+        f"what only its log has; write the current rows as plain Parquet with its own library, or {advice}"
+    )
+
+
+def _folders_above(file: File, is_named: bool) -> list[str]:
+    """Those that may be its table. Spark streams CSV and JSON too."""
+    is_signed = is_named and file.place != file.path  # for that file alone
+    if is_signed or not (file.suffix == ".parquet" or file.stem.startswith("part-")):
+        return []
+    folders, folder = [], re.sub(r"(/[^/=]+(=|%3[Dd])[^/]*)+$", "", file.folder)
+    while folder.strip("/"):
+        folders.append(folder)
+        if re.fullmatch("https?:(//[^/]*)?|", folder := posixpath.dirname(folder)):
+            break  # a site's front page lists no folder above
+    return folders
+
+
+def _check_folder(
+    advice: str, named: Container[File], without_folders: set[File], place: tuple[str, list[File]]
+) -> None:
+    folder, inside = place
+    if (first := inside[0]) in without_folders:
+        return
+    with reading(first.name):
+        try:
+            kind = _kind_around(first, folder, first in named)
+        except Unavailable:
+            if not (listing.is_web(first.filesystem) and all(file in named for file in inside)):
+                raise
+            without_folders.update(inside)  # a server of files may fail on any other name
+            return
+        current = _current_files(first.filesystem, folder) if kind == "Delta" and first in named else ()
+    for file in inside:
+        if kind and not (file in named and listing.unquoted(file.filesystem, file.path) in current):
+            raise _refusal(file, kind, advice)
 
 
 def _kind_around(file: File, folder: str, is_named: bool) -> str | None:
     """Nobody has asked for the pages above a named URL, and they may be those of a whole site."""
     try:
-        return _kind(file.filesystem, folder, by_page=not is_named)
+        return _kind(file.filesystem, folder, not is_named, file.keys)
     except Forbidden:  # it is above the locations that a node may read
         if listing.is_web(file.filesystem) and not file.partition:
             return None
     try:
-        return _kind(file.filesystem.above(), folder, by_page=False)
+        return _kind(file.filesystem.above(), folder, False, None)
     except (Forbidden, PermissionError):
         return None
 
 
-def _kind(filesystem: Any, folder: str, by_page: bool) -> str | None:
-    for log in listing.held(filesystem, folder, list(_LOGS), by_page):
+def _kind(filesystem: Any, folder: str, by_page: bool, keys: ListedKeys | None) -> str | None:
+    held = listing.held(filesystem, folder, [*_LOGS, "metadata"], by_page, keys)
+    for log in filter(_LOGS.get, held):
         return _LOGS[log]
-    parent, name = posixpath.split(folder)
-    has_notes = name == "data" and listing.held(filesystem, parent, ["metadata"], by_page)
-    if has_notes and listing.matches(filesystem, f"{glob.escape(parent)}/metadata/*.metadata.json"):
-        return "Iceberg"
-    return None
+    try:
+        notes = (
+            listing.matches(filesystem, f"{glob.escape(folder)}/metadata/*.metadata.json*") if held else []
+        )
+    except PermissionError:  # many folders have that name, and not all are this user's
+        return None
+    return "Iceberg" if any(map(_ICEBERG.fullmatch, notes)) else None
 
 
 def _current_files(filesystem: Any, table: str) -> set[str]:
-    """Those that a commit added, and that have lost no row since. Old commits are cleaned up first."""
-    is_current, log = {}, f"{table}/_delta_log"
+    """Those that a commit added, and that have lost no row since. Old commits are cleaned up first.
+
+    There are none unless the log states a protocol under which its JSON commits and its files say all.
+    """
+    is_current, log, is_plain = {}, f"{table}/_delta_log", False
     for commit in sorted(listing.matches(filesystem, f"{log}/{'[0-9]' * 20}.json", log.count("/") + 1)):
         with filesystem.open(commit, "rb") as file:
             lines = file.read().decode().split("\n")
         for line in map(json.loads, filter(str.strip, lines)):
+            if protocol := line.get("protocol"):
+                version, features = protocol.get("minReaderVersion"), protocol.get("readerFeatures") or ()
+                is_plain = version in (1, 3) and _DELTA_FEATURES.issuperset(features)
             if action := line.get("add") or line.get("remove"):
-                is_whole = "add" in line and not action.get("deletionVector")
-                is_current[f"{listing.unquoted(filesystem, table)}/{unquote(action['path'])}"] = is_whole
-    return set(filter(is_current.get, is_current))
+                path = unquote(action["path"])
+                has_partition = all(f"{key}=" in unquote(path) for key in action.get("partitionValues") or ())
+                is_whole = "add" in line and has_partition and not action.get("deletionVector")
+                is_current[f"{listing.unquoted(filesystem, table)}/{path}"] = is_whole
+    return set(filter(is_current.get, is_current)) if is_plain else set()

@@ -15,7 +15,8 @@ from medoid.errors import BadRequest
 from medoid.readers.files import File, reading
 from medoid.readers.joined_files import refuse_joined_arrow, refuse_joined_parquet
 from medoid.readers.reader import Columns, Reader
-from medoid.rows.attributes import attribute_type, decoded, is_text
+from medoid.rows.attributes import Column, attribute_type, decoded, is_text
+from medoid.rows.class_labels import class_names, named_classes
 from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, named_ranges
 from medoid.rows.ids import as_id_column
 from medoid.rows.origins import origins_in
@@ -46,6 +47,8 @@ class _TypedReader(Reader):
         self._ranges = named_ranges(self._schema, self.rows)
         empty = self._whole(empty, 0)
         check_distinct(empty.column_names)
+        self._classes = class_names(empty.schema.with_metadata(self._schema.metadata or {}))
+        self.class_labels = set(self._classes)
         if has_vectors and (self.rows or self.stamp):
             self._find_vectors(empty, vector_column or self._exported_vectors(empty.schema))
         for field in empty.schema:
@@ -75,12 +78,15 @@ class _TypedReader(Reader):
         vectors = None if alone else self._vectors
         for table in self._read([*columns, *(vectors.columns if vectors else ())], rows):
             own = {
-                name: as_id_column(table[name], as_text=self.kinds.get(name) == "string")
-                if kind == "string"
-                else table[name]
+                name: self._as_text(name, table[name]) if kind == "string" else table[name]
                 for name, kind in columns.items()
             }
             yield pa.table(own | (vectors.read(table) if vectors else {}))
+
+    def _as_text(self, name: str, column: Column) -> Column:
+        if name in self._classes:
+            return named_classes(name, column, self._classes[name])
+        return as_id_column(column, as_text=self.kinds.get(name) == "string")
 
     def _read(self, columns: list[str], rows: int) -> Iterator[pa.Table]:
         start = 0
@@ -122,13 +128,11 @@ class _TypedReader(Reader):
         for table in self._read(self._vectors.columns, SAMPLE_ROWS) if self.rows else [empty]:
             vectors = self._vectors.lists(table)
             self.vector_type, self.dim = vector_type_of(vectors.type), usual_length(vectors)
-            if pa.types.is_integer(vectors.type.value_type):
-                self.note_integers(vectors.type.value_type)
             if self.dim is not None:
                 break
 
     def _kind(self, field: pa.Field) -> AttributeType | None:
-        if field.type == pa.uuid():
+        if field.type == pa.uuid() or field.name in self._classes:
             return "string"
         # Only the values tell whether int64 holds these. Snowflake and Oracle write integers as decimals.
         if field.type == pa.uint64() or (pa.types.is_decimal(field.type) and not field.type.scale):
@@ -143,7 +147,11 @@ class ParquetReader(_TypedReader):
         with self.file.open(in_order=False) as source:
             parquet = _open(source)
             refuse_joined_parquet(source, parquet.metadata)
-        self.rows = parquet.metadata.num_rows
+        # Some writers leave the footer's total as it was when they append, so the row groups are counted.
+        footer = parquet.metadata
+        self.rows = sum(footer.row_group(number).num_rows for number in range(footer.num_row_groups))
+        if self.rows < footer.num_rows:
+            raise BadRequest("its footer counts more rows than its row groups have; it is damaged")
         return parquet.schema_arrow
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:

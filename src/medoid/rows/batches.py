@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest, TooLarge
 from medoid.rows.attributes import MAX_ATTRIBUTES
+from medoid.rows.class_labels import with_class_names
 from medoid.rows.columns import (
     check_distinct,
     find_id_column,
@@ -28,7 +29,7 @@ from medoid.rows.ipc import decode_table
 from medoid.rows.ipc_limits import unfolded_size
 from medoid.rows.origins import labelled, origins_in
 from medoid.rows.ragged import positions_among
-from medoid.rows.schema import ID, VECTOR, from_matrix
+from medoid.rows.schema import ID, VECTOR, AttributeType, from_matrix
 from medoid.rows.values import CONVERSION_ERRORS, check_ordered, column_of, table_of
 from medoid.rows.vector_columns import FAULT, SAMPLE_ROWS, VectorColumns
 from medoid.rows.vector_shapes import unwrapped
@@ -41,10 +42,11 @@ def from_table(
     vector_column: str | None = None,
     for_collection: bool = True,
     has_vectors: bool = True,
+    stored: Mapping[str, AttributeType] | None = None,
 ) -> pa.Table:
     """An Arrow table, a data frame or set, or a dict of columns. A column not named is found if it is clear.
 
-    Rows that go into no collection may be numbered.
+    Rows that go into no collection may be numbered. `stored` are the attributes that a collection has.
     """
     if isinstance(table, Mapping) and is_dataset(table):
         raise BadRequest(f"the data set has the splits {listed(list(table))}; give one of them")
@@ -65,9 +67,11 @@ def from_table(
         known = origins_in(table)
         table = labelled(table, {name: known.get(name, "unknown") for name in table.column_names})
     else:
-        named = (id_column, vector_column)
+        named, metadata = (id_column, vector_column), table.schema.metadata
         table = table.drop_columns([n for n in table.column_names if is_frame_index(n) and n not in named])
-        table = flattened(table)
+        numbered = [name for name, kind in (stored or {}).items() if kind == "int64"]
+        check_distinct((table := flattened(table)).column_names)
+        table = with_class_names(table, metadata, numbered)
         table = _with_vectors(table, id_column, vector_column, for_collection) if has_vectors else table
         if isinstance(given, Mapping) and table.num_columns == 1 < len(given):
             raise BadRequest(
@@ -90,7 +94,6 @@ def _with_vectors(
     table: pa.Table, id_column: str | None, named: str | None, length_is_known: bool
 ) -> pa.Table:
     """VECTOR in place of the columns that hold the vectors, found as in a file."""
-    check_distinct(table.column_names)
     sample = {name: table[name][:SAMPLE_ROWS] for name in table.column_names}
     vectors = VectorColumns(sample, named, length_is_known=length_is_known)
     if id_column in vectors.columns:
@@ -203,6 +206,8 @@ def vector_array(vectors: Any) -> pa.Array | pa.ChunkedArray:
             half = bool(vectors) and all(getattr(row, "dtype", None) == np.float16 for row in vectors)
             return pa.array(vectors, pa.large_list(pa.float16() if half else pa.float64()))
         matrix = np.asarray(_unmasked(vectors))
+        if matrix.dtype == object and not matrix.ndim:
+            raise BadRequest(f"vectors must be a 2-D array or a table, not {type(vectors).__name__}")
         if matrix.dtype == object and matrix.ndim == 1:
             return vector_array(list(matrix))
         if matrix.ndim > 2 and matrix[:1].size == max(matrix.shape[1:]):  # a batch axis, or pooled ones

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import pyarrow as pa
 
 from medoid.errors import BadRequest
+from medoid.rows.flat_tensors import shaped
 from medoid.rows.schema import ID
 from medoid.rows.vector_shapes import is_spark_vector
 
@@ -71,7 +72,7 @@ def existing(name: str, names: Sequence[str], refusal: type[BadRequest] = BadReq
 
 
 def flattened(table: pa.Table) -> pa.Table:
-    """A struct's fields as columns, named like "metadata.lang"."""
+    """A struct's fields as columns, named like "metadata.lang". Flat tensors get their shapes."""
     fields: list[pa.Field] = []
     columns: list[pa.ChunkedArray] = []
     for field, column in zip(table.schema, table.columns, strict=True):
@@ -82,6 +83,9 @@ def flattened(table: pa.Table) -> pa.Table:
         ):
             inner = flattened(pa.table({field.name: column}).flatten())
             fields, columns = [*fields, *inner.schema], columns + inner.columns
+        elif (tensors := shaped(field, column)) is not None:
+            fields.append(pa.field(field.name, tensors.type))
+            columns.append(tensors)
         else:
             fields.append(field)
             columns.append(column)

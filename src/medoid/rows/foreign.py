@@ -1,5 +1,6 @@
-"""PyTorch's tensors and Hugging Face's data sets as NumPy and Arrow. Neither library is imported."""
+"""Other libraries' tensors, data sets and tables as NumPy and Arrow. None of the libraries is imported."""
 
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -8,10 +9,16 @@ import pyarrow as pa
 from medoid.errors import BadRequest
 
 _BATCH_ROWS = 1 << 14
+_GATHERED_BYTES = 1 << 28
 
 
 def is_dataset(value: Any) -> bool:
     return hasattr(type(value), "with_format")
+
+
+def is_stored_table(value: Any) -> bool:
+    """Such as Lance's and Arrow's data sets, which read their own files."""
+    return hasattr(type(value), "to_table")
 
 
 def native(value: Any) -> Any:
@@ -29,6 +36,8 @@ def native(value: Any) -> Any:
         return [native(each) for each in value]
     if hasattr(value, "__array__") and str(getattr(value, "dtype", "")) == "bfloat16":  # as in JAX
         return np.asarray(value).astype(np.float32)
+    if is_stored_table(value):
+        return value.to_table()
     if is_dataset(value) and hasattr(value, "iter"):
         if _has_transform(value):
             raise BadRequest(
@@ -36,13 +45,29 @@ def native(value: Any) -> Any:
                 "its columns, apply the transform with map(), or remove it with with_format(None)"
             )
         # Its own table may still hold the rows from before a filter or a shuffle.
-        tables = list(value.with_format("arrow").iter(_BATCH_ROWS))
+        indices = getattr(value, "_indices", None)
+        if indices is None:
+            tables = list(value.with_format("arrow").iter(_BATCH_ROWS))
+        else:  # it would gather them one by one
+            tables = list(_gathered(value.data.table, indices.column(0).to_numpy().astype(np.int64)))
         return pa.concat_tables(tables, promote_options="permissive") if tables else value.data.table[:0]
     if hasattr(type(value), "__getitem__") and is_dataset(getattr(value, "source", None)):
         if _has_transform(value.source):
             return native(list(value))
         return native(value.source.select_columns(value.column_name))[value.column_name]
     return value
+
+
+def _gathered(table: pa.Table, rows: np.ndarray) -> Iterator[pa.Table]:
+    """Arrow's `take` first joins all the chunks, which may pass the memory, or a column's limit of 2 GB."""
+    chunks = table.to_batches()
+    starts = np.cumsum([0, *map(len, chunks)])
+    step = max(1, _GATHERED_BYTES * len(table) // max(table.nbytes, 1))
+    for first in range(0, len(rows), step):
+        wanted, places = np.unique(rows[first : first + step], return_inverse=True)
+        by_chunk = zip(chunks, starts, np.split(wanted, wanted.searchsorted(starts[1:-1])), strict=False)
+        taken = [chunk.take(own - start) for chunk, start, own in by_chunk if len(own)]
+        yield pa.Table.from_batches(taken).take(places)
 
 
 def _has_transform(dataset: Any) -> bool:

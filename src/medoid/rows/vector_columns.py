@@ -17,6 +17,7 @@ from medoid.errors import BadRequest
 from medoid.rows import vector_text
 from medoid.rows.attributes import Column, attribute_type, decoded
 from medoid.rows.columns import existing, is_frame_index, listed
+from medoid.rows.flat_tensors import shape_columns, shaped_by
 from medoid.rows.schema import VECTOR, from_matrix, to_matrix
 from medoid.rows.vector_shapes import all_whole, odd_end, token_length, unwrapped
 from medoid.rows.vectors import check_dim, is_vector_type, usual_length
@@ -65,6 +66,9 @@ class VectorColumns:
     ) -> None:
         """A known length would show up bytes or token IDs, so then they need not be doubted."""
         self._decimal_comma = decimal_comma
+        tensors = _tensors(sample)
+        shapes = {each for name in tensors for each in shape_columns(name)}
+        sample = {name: tensors.get(name, each) for name, each in sample.items() if name not in shapes}
         runs, is_named = _runs(sample), named is not None
         if named is not None and named not in sample and f"{_prefix(named)}*" in runs:
             named = f"{_prefix(named)}*"
@@ -82,6 +86,8 @@ class VectorColumns:
             has_others = any(like.length > FEW and like.rank < _Rank.UNREADABLE for like in likes.values())
             named = named or _choose(likes, [*others, *runs])
             existing(named, [*others, *runs], OtherVectors if has_others else NoVectors)
+        if named in tensors:
+            unwrapped(tensors[named])  # refuses several vectors in a row
         self.name = named
         self.columns = [name for _, name in runs[self.name]] if self.name in runs else [self.name]
         self.in_text = attribute_type(sample[self.columns[0]].type) == "string"
@@ -174,6 +180,18 @@ def _choose(likes: Mapping[str, _Likeness], names: list[str]) -> str:
     if tokens:
         raise NoVectors(f"{listed(tokens)} has a vector for each token or patch; pool them into one")
     raise NoVectors(f"no column holds lists of numbers; the columns are {listed(names)}")
+
+
+def _tensors(sample: Mapping[str, Column]) -> dict[str, pa.Array]:
+    """The columns whose shapes lie beside them, and say that a row holds several vectors."""
+    found = {}
+    held = {name: each for name, each in sample.items() if attribute_type(each.type) in (None, "string")}
+    for name, column in held.items():
+        for other in (each for each in shape_columns(name) if each in held and each != name):
+            lists, shapes = _as_lists(column), _as_lists(sample[other])
+            if lists is not None and shapes is not None and (tensors := shaped_by(lists, shapes)) is not None:
+                found[name] = tensors
+    return found
 
 
 def _likenesses(sample: Mapping[str, Column], length_is_known: bool) -> dict[str, _Likeness]:

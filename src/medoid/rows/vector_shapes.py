@@ -11,6 +11,8 @@ from medoid.rows.attributes import Column
 from medoid.rows.vectors import LIST_TYPES, MAX_DIM, check_dim, is_vector_type
 
 SPARK_FIELDS = ["type", "size", "indices", "values"]
+_ONE_A_ROW = "each row must be one vector"
+_SMALL_WIDTHS = (50, 64, 100, 128, 200, 256, 300)
 _MODEL_WIDTHS = (384, 512, 768, 1024, 1152, 1280, 1536, 2048, 2560, 3072, 3584, 4096)
 
 
@@ -30,12 +32,17 @@ def odd_end(matrix: np.ndarray) -> str | None:
     )
 
 
-def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool = True) -> Iterator[str]:
+def doubts(
+    first: np.ndarray, bare_rows: int | None, is_named: bool = True, height: int | None = None
+) -> Iterator[str]:
     """About an input's first vectors. `bare_rows` counts them all, unless a column vouches for its rows.
 
+    `height` counts those of the first file, if there are several.
     Unless a name or an argument says that these are the vectors, signs of another reading are refused.
     """
     way_out = "take the rows as they are with --vector-column '*'"
+    if all_whole(first[:256]) and np.abs(first[:256]).max(initial=0) > 1:
+        yield "its vectors are integers, read as numbers and not as bits or bytes"
     if end := odd_end(first[:256]):
         doubt = f"the {end} value of each vector is an integer, as an ID or a label would be"
         # Large floats are all integers, and those that have had 16 bits soon are. Two values may be a flag.
@@ -44,26 +51,37 @@ def doubts(first: np.ndarray, bare_rows: int | None, is_named: bool = True) -> I
         if not (is_named or is_rounded) and len(np.unique(values)) > 2:
             raise BadRequest(f"{doubt}; leave it out, or {way_out}")
         yield doubt
-    dim, advice = first.shape[1], "each row must be one vector"
-    if bare_rows is None or not 1 < bare_rows <= MAX_DIM:
+    dim = first.shape[1]
+    if bare_rows is None:
         return
-    has_unit_columns = len(first) == bare_rows and _are_unit(first.T) and not _are_unit(first)
-    if has_unit_columns and bare_rows < dim:
-        raise BadRequest(f"its columns have length 1 and its rows do not, so it is transposed; {advice}")
-    is_odd = bare_rows < dim and bare_rows % 64 == 0 and dim % 16  # as widths seldom are, and counts often
-    is_a_width = bare_rows % 32 == 0 or bare_rows in (50, 100, 200, 300)
-    # Each dimension of real embeddings has a mean of its own, and each point has about the same.
-    # Centred vectors have none, so the rows' means must also differ by more than chance.
-    usual = max(first.mean(0, np.float64).var(), first.var(dtype=np.float64) / dim) if len(first) else np.inf
-    has_sign = has_unit_columns and not _are_orthogonal(first.T[:32])  # as eigenvectors would be
-    if len(first) and (is_a_width or bare_rows < dim):
-        has_sign |= first.mean(1, np.float64).var() > 10 * usual
+    has_sign = 1 < bare_rows <= MAX_DIM and _has_transposed_values(first, bare_rows)
     # Scaled features show both signs by nature, so the shape must say the same.
     has_shape = bare_rows in _MODEL_WIDTHS and dim not in _MODEL_WIDTHS
     if has_sign and has_shape and not is_named and _are_alike_points(first.T):
-        raise BadRequest(f"its shape and its values say that it is transposed; {advice}, or {way_out}")
-    if has_sign or is_odd:
-        yield f"{bare_rows:,} vectors of {dim:,} values may be transposed; {advice}"
+        raise BadRequest(f"its shape and its values say that it is transposed; {_ONE_A_ROW}, or {way_out}")
+    height = height or bare_rows
+    is_wide = _is_a_width(height) and height < dim and dim not in (*_SMALL_WIDTHS, *_MODEL_WIDTHS)
+    if has_sign or is_wide or (has_shape and dim % 16):
+        yield f"{height:,} vectors of {dim:,} values may be transposed; {_ONE_A_ROW}"
+
+
+def _is_a_width(count: int) -> bool:
+    return count % 32 == 0 or count in _SMALL_WIDTHS
+
+
+def _has_transposed_values(first: np.ndarray, rows: int) -> bool:
+    dim = first.shape[1]
+    has_unit_columns = len(first) == rows and _are_unit(first.T) and not _are_unit(first)
+    if has_unit_columns and rows < dim:
+        raise BadRequest(f"its columns have length 1 and its rows do not, so it is transposed; {_ONE_A_ROW}")
+    if has_unit_columns and not _are_orthogonal(first.T[:32]):  # as eigenvectors would be
+        return True
+    if not (len(first) and (_is_a_width(rows) or rows < dim)):
+        return False
+    # Each dimension of real embeddings has a mean of its own, and each point has about the same.
+    # Centred vectors have none, so the rows' means must also differ by more than chance.
+    usual = max(first.mean(0, np.float64).var(), first.var(dtype=np.float64) / dim)
+    return bool(first.mean(1, np.float64).var() > 10 * usual)
 
 
 def _are_alike_points(rows: np.ndarray) -> bool:

@@ -35,7 +35,10 @@ class ArrowRows:
 
     def __call__(self, schema: Schema) -> pa.Table:
         columns = self.id_column, self.vector_column
-        return check_rows(from_table(from_ipc(self.body), *columns, has_vectors=bool(schema.dim)), schema)
+        batch = from_table(
+            from_ipc(self.body), *columns, has_vectors=bool(schema.dim), stored=schema.attributes
+        )
+        return check_rows(batch, schema)
 
 
 @dataclass(frozen=True)
