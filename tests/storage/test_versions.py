@@ -14,7 +14,7 @@ from medoid.storage import segment, writes
 from medoid.storage.batch import read_piece, sections_for
 from medoid.storage.container import Container
 from medoid.storage.live import Live
-from medoid.storage.part_origins import origin_of, origin_of_deletes, origin_of_repeat
+from medoid.storage.part_origins import EXCERPT, OF_FILES, PART_BITS, REPEAT
 from medoid.storage.sorted_rows import SortedRows
 from tests.support.old_segments import old_batch, pack_as_release_3_did
 
@@ -28,6 +28,19 @@ BATCH = st.tuples(
 EPOCH = st.tuples(
     st.lists(BATCH, min_size=1, max_size=5), st.booleans(), st.integers(0, 9), st.integers(0, 9)
 )
+
+
+def origin_of(number, part, is_of_files=False, is_excerpt=False):
+    """With the flags of release 0.6.0, whose batches may still wait to be sealed."""
+    return (number | (EXCERPT if is_excerpt else OF_FILES * is_of_files)) << PART_BITS | part
+
+
+def origin_of_deletes(number):
+    return origin_of(number | REPEAT, 0)
+
+
+def origin_of_repeat(origin):
+    return origin | REPEAT << PART_BITS
 
 
 def keys_of(ids):

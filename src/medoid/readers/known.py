@@ -35,7 +35,8 @@ def ids_key(prefix: str, stem: str) -> str:
 
 def version_of(versions: list[tuple[int, str]], starts: Sequence[object], options: ReadOptions) -> str:
     kept = None if options.attributes is None else sorted(options.attributes)
-    how = options.id_column, options.vector_column, options.id_from_path, kept
+    types = sorted(options.types.items())
+    how = options.id_column, options.vector_column, options.id_from_path, kept, *types
     return digest([(versions, starts), how])
 
 
