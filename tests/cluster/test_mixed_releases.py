@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 import medoid
 from medoid.catalog import etcd, records
-from medoid.catalog.data import BLOBS, IMPORTS, Import
+from medoid.catalog.data import BLOBS, COLLECTIONS, IMPORTS, Import
 from medoid.catalog.jobs import JOBS, ROWS, JobCatalog, job_blob
 from medoid.catalog.layout import digest_of
-from medoid.coordinator.data.imports.service import import_id_of
+from medoid.coordinator.data.imports.stages import import_id_of
 from medoid.coordinator.jobs.adopting import storing_alone
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -82,8 +82,9 @@ def leave_saving(cluster, result, stale, job, algorithm=ALGORITHM_VERSION - 1):
             begun = Import(number=1, fingerprint=name, source=f"job {job}", started=0, tag=name[:6])
             columns = {"similarity": "float64", "kept": "bool", "representative": "int64"}
             new = await data.collections.draft_annotation(job, parent, info.team, name, columns, None)
-            importing = IMPORTS.put(f"{new.uid}/{import_id_of(new, begun)}", begun)
-            await data.collections.add(replace(new, imports=1), [importing])
+            importing = IMPORTS.put(f"{new.uid}/{import_id_of(new.uid, begun)}", begun)
+            await data.collections.add(new)
+            await store.txn((), [importing, COLLECTIONS.put(job, replace(new, imports=1))])
             record = replace(done, info=info, algorithm=algorithm, digest=job)
             async with data.blobs.staged(files) as naming:
                 assert await catalog.create(record, *naming)

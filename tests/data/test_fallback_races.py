@@ -13,7 +13,7 @@ from medoid.coordinator.losses.fallbacks import FallbackKeeper
 from medoid.coordinator.upkeep.repair import Repair
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up
-from tests.support.importing import column, left_unfinished
+from tests.support.importing import column
 from tests.support.losses import accept, check, forget, scan, start_purge, waiting
 from tests.support.outages import files_of, let_pass, listed, lose_disks, on_disk, stepped
 from tests.support.stores import write_points
@@ -126,25 +126,15 @@ def test_keeping_outdated_rows_brings_back_none_that_a_list_names(start_cluster,
     points.check()
 
 
-@pytest.mark.parametrize("is_sealed", [False, True], ids=["unsealed", "through a fallback"])
-def test_a_lost_delete_of_an_import_spares_a_later_ones_rows(start_cluster, tmp_path, is_sealed):
+def test_no_fallback_brings_back_the_rows_that_a_lost_import_had_replaced(start_cluster, tmp_path):
     cluster, _ = stepped(start_cluster, 3)
-    client = cluster.client()
-    load = partial(client.import_files, "c", read_by="client")
+    load = partial(cluster.client().import_files, "c", read_by="client")
     write_points(tmp_path / "a.parquet", range(4), v=[1] * 4)
     load(tmp_path / "a.parquet")
-    write_points(tmp_path / "b.parquet", range(2), seed=2, v=[2] * 2)
-    with left_unfinished():
-        load(tmp_path / "b.parquet")
-    write_points(tmp_path / "fix.parquet", [3], seed=3, v=[3])
-    load(tmp_path / "fix.parquet")
-    points, expected = client.collection("c"), {0: 2, 1: 2, 3: 3}
     cluster.kill("node-2")
-    message = {"ids": [2, 3], "find_snapshots": False, "during": points.imports()[0].import_id}
-    cluster.transport().call("POST", "/v1/collections/c/deletes", message=message, query={"request_id": "r"})
-    if is_sealed:
-        assert column(points) == expected
+    write_points(tmp_path / "b.parquet", range(2), seed=2, v=[2] * 2)
+    load(tmp_path / "b.parquet")
+    points = cluster.client().collection("c")
     lose_disks(cluster)
-    went = points.accept_loss()
-    assert column(points) == expected
-    assert [each.dropped for each in went.writes] == [1] * (not is_sealed)
+    points.accept_loss()
+    assert column(points) == {2: 1, 3: 1}

@@ -7,12 +7,13 @@ import pytest
 import urllib3
 
 from medoid.api.collections import BeginImport
-from medoid.catalog.data import BLOBS
+from medoid.catalog.data import BATCHES, BLOBS, IMPORTS
 from medoid.catalog.losses import CONTENTS
 from medoid.catalog.usage import LEDGER
+from medoid.coordinator.data.imports.stages import stage_of
 from medoid.coordinator.upkeep import compaction
 from medoid.errors import Conflict, Forbidden, NotFound, Unavailable, from_status
-from tests.data.helpers import Tracked, copies, shares_files
+from tests.data.helpers import Tracked, coordinator, copies, shares_files
 from tests.support.backups import lose_catalog
 from tests.support.cluster import eventually
 from tests.support.losses import (
@@ -333,6 +334,22 @@ def test_a_purge_that_has_lost_its_list_is_named(make, steward):
     check(tracked)
 
 
+def staged_files(tracked, sealed=False):
+    """The batches of its one unfinished import, or the segments that they are sealed into."""
+
+    async def read():
+        async with coordinator(tracked.cluster) as data:
+            store = data.context.etcd
+            (running,) = await IMPORTS.scan(store, tracked.info["uid"])
+            stage = (await stage_of(store, running.record)).record
+            if not sealed:
+                return [each.record.file for each in await BATCHES.scan(store, stage.uid)]
+            layout = await data.layouts.load(stage.uid, (await data.sealer.seal(stage)).record)
+            return [each.file for each, _ in layout.stored()]
+
+    return asyncio.run(read())
+
+
 @pytest.mark.parametrize("sealed", [False, True])
 def test_an_import_that_has_lost_rows_ends_only_when_it_has_been_run_again(cluster, make, sealed):
     tracked = make(rows=0)
@@ -346,23 +363,15 @@ def test_an_import_that_has_lost_rows_ends_only_when_it_has_been_run_again(clust
         return info
 
     first = run().import_id
-    if sealed:
-        points.snapshot(partial=True)
-    lose(tracked, tracked.layout().tablets[0].segments[0].file if sealed else waiting(tracked)[1])
+    lose(tracked, staged_files(tracked, sealed)[1])
     assert accept(tracked).imports == [first]
-    with pytest.raises(Conflict, match="cannot be resumed" if sealed else "run the import again"):
+    with pytest.raises(Conflict, match="run the import again"):
         points.finish_import(first)
-    if sealed:
-        with pytest.raises(Conflict, match=r"cannot be resumed.*deleted or purged since"):
-            points.begin_import(begin)
-        points.abandon_import(first)
-    else:  # nor while a second importer has yet to send the part
-        points.begin_import(begin)
-        with pytest.raises(Conflict, match="run the import again"):
-            points.finish_import(first)
+    assert points.begin_import(begin).restaged
+    with pytest.raises(Conflict, match="run the import again"):  # nor while another has yet to send the parts
+        points.finish_import(first)
     second = run()
-    assert second.parts == ([] if sealed else [0, 2])
-    assert points.finish_import(second.import_id).rows == 300
+    assert (second.import_id, second.parts, points.finish_import(first).rows) == (first, [], 300)
     tracked.rows = {one: bytes(vector) for part in parts.values() for one, vector in zip(*part, strict=True)}
     check(tracked)
 
@@ -371,17 +380,37 @@ def test_a_lost_part_is_not_sent_again_over_later_writes(cluster, make):
     tracked = make(rows=0)
     points, begin = cluster.client().collection(tracked.name), BeginImport(fingerprint="f", source="s")
     stopped = points.begin_import(begin).import_id
-    tracked.insert(range(100), import_id=stopped, part=0)
+    tracked.send(range(100), vectors := tracked.vectors(100), import_id=stopped, part=0)
     tracked.delete([1])
     tracked.insert([2])
-    lose(tracked, waiting(tracked)[0])
+    lose(tracked, staged_files(tracked)[0])
     assert accept(tracked).imports == [stopped]
-    with pytest.raises(Conflict, match="cannot be resumed"):
+    points.begin_import(begin)
+    tracked.send(range(100), vectors, import_id=stopped, part=0)
+    assert points.finish_import(stopped).gave_way == 2
+    tracked.rows = {one: bytes(vectors[one]) for one in range(100) if one != 1} | tracked.rows
+    check(tracked)
+
+
+@pytest.mark.parametrize("sealed", [False, True])
+def test_an_import_is_not_resumed_once_a_later_write_is_lost(cluster, make, sealed):
+    tracked = make(rows=0, partitions=1)
+    points, begin = cluster.client().collection(tracked.name), BeginImport(fingerprint="f", source="s")
+    stopped = points.begin_import(begin).import_id
+    tracked.delete([1])
+    tracked.insert([2])
+    if sealed:
+        points.snapshot()
+    lose(tracked, *([tracked.layout().tablets[0].segments[0].file] if sealed else waiting(tracked)))
+    assert accept(tracked).imports == [stopped]
+    with pytest.raises(Conflict, match=r"cannot be resumed.*deleted or purged since"):
         points.begin_import(begin)
     with pytest.raises(Conflict, match="cannot be resumed"):
         tracked.insert(range(100), import_id=stopped, part=0)
+    with pytest.raises(Conflict, match="cannot be resumed"):
+        points.finish_import(stopped)
     points.abandon_import(stopped)
-    tracked.rows = {2: tracked.rows[2]}
+    tracked.rows = {}
     check(tracked)
 
 

@@ -7,6 +7,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from medoid.api.collections import BeginImport
+from medoid.client import file_import
 from tests.support.annotating import begin_purge
 from tests.support.importing import column, left_unfinished, sending_no_part
 
@@ -47,3 +49,38 @@ def test_an_import_that_began_after_the_purge_writes_all_its_entries(client, ste
     stop(load)
     steward.until()
     assert column(client.collection(load().collection), "representative") == {0: 0, 1: 1, 2: 3}
+
+
+@pytest.mark.parametrize("is_staged", [False, True])
+@pytest.mark.parametrize("named", [[0, 3], ["0", "3"], [0.0, 3.0]], ids=["int64", "string", "float64"])
+def test_an_entry_that_names_the_row_deletes_the_one_that_it_would_have_replaced(
+    steward, rows, named, is_staged
+):
+    notes = rows.annotate(f"{rows.name}-notes")
+    notes.insert([1, 2], representative=[named[0]] * 2)
+    import_id = notes.begin_import(BeginImport(fingerprint="one part")).import_id
+    send = partial(
+        notes.send_rows,
+        pa.table({"id": [1, 2], "representative": named}),
+        {"import_id": import_id, "part": 0},
+    )
+    if is_staged:
+        send()
+        assert rows.delete([3], purge=True, dry_run=True).purges[0].annotations == [notes.name]
+    begin_purge(rows, [3])
+    steward.until()
+    send()
+    notes.finish_import(import_id)
+    assert column(notes, "representative") == {1: named[0]}
+
+
+def test_a_purge_reaches_an_import_whose_annotation_does_not_exist_yet(
+    client, steward, rows, load, monkeypatch
+):
+    def purge_first(*arguments, plan=file_import.plan_import):
+        begin_purge(rows, [3])
+        steward.until()
+        return plan(*arguments)
+
+    monkeypatch.setattr(file_import, "plan_import", purge_first)
+    assert column(client.collection(load().collection), "representative") == {0: 0, 1: 1}

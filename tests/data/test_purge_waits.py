@@ -176,7 +176,7 @@ def test_etcds_log_keeps_no_fingerprint_of_a_purged_row(cluster, steward):
     assert not holders(cluster, [base64.b64encode(contents.record.fingerprints)], "data/etcd-*/")
 
 
-def test_entries_that_a_missing_part_could_bring_back_wait_for_their_import(cluster, steward):
+def test_a_staged_entry_that_names_the_row_becomes_a_delete_that_outranks_a_missing_part(cluster, steward):
     crowd = Crowd(cluster)
     groups, (purged, member, other) = crowd.points.annotate(f"{crowd.name}-groups"), crowd.names[:3]
     path, call = f"/v1/collections/{groups.name}", cluster.transport().call
@@ -188,11 +188,10 @@ def test_entries_that_a_missing_part_could_bring_back_wait_for_their_import(clus
 
     send(1, purged)
     state = crowd.purge([purged])
-    steward.do("purge", "purge", "purge")
-    assert (state()["state"], state()["waits_for_annotations"]) == ("erasing", [groups.name])
+    steward.until()
+    assert (state()["state"], crowd.left_of([purged])) == ("done", set())
     send(0, other)
     call("POST", f"{path}/imports/{begun}/finish")
-    steward.until()
     assert entries(cluster, groups.name) == {}
 
 

@@ -2,17 +2,14 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
 import medoid
 from medoid.api.jobs import Submit
-from medoid.catalog.jobs import JOBS
-from medoid.coordinator.jobs import saving
+from medoid.catalog.data import COLLECTIONS, IMPORTS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
 from medoid.net.loops import running
@@ -55,14 +52,15 @@ async def test_no_part_is_saved_after_a_purge_has_searched_the_annotation(cluste
             await asyncio.wait_for(asyncio.gather(purging, jobs._runs[info.job].task), 300)
     with pytest.raises(medoid.NotFound, match="erased by a purge"):
         client.job(info.job).wait()
-    assert client.collection("raced").snapshot(partial=True).rows == 0
+    assert "raced" not in [each.name for each in client.collections()]
+    assert not crowd.left_of([purged])
 
     (pick,) = crowd.points.select(1, save_as="raced").ids
     assert [each["representative"] for each in entries(client, "raced")] == [pick] * (len(crowd.names) - 1)
 
 
-@pytest.mark.parametrize("before", ["its annotation", "its end"])
-async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, name, before, tmp_path):
+@pytest.mark.parametrize("before", ["its stage", "its end"])
+async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, steward, name, before):
     crowd, client = Crowd(cluster), cluster.client()
 
     async def cancel_first(*arguments):
@@ -71,45 +69,18 @@ async def test_a_job_that_is_cancelled_late_keeps_no_name(cluster, name, before,
 
     async with coordinator(cluster) as data, lease_held(data):
         jobs = Jobs(data.context, data, executor := Executor(data.context, data))
-        owner, method = (jobs.catalog, "end") if before == "its end" else (data.collections, "add")
+        owner, method = (jobs.catalog, "end") if before == "its end" else (data.imports, "begin_save")
         step = getattr(owner, method)
         setattr(owner, method, cancel_first)
         async with running(executor.crews.run()):
             await jobs.submit(Submit(collection=crowd.name, job=name, k=1, save_as=name), "admin")
             await asyncio.wait_for(jobs._runs[name].task, 300)
     assert client.job(name).info.state == "cancelled"
-    if before == "its end":
-        with pytest.raises(medoid.Conflict, match="unfinished"):
-            entries(client, name)
-        # The next job would drop what these had acknowledged.
-        with pytest.raises(medoid.Conflict, match="saved only a part"):
-            client.collection(name).insert(crowd.names[:1], reviewed=True)
-        half = client.collection(name)
-        with pytest.raises(medoid.Conflict, match="saved only a part"):
-            half.delete(crowd.names[:1])
-        with pytest.raises(medoid.Conflict, match="saved only a part"):
-            half.snapshot("v1", partial=True)
-        for end in half.abandon_import, half.finish_import:  # it would then pass for whole
-            with pytest.raises(medoid.Conflict, match="saved only a part"):
-                end(half.imports()[0].import_id)
-        (file := tmp_path / "reviewed.csv").write_text(f"id,reviewed\n{crowd.names[0]},true\n")
-        with pytest.raises(medoid.Conflict, match="saved only a part"):
-            client.import_files(name, file)
-        with pytest.raises(medoid.Conflict, match="saved only a part"):
-            client.export(crowd.name, tmp_path / "out", with_=name, partial=True)
-        async with coordinator(cluster) as data:  # a later job has the cancelled one's ID
-            record = (await JOBS.get(data.context.etcd, name)).record
-            later = replace(record, info=replace(record.info, state="running", submitted=1.0))
-            with mock.patch.object(
-                saving, "JOBS", mock.Mock(get=mock.AsyncMock(return_value=mock.Mock(record=later)))
-            ):
-                assert (await saving.left_over(data, name, "admin")).name == name
-            await data.snapshots.create((await data.collections.get(name)).record, "by-0.5.0", True)
-            with pytest.raises(medoid.Conflict, match="exists already"):
-                await saving.left_over(data, name, "admin")
-            half.delete_snapshot("by-0.5.0")
-    else:
-        assert name not in [each.name for each in client.collections()]
+    assert name not in [each.name for each in client.collections()]
+    await asyncio.to_thread(steward.do, "expire")
+    async with cluster.etcd() as store:
+        assert not await IMPORTS.scan(store)
+        assert not [each for each in await COLLECTIONS.scan(store) if each.record.stage_of]
     crowd.points.select(2, save_as=name)
     assert sum(each["kept"] for each in entries(client, name)) == 2
 
@@ -127,9 +98,27 @@ def test_long_ids_count_against_the_quota_and_the_next_job_takes_the_name(cluste
     rows.insert(ids, np.random.default_rng(0).normal(size=(3_000, 2)), n=np.arange(3_000))
     with pytest.raises(medoid.TooLarge, match="quota"):
         save()
-    with pytest.raises(medoid.Conflict, match="unfinished"):
+    with pytest.raises(medoid.NotFound):
         rows.select(2, with_="picked")
-    with pytest.raises(medoid.Conflict, match="exists already"):
-        rows.select(2, save_as="picked")
     save(where="n < 10")
     assert sorted(each["$id"] for each in entries(other, "picked")) == ids[:10]
+    with pytest.raises(medoid.Conflict, match="exists already"):
+        rows.select(2, save_as="picked")
+
+
+async def test_a_job_replaces_no_collection_that_took_the_name_while_it_saved(cluster, name):
+    crowd, client = Crowd(cluster), cluster.client()
+
+    async def take_name_first(*arguments):
+        await asyncio.to_thread(lambda: crowd.points.annotate(name).insert(crowd.names[:1], seen=True))
+        return await commit(*arguments)
+
+    async with coordinator(cluster) as data, lease_held(data):
+        jobs = Jobs(data.context, data, executor := Executor(data.context, data))
+        commit, data.commits.commit = data.commits.commit, take_name_first
+        async with running(executor.crews.run()):
+            await jobs.submit(Submit(collection=crowd.name, job=name, k=1, save_as=name), "admin")
+            await asyncio.wait_for(jobs._runs[name].task, 300)
+    with pytest.raises(medoid.Conflict, match="exists already"):
+        client.job(name).wait()
+    assert entries(client, name) == [{"$id": crowd.names[0], "seen": True}]

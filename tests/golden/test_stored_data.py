@@ -82,14 +82,18 @@ def test_a_result_from_before_filters_followed_duckdb_answers_no_new_job(opened,
     assert again.points == recorded["points"]
 
 
-def test_an_unfinished_import_carries_on(opened):
+def test_an_unfinished_import_is_abandoned_keeps_its_rows_and_can_be_run_again(opened):
+    def arrived():
+        return {key: row["vector"] for key, row in rows(opened, "arriving").items()}
+
     http, path = opened.transport(), "/v1/collections/arriving"
-    resumed = http.call("POST", f"{path}/imports", message={"fingerprint": "two parts"})
-    assert resumed["parts"] == [1]
+    again = http.call("POST", f"{path}/imports", message={"fingerprint": "two parts"})
+    assert (again["parts"], arrived()) == ([], {1: [1, 0]})
+    assert any("into arriving" in note for note in opened.client().status().notes)
     part = {"rows": [{"id": 1, "vector": [0, 1]}, {"id": 2, "vector": [0, 2]}]}
-    http.call("POST", f"{path}/rows", message=part, query={"import_id": resumed["import_id"], "part": 0})
-    http.call("POST", f"{path}/imports/{resumed['import_id']}/finish")
-    assert {key: row["vector"] for key, row in rows(opened, "arriving").items()} == {1: [1, 0], 2: [0, 2]}
+    http.call("POST", f"{path}/rows", message=part, query={"import_id": again["import_id"], "part": 0})
+    http.call("POST", f"{path}/imports/{again['import_id']}/finish")
+    assert arrived() == {1: [0, 1], 2: [0, 2]}
 
 
 def test_rows_outlast_every_retention_time_and_the_upkeep_that_follows(start_cluster, stored):

@@ -33,8 +33,8 @@ def test_every_row_and_record_is_there(start_cluster):
     cluster = reopen(start_cluster(nodes=folder.NODES, coordinators=1), sparse.FOLDER)
     assert_whole(cluster, sparse.UNSEALED)
     http = cluster.transport()
-    resumed = http.call(**sparse.BEGIN_IMPORT)
-    assert (resumed["import_id"], resumed["parts"]) == (ANSWERS["import"], [1])
+    assert http.call(**sparse.BEGIN_IMPORT)["import_id"] != ANSWERS["import"]
+    assert any(ANSWERS["import"] in note for note in cluster.status()["notes"])
     assert any("arriving" in problem for problem in cluster.status()["problems"])
     cluster.client().create_collection("dropped", 2)
     assert post_plainly(cluster, "/v1/collections/dropped/snapshots", {"name": "late"}) == 412

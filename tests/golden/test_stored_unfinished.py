@@ -7,6 +7,7 @@ import pytest
 from medoid.readers import known
 from tests.golden import folder, unfinished
 from tests.golden.unfinished import FOLDER, KNOWN, SCORES, SENT, STOPPED, UNSEALED
+from tests.support.cluster import eventually
 from tests.support.stored import FOR_EVER, holds, reopen, rows
 
 ANSWERS = json.loads((FOLDER / "answers.json").read_text())
@@ -18,8 +19,8 @@ def assert_whole(cluster, arriving, tmp_path):
         assert client.collection(name).snapshot_info("first").digest == digest
         assert rows(cluster, name, "first") == KNOWN
     for name, expected in ("halted", KNOWN | STOPPED), ("arriving", arriving):
-        for each in client.collection(name).imports():
-            client.collection(name).abandon_import(each.import_id)
+        eventually(lambda name=name: not client.collection(name).imports(), what="the migration")
+        assert any(f"into {name}" in note for note in client.status().notes)
         assert rows(cluster, name) == expected
     assert (rows(cluster, "photos"), rows(cluster, "quality")) == (KNOWN, SCORES)
 

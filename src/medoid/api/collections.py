@@ -292,8 +292,8 @@ class ImportInfo(msgspec.Struct, frozen=True, kw_only=True):
     plan: ImportPlan | None = None
     superseded: bool = False
     """A later import of the same paths has been finished, so named snapshots do not wait for this one."""
-    restored: bool = False
-    """In the reply to a beginning: the catalog has been restored, so all its parts must be sent again."""
+    restaged: bool = False
+    """In the reply to a beginning: a restore or a loss has taken its parts, so all must be sent again."""
 
     def __post_init__(self) -> None:
         hide_credentials(self)

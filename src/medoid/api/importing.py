@@ -49,7 +49,7 @@ def makes_ids_of_urls(paths: Sequence[str], options: Options) -> bool:
 def lacks_rows(counted: int, sent: int) -> Conflict:
     return Conflict(
         f"the cluster counts only {counted:,} of the {sent:,} rows that were sent, as after a restore of its "
-        f"catalog: {NOT_WHOLE}"
+        f"catalog or a loss: {NOT_WHOLE}"
     )
 
 
@@ -103,10 +103,10 @@ def _by_nodes(source: str) -> str:
     return source.rpartition(" (on ")[0] + BY_THE_NODES
 
 
-def restored_note(import_id: str) -> str:
+def restaged_note(import_id: str) -> str:
     return (
-        f"the catalog was restored while import {import_id} was unfinished, so all its rows are written "
-        "anew, also any that were changed, deleted or purged after the backup"
+        f"a restore or a loss has taken the rows that import {import_id} had staged, so all are sent anew. "
+        "After a restore that includes any which were deleted or purged since its backup"
     )
 
 

@@ -237,7 +237,9 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     replaces: bool = False
     """It takes the IDs of other files."""
     lost_rows: bool = False
-    """Rows that it staged are lost, or writes that it must give way to, so it cannot be resumed."""
+    """Writes are lost that it may have to give way to, so it cannot be resumed."""
+    owed: int = 0
+    """The rows of a stage that has lost files. It is not finished until it has staged as many again."""
     plan: ImportPlan | UnsetType = UNSET
     is_staged: bool = False
     """Up to release 0.6.0 an import wrote straight into its collection."""

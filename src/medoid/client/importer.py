@@ -28,7 +28,7 @@ from medoid.api.importing import (
     lacks_rows,
     other_files,
     part_bytes_in,
-    restored_note,
+    restaged_note,
     unfinished_note,
 )
 from medoid.api.transfers import TransferInfo
@@ -121,8 +121,8 @@ class Import:
         self._is_finished = self._info.replaced is not None
         self.part_bytes = part_bytes_in(self._info.fingerprint)
         """0, unless the nodes have begun it."""
-        if self._info.restored:
-            _log.warning(restored_note(self._info.import_id))
+        if self._info.restaged:
+            _log.warning(restaged_note(self._info.import_id))
 
     def note_files(self, marks: dict[str, str]) -> None:
         """Before it is run."""
@@ -262,7 +262,7 @@ class Import:
 
 
 def _passing(failure: BaseException) -> BaseException:
-    """After a restore, the same command succeeds."""
+    """After a restore or a loss, the same command succeeds."""
     return Unavailable(failure) if isinstance(failure, Conflict) and NOT_WHOLE in str(failure) else failure
 
 

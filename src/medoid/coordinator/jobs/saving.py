@@ -14,7 +14,7 @@ from medoid.catalog.jobs import JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.catalog.tokens import permit_of
-from medoid.coordinator.data.imports.earlier import require_upgrade
+from medoid.coordinator.data.imports.earlier import abandon_earlier, require_upgrade
 from medoid.coordinator.data.imports.stages import import_id_of, name_taken
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.intake import ByNode
@@ -31,8 +31,9 @@ from medoid.rows.schema import AttributeType, IdType
 async def require_free(data: Data, name: str) -> None:
     """Before the job does its work. Its commit makes sure."""
     await require_upgrade(data.context)
-    if await COLLECTIONS.get(data.context.etcd, name):
-        raise name_taken(name)
+    while taken := await COLLECTIONS.get(data.context.etcd, name):
+        if not await abandon_earlier(data.context.etcd, taken.record):  # which drops one that is half saved
+            raise name_taken(name)
 
 
 async def save(

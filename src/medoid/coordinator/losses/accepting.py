@@ -24,6 +24,7 @@ from medoid.catalog.data import (
     HEADS,
     IMPORTS,
     LAST_JOBS,
+    PARTS,
     RETIRED,
     RETIRED_BY_LOSS,
     SNAPSHOTS,
@@ -310,19 +311,27 @@ class _Steps:
                     ops.append(PURGES.put(purge.key, replace(purge.record, bounded=False)))
         await self._commit(when, ops, rows=max(old.record.rows - head.rows, 0), **went)
 
-    async def _stop_imports(self, same: Compare, stage: str | None = None) -> None:
-        """That of a stage, or else all, since they could no longer give way to a lost write."""
+    async def _stop_imports(self, same: Compare) -> None:
+        """The unfinished ones could no longer give way to a lost write."""
         for each in await IMPORTS.scan(self._etcd, self._under):
-            if not each.record.lost_rows and stage in (None, each.record.stage):
+            if not each.record.lost_rows:
                 stopped = IMPORTS.put(each.key, replace(each.record, lost_rows=True))
                 names = [id_in(each)] * bool(each.record.fingerprint)
                 await self._commit([same, IMPORTS.unchanged(each)], [stopped], imports=names)
 
     async def stage(self, missing: Missing) -> None:
-        """No row of the collection goes with it."""
-        same = HEADS.unchanged(missing.head)
-        await self._stop_imports(same, missing.collection.name)
-        await self._commit([same], forgetting(missing.collection), files=missing.files)
+        """No row of the collection goes with it. Its import keeps its turn, and sends all its parts again."""
+        stage, names = missing.collection, []
+        when, ops = [HEADS.unchanged(missing.head)], forgetting(stage)
+        parts = await PARTS.scan(self._etcd, stage.uid + "/")
+        for each in await IMPORTS.scan(self._etcd, self._under):
+            if each.record.stage == stage.name:
+                owed = max(each.record.owed, sum(part.record.rows for part in parts))
+                when.append(IMPORTS.unchanged(each))
+                ops.append(IMPORTS.put(each.key, replace(each.record, owed=owed)))
+                names.append(id_in(each))
+        when.append(PARTS.none_under(stage.uid + "/", max((each.revision for each in parts), default=0)))
+        await self._commit(when, ops, files=missing.files, imports=names)
 
     async def _retire(self, is_whole: Callable[[int], bool], same: Compare) -> None:
         going = [

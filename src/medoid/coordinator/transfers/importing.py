@@ -202,7 +202,7 @@ class _Import:
             turn=self._request.turn,
         )
         begun = await self._data.imports.begin(collection, begin, files.id_columns)
-        self._info.notes += [importing.restored_note(begun.import_id)] * begun.restored
+        self._info.notes += [importing.restaged_note(begun.import_id)] * begun.restaged
         part_bytes = importing.part_bytes_in(begun.fingerprint)
         return _Plan(collection.uid, begun.import_id, part_bytes, begun.rows, begun.outdated)
 

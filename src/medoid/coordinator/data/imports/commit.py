@@ -112,9 +112,11 @@ class Commits:
         parts = list((await stages.parts_of(self._etcd, open_one.under)).values())
         deletes = await IMPORT_DELETES.scan(self._etcd, open_one.under)
         rows = sum(each.record.rows for each in parts)
-        if sent and rows < sent.rows:
-            await stages.still_open(self._etcd, collection, stages.id_in(open_one.running))
-            raise lacks_rows(rows, sent.rows)
+        if rows < (due := max(sent.rows if sent else 0, running.owed)):
+            await stages.still_open(
+                self._etcd, collection, stages.id_in(open_one.running)
+            )  # unless it has ended
+            raise lacks_rows(rows, due)
         last = max((each.revision for each in (*parts, *deletes)), default=0)
         no_more = [table.none_under(open_one.under, written_after=last) for table in (PARTS, IMPORT_DELETES)]
         # All that was written before its turn must be sealed. Later writes win whenever they are.

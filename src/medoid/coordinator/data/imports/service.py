@@ -147,7 +147,7 @@ class Imports:
         if stage := await stage_of(self._etcd, running.record):
             info = await self._resumed(collection, Open(running, stage))
         else:
-            info = replace(info_of(collection, record), restored=running is known)
+            info = replace(info_of(collection, record), restaged=running is known)
             ops += await self._new_stage(collection, record)
         info = replace(info, outdated=taking.outdated if record.replaces else {}, superseded=False)
         ops.append(IMPORTS.put(running.key, replace(record, used=await self._clock.now(), superseded=False)))

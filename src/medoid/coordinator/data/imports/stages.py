@@ -81,7 +81,7 @@ def cannot_resume(name: str, import_id: str, why: str) -> Conflict:
 
 def refuse_lost(collection: Collection, running: Stored[Import]) -> None:
     if running.record.lost_rows:
-        why = "rows that it had written, or later writes that it must give way to, may be lost"
+        why = "writes are lost that it may have had to give way to"
         raise cannot_resume(collection.name, id_in(running), why)
 
 
@@ -110,7 +110,7 @@ def new_stage(collection: Collection, partitions: int, running: Import) -> list[
 
 
 async def stage_of(store: Etcd, running: Import) -> Stored[Collection] | None:
-    """No backup has it, so it is also None after a restore."""
+    """Also None after a restore, since no backup has it, and once it has lost a file."""
     return await COLLECTIONS.get(store, running.stage) if running.stage else None
 
 
@@ -127,7 +127,7 @@ async def still_open(store: Etcd, collection: Collection, import_id: str) -> Ope
     refuse_lost(collection, running)
     if stage is None:
         raise Conflict(
-            f"the catalog was restored, and no backup has an unfinished import's rows: {NOT_WHOLE}"
+            f"a restore or a loss has taken the rows that import {import_id} had staged: {NOT_WHOLE}"
         )
     return Open(running, stage)
 
