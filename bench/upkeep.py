@@ -54,6 +54,7 @@ from medoid.protocol.files import Inventory
 from medoid.protocol.tasks import LINE
 from medoid.rows.placement import Span
 from medoid.storage.container import pack
+from medoid.storage.location import Location
 
 RACK = 40
 FIRST_PORT = 9400
@@ -142,7 +143,10 @@ async def plant(names: list[str]) -> None:
     layout, content = (home := Home()).read(), pack([b"no rows"])
     security = load_security(home.credentials, layout.tls)
     urls = [layout.url(slot) for slot in layout.of("etcd")]
-    config = CoordinatorConfig(name="bench", machine="bench", url="", etcd=(), security=security)
+    recovery = Location.at(str(home.recovery))
+    config = CoordinatorConfig(
+        name="bench", machine="bench", url="", etcd=(), security=security, recovery=recovery
+    )
     async with open_catalog(urls, security) as store, Peers(security) as peers:
         members = Members(store, peers)
         data = Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members))

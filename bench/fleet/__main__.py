@@ -1,6 +1,6 @@
 """Load a corpus onto many machines, time the main job and the teams' traffic, strike, and check.
 
-python -m bench.fleet KIT pack --hosts 'host{}' --workers 800     once; copy KIT to every machine
+python -m bench.fleet KIT pack --hosts 'host{}' --workers 800 --recovery URL     once; copy KIT to each
 KIT/run start NUMBER --data DIR --logs DIR &      on each: 0 to 2 coordinate, 3 is the client, the rest work
 KIT/run time --logs DIR                           on the client: all steps, or those that are named
 KIT/run time traffic once --under 'a rack down'   the same, while you cut machines off
@@ -86,6 +86,7 @@ def parse() -> argparse.Namespace:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("-k", type=int, default=50_000)
     parser.add_argument("--hosts", default="127.0.0.1")
+    parser.add_argument("--recovery", default="", help="a share or an s3:// URL; one box needs none")
     parser.add_argument("--data", type=Path, default=Path("data"))
     parser.add_argument("--files", type=Path, help="for the generated files, if not in --data")
     parser.add_argument("--logs", type=Path, default=Path("logs"))
@@ -101,6 +102,8 @@ def parse() -> argparse.Namespace:
 def main() -> bool:
     options = parse()
     if options.verb == "pack":
+        if "{}" in options.hosts and not options.recovery:
+            sys.exit("the coordinators need a --recovery location that all three reach")
         pack(options.kit, Plan(**{name: getattr(options, name) for name in Plan.__struct_fields__}))
         return True
     plan, logs = read_plan(options.kit), options.logs

@@ -29,9 +29,10 @@ def commands(plan: Plan, number: int, kit: Path, data: Path) -> dict[str, list]:
 
     etcd, label = plan.addresses("etcd"), ["--tls", "--machine", f"m{number}"]
     if number < CLIENT:
+        recovery = plan.recovery or data.with_name("recovery")
         return {
             "etcd": [*own("etcd"), "--members", etcd, "--data-dir", data],
-            "coordinator": [*own("coordinator"), *label, "--etcd", etcd],
+            "coordinator": [*own("coordinator"), *label, "--etcd", etcd, "--recovery", recovery],
         }
     node = [*own("node"), *label, "--rack", f"r{plan.rack_of(number)}", "--count", plan.nodes]
     node += ["--coordinators", plan.addresses("coordinator"), "--data-dir", data]

@@ -34,6 +34,8 @@ class Plan(msgspec.Struct):
     dim: int
     partitions: int
     k: int
+    recovery: str = ""
+    """The coordinators' recovery location. On one box it may be left out."""
 
     @property
     def data(self) -> Corpus:
@@ -84,7 +86,8 @@ def pack(kit: Path, plan: Plan) -> None:
     install += ["--python", sys.executable, "--target", kit / "lib", "--reinstall-package", "medoid"]
     install += ["--constraint", pins, "--build-constraint", pins]
     install += ["--link-mode", "copy"]  # or an edit in the kit would reach every install of that file
-    subprocess.run([*install, _CHECKOUT, "joblib", "psutil", "threadpoolctl"], check=True)
+    stores = ["s3fs"] if plan.recovery.startswith("s3://") else []
+    subprocess.run([*install, _CHECKOUT, "joblib", "psutil", "threadpoolctl", *stores], check=True)
     shutil.copytree(_CHECKOUT / "bench", kit / "lib/bench", dirs_exist_ok=True)
     shutil.copy(shutil.which("etcd") or _CHECKOUT / ".tools/bin/etcd", kit / "etcd")
     command("certs", kit / "certs", *sorted({plan.host(each) for each in range(plan.worker_numbers.stop)}))

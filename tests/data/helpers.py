@@ -18,6 +18,7 @@ from medoid.net.peers import Peers
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import from_matrix, to_matrix
 from medoid.storage.location import Location
+from tests.support import no_location
 
 DIM = 8
 
@@ -105,14 +106,19 @@ class _WithoutWriteLeaders(Peers):
 @contextlib.asynccontextmanager
 async def coordinator(cluster, **settings):
     """One more coordinator's data plane, in this process, with no lease and nothing in the background."""
-    settings.setdefault("recovery", cluster.home.recovery and Location.at(str(cluster.home.recovery)))
+    settings.setdefault(
+        "recovery", Location.at(str(cluster.home.recovery or cluster.dir / no_location.FOLDER))
+    )
     config = CoordinatorConfig(
         name="test", machine="test", url="", etcd=(), security=cluster.security, **settings
     )
     async with cluster.etcd() as store, _WithoutWriteLeaders(cluster.security) as peers:
         members = Members(store, peers)
         await members.refresh()
-        yield Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members))
+        data = Data(Context(config=config, etcd=store, lease=Lease(store), peers=peers, members=members))
+        if cluster.home.recovery is None:
+            data.rolls.__class__ = no_location.RollsOnNodes
+        yield data
 
 
 def shares_files(layout):

@@ -65,6 +65,15 @@ async def acting(founding, work):
     return await asyncio.create_task(run())
 
 
+OUT_OF_REACH = Location.at("/dev/null/recovery")
+
+
+@pytest.fixture
+def other(tmp_path):
+    """A location that has nothing of the lost catalog."""
+    return Location.at(str(tmp_path / "other"))
+
+
 @contextlib.asynccontextmanager
 async def reaching(cluster, machines=range(4), **settings):
     """A coordinator to which the other machines' nodes seem to be down."""
@@ -108,10 +117,12 @@ async def test_the_location_stops_a_catalog_whose_nodes_have_missed_the_restore(
         ([], ["served", "in doubt", "served"]),
     ],
 )
-async def test_with_no_location_a_change_needs_the_word_of_two_machines(cluster, name, reached, said):
-    async with reaching(cluster, [0, 1, 2], recovery=None) as new:
+async def test_while_the_location_is_away_a_change_needs_the_machines_word(
+    cluster, name, other, reached, said
+):
+    async with reaching(cluster, [0, 1, 2], recovery=other) as new:
         await acting("new", take_over(new.context, [name]))
-    async with reaching(cluster, reached, recovery=None) as lost:
+    async with reaching(cluster, reached, recovery=OUT_OF_REACH) as lost:
         assert (
             await answers(lost, name, ("GET", "/v1/tokens"), CHANGES[0], ("POST", "/v1/nodes/remove")) == said
         )
@@ -164,30 +175,32 @@ def test_a_restore_leaves_too_few_machines_untold_to_vouch_for_the_lost_catalog(
 
 
 @pytest.mark.parametrize(
-    "named, wiped, had_location, said",
+    "named, wiped, removed, said",
     [
-        ([0, 1, 2, 3], [], False, "served"),
-        ([0, 1, 2], [], False, "in doubt"),
-        ([0, 1, 2, 3], [3], False, "in doubt"),
-        ([0, 1, 2, 3], [], True, "in doubt"),
+        ([0, 1, 2, 3], [], 0, "served"),
+        ([0, 1, 2], [], 0, "served"),
+        ([0, 1, 2], [2], 0, "in doubt"),
+        ([0, 1, 2, 3], [3], 0, "in doubt"),
+        ([0, 1, 2, 3], [], 1, "in doubt"),
     ],
 )
-async def test_machines_vouch_as_a_restore_would_count_them(cluster, name, named, wiped, had_location, said):
-    """By the last roll: not those that have joined or been emptied since, nor fewer with no --recovery."""
-    async with reaching(cluster, [2, 3], recovery=None) as lost:
+async def test_machines_vouch_as_a_restore_would_count_them(cluster, name, named, wiped, removed, said):
+    """By the last roll: not those that have joined or been emptied since, and with those that have left."""
+    async with reaching(cluster, [1, 2, 3], recovery=OUT_OF_REACH) as lost:
         members, store = list(lost.context.members.nodes.values()), lost.context.etcd
         then = [
             msgspec.structs.replace(members[at], disk="old") if at in wiped else members[at] for at in named
         ]
-        await store.txn((), [ELECTORATE.put("", Electorate.of(then, had_location))])
+        then += [msgspec.structs.replace(members[0], machine="gone", disk="gone")] * removed
+        await store.txn((), [ELECTORATE.put("", Electorate.of(then))])
         try:
             assert await answers(lost, name, CHANGES[0], *WRITES) == [said] * 3
         finally:
             await store.txn((), [ELECTORATE.delete("")])
 
 
-@pytest.mark.parametrize("answering, most_asked, word", [(800, 100, True), (51, 800, True), (50, 800, None)])
-async def test_of_many_machines_few_are_asked_to_vouch_unless_those_fail(answering, most_asked, word):
+@pytest.mark.parametrize("answering, word", [(800, True), (534, True), (533, None)])
+async def test_over_two_thirds_of_many_machines_must_vouch(answering, word):
     nodes = [
         NodeInfo(name=f"n{at}", machine=f"m{at}", box="", cores=1, url=str(at), algorithm=5, release=5)
         for at in range(800)
@@ -198,11 +211,10 @@ async def test_of_many_machines_few_are_asked_to_vouch_unless_those_fail(answeri
             raise Unavailable
         return {}
 
-    context = Mock(members=Mock(nodes={node.name: node for node in nodes}), config=Mock(recovery=None))
+    context = Mock(members=Mock(nodes={node.name: node for node in nodes}))
     context.peers.call = AsyncMock(side_effect=call)
     context.etcd.txn = AsyncMock(return_value=Mock(reads=[[]]))
     assert await generations.is_current_on_nodes(context, generations.Held("", {}), "a", vouch=True) is word
-    assert context.peers.call.call_count <= most_asked
 
 
 async def test_of_restores_at_once_only_one_gets_the_generation(cluster, name, monkeypatch):
@@ -222,15 +234,15 @@ async def test_of_restores_at_once_only_one_gets_the_generation(cluster, name, m
 
 @pytest.mark.parametrize("has_location", [True, False])
 async def test_the_later_of_two_restores_that_shared_no_disk_wins(cluster, name, has_location, monkeypatch):
-    settings = {} if has_location else {"recovery": None}
     clocks = [2 * 10**18, 0 if has_location else 2 * 10**18 + 10**10]  # a location needs no clock
     for founding, machines, clock in zip(("first", "second"), ([0, 1], [2, 3]), clocks, strict=True):
-        async with reaching(cluster, machines, **settings) as data:
-            await own_folder(data.context, name)
+        async with reaching(cluster, machines) as data:
+            if has_location:
+                await own_folder(data.context, name)
             with monkeypatch.context() as patch:
                 patch.setattr(generations, "time", AsyncMock(time_ns=lambda clock=clock: clock))
                 await acting(founding, take_over(data.context, [name]))
-    async with coordinator(cluster, **settings) as data:
+    async with coordinator(cluster) as data:
         await acting("second", take_over(data.context, [name]))  # again, and now it tells every node
         assert await acting("second", answers(data, name, CHANGES[0])) == ["served"]
         assert await acting("first", answers(data, name, CHANGES[0])) == ["given up"]
@@ -248,7 +260,7 @@ async def test_machines_may_fail_during_a_restore_while_too_few_are_untold_to_vo
         return {node: {} for node in nodes if int(node.machine) >= 2 + failing * bool(own)}
 
     monkeypatch.setattr(generations, "tell", tell)
-    async with coordinator(cluster, recovery=None) as data:
+    async with coordinator(cluster) as data:
         members = data.context.members
         node, labels = members.nodes["node-0"], map(str, range(40))
         members.nodes = {label: msgspec.structs.replace(node, name=label, machine=label) for label in labels}
@@ -275,8 +287,8 @@ async def test_of_two_restores_that_both_win_the_create_only_one_is_current(clus
     assert said == [["given up"], ["served"]]
 
 
-async def test_a_restore_that_went_without_the_location_tells_it_later(cluster, name):
-    async with reaching(cluster, []) as data, reaching(cluster, [], recovery=None) as without:
+async def test_a_restore_that_went_without_the_location_tells_it_later(cluster, name, other):
+    async with reaching(cluster, []) as data, reaching(cluster, [], recovery=other) as without:
         await own_folder(data.context, name)
         await acting("new", take_over(without.context, [name]))
         assert await acting("new", answers(data, name, CHANGES[0])) == ["served"]
@@ -293,12 +305,15 @@ async def test_a_location_that_has_never_had_the_roll_vouches_for_nothing(start_
         assert await answers(data, name, CHANGES[0]) == ["in doubt"]
 
 
-@pytest.mark.xfail(strict=True, reason="to the lost catalog this looks just like an outage")
-async def test_a_lost_catalog_stops_though_a_forced_restore_has_told_none_of_its_witnesses(cluster, name):
-    async with reaching(cluster, [0, 1], recovery=None) as new:
+@pytest.mark.parametrize("told, goes_on", [([0, 1], False), ([0], True)])
+async def test_a_lost_catalog_that_is_cut_off_from_the_location_stops_unless_nearly_all_machines_are_untold(
+    cluster, name, other, told, goes_on
+):
+    """A restore that leaves so many untold needs --stopped."""
+    async with reaching(cluster, told, recovery=other) as new:
         await acting("new", take_over(new.context, [name]))
-    async with reaching(cluster, [2, 3], recovery=None) as lost:
-        assert await answers(lost, name, *WRITES) != ["served"] * 2
+    async with reaching(cluster, set(range(4)) - set(told), recovery=OUT_OF_REACH) as lost:
+        assert await answers(lost, name, *WRITES) == ["served" if goes_on else "in doubt"] * 2
 
 
 @pytest.mark.parametrize("has_location", [True, False])

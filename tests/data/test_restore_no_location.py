@@ -1,4 +1,4 @@
-"""Backups, purges and restores in a cluster that has no recovery location, or gets one later."""
+"""Restoring what a cluster with no recovery location has left, and giving such a cluster one."""
 
 import asyncio
 import shutil
@@ -45,22 +45,16 @@ def cluster(tmp_path_factory):
         yield cluster.begin()
 
 
-def test_a_purge_is_refused_beside_a_kept_backup_until_there_is_a_location(cluster, steward, tmp_path):
+def test_a_backup_from_before_there_was_a_location_knows_of_the_purges_since(cluster, steward, tmp_path):
     crowd, file, location = Crowd(cluster), tmp_path / "backup.json", cluster.dir / "recovery"
     crowd.purge(crowd.names[:1])
     steward.until()
     back_up(cluster, file)
-    for dry_run in True, False:
-        with pytest.raises(Conflict, match=r"--recovery URL.*catalog release"):
-            crowd.points.delete(crowd.names[1:2], purge=True, dry_run=dry_run)
-    assert crowd.ids() == set(crowd.names[1:])
 
     cluster.relocate(location)
     crowd.purge(crowd.names[1:2])
-    cluster.home.recovery = None
+    cluster.home.recovery = tmp_path / "another"
     lose_catalog_without(cluster)
-    assert f"{location}, and this coordinator has no --recovery" in refusal(cluster, file)
-    cluster.relocate(tmp_path / "another")
     assert f"{location}, and {tmp_path / 'another'} has none" in refusal(cluster, file)
     cluster.relocate(location)
     restore(cluster, crowd, file)
@@ -116,14 +110,14 @@ def test_a_restore_does_not_follow_a_roll_that_may_not_be_the_last(cluster, stew
         assert f"Ask again for any of: {crowd.name}" in restore(cluster, crowd, file, *options)
 
 
-def test_a_purge_waits_for_a_disk_that_the_last_roll_names(cluster, steward, tmp_path):
-    """Or a restore on just those disks would find that roll, with none of its nodes missing."""
+def test_the_first_roll_in_a_location_waits_for_the_disks_that_the_last_one_names(cluster, steward, tmp_path):
+    """Or a restore on just those disks, with that location lost, would not hear of the purges there."""
     crowd, file, new = Crowd(cluster), tmp_path / "backup.json", ("node-3", "node-4", "node-5")
     back_up(cluster, file)
     await_copies(cluster, steward)
-    cluster.run("catalog", "release")
     cluster.up(nodes=6)
     cluster.kill("node-0", "node-1", "node-2")
+    cluster.relocate(tmp_path / "first")
 
     async def publish():
         async with coordinator(cluster) as data:
@@ -132,6 +126,18 @@ def test_a_purge_waits_for_a_disk_that_the_last_roll_names(cluster, steward, tmp
     with pytest.raises(Unavailable, match="only on node-0, node-1"):
         asyncio.run(publish())
     come_back(cluster)
+    crowd.purge(crowd.names[:1])
+    cluster.home.recovery = tmp_path / "another"
+    lose_catalog_without(cluster, *new)
+    assert f"in the recovery location {tmp_path / 'first'}, and" in refusal(cluster, file)
+
+
+def test_a_restore_misses_the_new_machines_that_the_last_roll_names(cluster, steward, tmp_path):
+    crowd, file, new = Crowd(cluster), tmp_path / "backup.json", ("node-3", "node-4", "node-5")
+    back_up(cluster, file)
+    await_copies(cluster, steward)
+    cluster.run("catalog", "release")
+    cluster.up(nodes=6)
     crowd.purge(crowd.names[:1])
     lose_catalog_without(cluster, *new)
     assert "node-3, node-4" in refusal(cluster, file)

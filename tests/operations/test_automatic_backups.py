@@ -1,4 +1,4 @@
-"""A cluster with a recovery location backs its catalog up by itself."""
+"""A cluster backs its catalog up by itself."""
 
 import asyncio
 import shutil
@@ -148,9 +148,8 @@ def test_a_live_steward_makes_them(start_cluster):
     eventually(lambda: stored(cluster))
 
 
-@pytest.mark.parametrize("has_new", [True, False])
 async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_all_and_a_release(
-    cluster, tmp_path, has_new
+    cluster, tmp_path
 ):
     async def look(recovery):
         async with coordinator(cluster, recovery=recovery) as data, lease_held(data):
@@ -163,9 +162,8 @@ async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_
                 return problems, "refused"
 
     new = Location.at(str(tmp_path / "new"))
-    for recovery, said in (None, "test has no --recovery"), (new, f"test does not find it in {new}"):
-        problems, found = await look(recovery)
-        assert (said in problems, found) == (True, "refused")
+    problems, found = await look(new)
+    assert (f"test does not find it in {new}" in problems, found) == (True, "refused")
     back_up(cluster, tmp_path / "backup.json")
     cluster.kill("coordinator")
     shutil.rmtree(cluster.home.recovery)
@@ -175,7 +173,7 @@ async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_
         await Holds(data.context.etcd).release(None)
         assert await look(new) == ("", "refused"), "that no backup is kept is not the operator's word"
         await RecoveryWatch(data.context, data.clock).let_go()
-    assert await look(new if has_new else None) == ("", has_new)
-    async with coordinator(cluster, recovery=new if has_new else None) as data:
+    assert await look(new) == ("", True)
+    async with coordinator(cluster, recovery=new) as data:
         await Backups(data).make(MakeBackup())
-    assert any(tmp_path.glob("new/*/rolls/*")) == has_new
+    assert any(tmp_path.glob("new/*/rolls/*"))

@@ -65,5 +65,6 @@ FIRST = Release("0.1.0", "05bc88b", 1)
 SECOND = Release("0.2.0", "8bbf326", 2)
 THIRD = Release("0.3.0", "89454ff", 3)
 FOURTH = Release("0.4.0", "39f6e63", 4)
-LAST = Release("0.5.0", "a1bbc0b", 5)
-"""Only the processes of the last two run beside ours. What any of them stored must open."""
+FIFTH = Release("0.5.0", "a1bbc0b", 5)
+LAST = Release("0.6.0", "e2fae4e4", 6)
+"""Only its processes run beside ours. What any release stored must open."""

@@ -18,6 +18,12 @@ from tests.release.pages import blocks, shell
 HOSTS = ("host1", "host2", "host3", "host4")
 _STAND_INS = Path(__file__).with_name("stand_ins")
 _CHANGED = ("/etc", "/opt", "/usr/local", "/var/lib", "/var/log")
+# Step 3 asks for this in words.
+_SHARE = """
+mount -t tmpfs memory /mnt && mkdir /mnt/medoid-recovery
+mount --bind {share} /mnt/medoid-recovery && chown medoid /mnt/medoid-recovery
+sed -i 's|^RECOVERY=.*|RECOVERY=/mnt/medoid-recovery|' /etc/medoid/settings
+"""
 # A team's first job, with nothing but what step 5 hands over.
 _FIRST_JOB = """
 medoid import images docs/sample/january/img_emb --metadata docs/sample/january/metadata --id-column key >&2
@@ -52,10 +58,12 @@ def main(checkout, folder):
     for enter in [(), *hosts.values()]:
         shell(f"mount --bind {folder}/hosts /etc/hosts", enter)
 
+    (folder / "share").mkdir()
     own = {"cwd": checkout, "env": {"PATH": f"{_STAND_INS}:/usr/bin", "HOMES": str(folder / "homes")}}
     shell(credentials, **own)
     for enter in hosts.values():
         assert "medoid, version" in shell(install, enter)
+        shell(_SHARE.format(share=folder / "share"), enter)
     for line in reversed(start.splitlines()):  # "in any order"
         last = re.search(r"# host1 to host(\d)|# every host", line)[1]
         for name in HOSTS[: int(last or len(HOSTS))]:

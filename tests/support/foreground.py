@@ -65,7 +65,7 @@ class Machines:
         coordinators = ",".join(self.address("coordinator", each) for each in range(3))
         own = {
             "etcd": ["--members", members, "--data-dir", self.data_dir(role, i)],
-            "coordinator": ["--etcd", members, "--machine", f"m{i}"],
+            "coordinator": ["--etcd", members, "--machine", f"m{i}", "--recovery", self.folder / "recovery"],
             "node": [
                 "--coordinators",
                 coordinators,

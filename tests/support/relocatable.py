@@ -1,11 +1,18 @@
-"""A local cluster whose one coordinator runs in the foreground, with any recovery location or none."""
+"""A local cluster whose one coordinator runs in the foreground, with any recovery location.
 
+With none, it leaves what release 0.6.0 would have left: see `no_location`.
+"""
+
+import asyncio
 import socket
 import subprocess
+import sys
 
 from medoid.cli.launcher.planning import Wishes, plan
 from medoid.client.discovery import connect
+from medoid.coordinator.data.fencing.location import CHOSEN
 from medoid.errors import Unavailable
+from tests.support import no_location
 from tests.support.cluster import MEDOID, Cluster, eventually
 
 _OWN = {"coordinator", "coordinator-0"}
@@ -32,9 +39,15 @@ class Relocatable(Cluster):
     def relocate(self, folder):
         """Restart the coordinator with that location."""
         self.kill("coordinator")
+        if self.home.recovery is None:
+            asyncio.run(self._forget_choice())
         self.home.recovery = folder
         self.start("coordinator")
         eventually(self._answering, what="the coordinator")
+
+    async def _forget_choice(self):
+        async with self.etcd() as store:
+            await store.txn((), [CHOSEN.delete_under("")])
 
     def up(self, **options):
         if options:
@@ -63,9 +76,10 @@ class Relocatable(Cluster):
                 "name": slot.name,
                 "machine": slot.machine,
                 "etcd": ",".join(f"127.0.0.1:{member.port}" for member in members),
-                "recovery": self.home.recovery,
+                "recovery": self.home.recovery or self.dir / no_location.FOLDER,
             }
-            command = [*MEDOID, "coordinator", *(f"--{name}={to}" for name, to in options.items() if to)]
+            program = MEDOID if self.home.recovery else [sys.executable, "-P", no_location.__file__]
+            command = [*program, "coordinator", *(f"--{name}={to}" for name, to in options.items())]
             with self.home.log_file(slot.name).open("a") as log:
                 self._coordinator = subprocess.Popen(command, stdout=log, stderr=log, env=self.env)
             eventually(lambda: _listens(slot.port), what="the coordinator")  # a client tries for only 2 s

@@ -1,7 +1,7 @@
 """The roll: what a restore must know of the time since its backup.
 
 It names the kept backups' holds and mends, the unfinished purges and the nodes. It lies in the recovery
-location. A cluster with none keeps it on the nodes, as releases 0.3.0 and 0.4.0 did.
+location. Up to release 0.6.0 a cluster could have none, and then kept it on the nodes.
 """
 
 from collections.abc import Sequence
@@ -55,7 +55,7 @@ class Roll(msgspec.Struct, frozen=True, kw_only=True):
     rights: Rights | None = None
     """Release 0.5.0 did not say."""
     may_be_away: int = 0
-    """So many of its machines cannot hide the next roll on the nodes, even if one more has an old disk."""
+    """Release 0.6.0 with no location: so many of its machines cannot hide the next roll on the nodes."""
     moved_to: str = ""
     """In a roll on the nodes, the recovery location that has it and the later ones."""
 
@@ -82,10 +82,11 @@ class Electorate(msgspec.Struct, frozen=True):
     machines: frozenset[str]
     disks: frozenset[str]
     has_location: bool
+    """Only release 0.6.0 reads this."""
 
     @classmethod
-    def of(cls, nodes: Sequence[NodeInfo], has_location: bool) -> "Electorate":
-        return cls(frozenset(node.machine for node in nodes), frozenset(map(_disk, nodes)), has_location)
+    def of(cls, nodes: Sequence[NodeInfo]) -> "Electorate":
+        return cls(frozenset(node.machine for node in nodes), frozenset(map(_disk, nodes)), True)
 
     def __contains__(self, node: NodeInfo) -> bool:
         return _disk(node) in self.disks

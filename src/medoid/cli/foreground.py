@@ -180,13 +180,20 @@ def etcd(members: str, replaces: str | None, **options: Any) -> None:
 @click.option(
     "--recovery",
     metavar="URL",
-    help="A folder or bucket off the cluster, for backups and purges. The same on all coordinators.",
+    help="A folder or bucket off the cluster, for backups. The same on all coordinators.  [required]",
 )
 @retention_options
 def coordinator(
     members: str, credentials: Path, tls: bool | None, machine: str | None, name: str | None, **options: Any
 ) -> None:
     """Run a coordinator: the public API, and the driver of jobs. It keeps nothing on disk."""
+    if options["recovery"] is None:
+        raise BadRequest(
+            "a coordinator needs a recovery location, or the cluster would have no backups. Give every "
+            "coordinator the same --recovery: a folder that all of them mount, or a URL such as "
+            "s3://BUCKET/PATH. It must not fail along with the cluster"
+        )
+    recovery = Location.at(options["recovery"])
     box.prepare_process()
     from medoid.coordinator.context import CoordinatorConfig
     from medoid.coordinator.server import run_coordinator
@@ -199,7 +206,7 @@ def coordinator(
         url=place.address.url(tls),
         etcd=tuple(map(client_url, _addresses(members, ETCD_PORT))),
         security=load_security(credentials, tls),
-        recovery=None if options["recovery"] is None else Location.at(options["recovery"]),
+        recovery=recovery,
         **take_retention(options),
     )
     start_logging(config.name)

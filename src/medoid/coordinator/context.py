@@ -19,8 +19,8 @@ class CoordinatorConfig:
     """Where the other processes reach this coordinator."""
     etcd: tuple[str, ...]
     security: Security
-    recovery: Location | None = None
-    """Reach it through `data.recovery`, which checks that it is the cluster's."""
+    recovery: Location
+    """Reach it through `data.fencing.location`, which checks that it is the cluster's."""
     snapshot_ttl: float = 7 * 86_400
     """Seconds for which an automatic snapshot is kept."""
     job_ttl: float = 7 * 86_400

@@ -130,7 +130,9 @@ class _Handlers:
         """Create a collection, which the caller's team then owns."""
         call.means(f"{DROPPED.prefix}{call.body.name}/")
         call.concludes_on(COLLECTIONS, call.body.name, lambda new: self._info(new, Head(schema=new.schema)))
-        return await self._info(await self._data.collections.create(_named(call), call.caller.team, call.uid))
+        created = await self._data.collections.create(_named(call), call.caller.team, call.uid)
+        await self._data.rolls.publish_first()
+        return await self._info(created)
 
     async def list_collections(self, _: Call) -> list[api.CollectionInfo]:
         """List every team's collections."""

@@ -48,7 +48,7 @@ _REMOVE = "/v1/nodes/remove"  # which confirms for itself, or takes the admin's 
 _RESTORE = "/v1/catalog/restore"  # which ends as another catalog, and confirms that itself
 _IN_DOUBT = (
     "this coordinator acknowledges no change until it knows that its catalog has not been restored "
-    "elsewhere, and it can ask neither a recovery location nor the nodes of enough machines. If those are "
+    "elsewhere, and it can ask neither its recovery location nor the nodes of enough machines. If those are "
     "gone for good, an admin can run `medoid nodes remove --not-restored NAME`"
 )
 
@@ -190,11 +190,10 @@ class Standing:
         context, catalog = self._context, await self._catalog()
         with contextlib.suppress(Unavailable, TimeoutError):  # `status` says so
             async with asyncio.timeout(PATIENCE):
-                if context.config.recovery and (folder := await own_folder(context, catalog)):
-                    held = await generations.read_held(context)
-                    if not await generations.is_current_in(folder, held, catalog):
-                        return False
-                    return None if await is_only_on_nodes(context.etcd) else True
+                folder, held = await own_folder(context, catalog), await generations.read_held(context)
+                if not await generations.is_current_in(folder, held, catalog):
+                    return False
+                return None if await is_only_on_nodes(context.etcd) else True
         return None
 
     async def _tell_rest(self) -> None:

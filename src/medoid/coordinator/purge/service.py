@@ -39,7 +39,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.writes.yielding import STARTING, CheckOutdated
 from medoid.coordinator.purge.reports import erase_reports
-from medoid.errors import Busy, Conflict, NotFound, Unavailable
+from medoid.errors import Busy, NotFound, Unavailable
 from medoid.net.loops import every
 from medoid.rows.ids import spelled_alike
 from medoid.rows.ipc import encode_table
@@ -115,17 +115,9 @@ class Purges:
         self._quota = data.quota
         self._labels: Cache[Label] = Cache(500_000, lambda label: len(label.epochs) + 100)
 
-    async def check_allowed(self) -> list[Compare]:
-        """Refuses a purge that a restore could undo. Returns what must still hold when it is committed."""
-        if await self._rolls.location():
-            return []
-        if await BLOBS.scan(self._etcd, HOLDS):
-            raise Conflict(
-                "a purge beside kept backups needs a recovery location, or a restore could bring the rows "
-                "back: restart the coordinators with --recovery URL, a folder or bucket off the cluster. Or "
-                "give up the backups with `medoid catalog release`, purge, and make a new one"
-            )
-        return [BLOBS.none_under(HOLDS)]
+    async def check_allowed(self) -> None:
+        """Refuses a purge while the recovery location cannot record it, since a restore could undo it."""
+        await self._rolls.location()
 
     async def start(
         self,
@@ -150,7 +142,7 @@ class Purges:
         self, collection: Collection, purge: str, ids: pa.Array, list_sizes: Sequence[int] = ()
     ) -> AsyncIterator[Along]:
         """What the transaction that commits the delete must also do."""
-        still_allowed = await self.check_allowed()
+        await self.check_allowed()
         key = f"{collection.uid}/{purge}"
         async with contextlib.AsyncExitStack() as stack:
             head = await HEADS.get(self._etcd, collection.uid)
@@ -169,7 +161,7 @@ class Purges:
             await self._quota.reserve(collection.owner, catalog=RECORD_BYTES * len(files))
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
-                yield [*still_allowed, *still_checked, *in_time], [*ops, *named]
+                yield [*still_checked, *in_time], [*ops, *named]
 
     @contextlib.asynccontextmanager
     async def beside_imports(

@@ -1,4 +1,4 @@
-"""The backups that a cluster with a recovery location makes by itself."""
+"""The backups that the cluster makes by itself, in the recovery location."""
 
 import asyncio
 import logging
@@ -62,8 +62,6 @@ class AutomaticBackups:
     async def make_if_due(self) -> None:
         """For the steward. Two at once do no harm."""
         now, catalog = await self._data.clock.now(), self._data.clock.time.catalog
-        if not self._context.config.recovery:
-            return
         if (stored := await SCHEDULE.get(self._etcd, catalog)) is None:
             await self._etcd.txn([SCHEDULE.absent(catalog)], [SCHEDULE.put(catalog, _Schedule(now, now))])
             return
@@ -84,8 +82,7 @@ class AutomaticBackups:
         await self._etcd.txn((), [SCHEDULE.put(catalog, schedule)])
 
     async def _make(self, catalog: str) -> None:
-        if (folder := await recovery.own_folder(self._context, catalog)) is None:
-            return
+        folder = await recovery.own_folder(self._context, catalog)
         await generations.confirm(self._context, catalog)
         await recovery.sign(self._context, folder.files)  # the secret may be new; and can it be written?
         before = {each.id for each in await self._holds.held()}
@@ -119,7 +116,7 @@ class AutomaticBackups:
 
     async def health(self) -> Health:
         now, catalog = await self._data.clock.now(), self._data.clock.time.catalog
-        if self._context.config.recovery and (stored := await SCHEDULE.get(self._etcd, catalog)):
+        if stored := await SCHEDULE.get(self._etcd, catalog):
             age = now - stored.record.since
             if stored.record.failure or age > self._every + _OVERDUE:
                 cause = stored.record.failure or "none has ended"
@@ -144,7 +141,7 @@ class AutomaticBackups:
         raise NotFound(f"the recovery location has no backup {backup[:200]!r}: see `medoid catalog list`")
 
     async def _lost_folders(self) -> dict[str, Folder]:
-        lost = sorted(await lost_catalogs(self._data)) if self._context.config.recovery else []
+        lost = sorted(await lost_catalogs(self._data))
         return {name: folder for name in lost if (folder := await recovery.folder_of(self._context, name))}
 
 

@@ -88,7 +88,7 @@ class Backups:
         tokens = Tokens(self._etcd)
         await tokens.refresh()
         keep = max([asked.keep, *(each.left for each in await self._holds.held() if not each.automatic)])
-        recovery = await self._data.rolls.whereabouts()
+        recovery = str(await self._data.rolls.location())
         began = time.monotonic()
         await self._data.clock.refresh()
         backup = Backup(
@@ -210,8 +210,7 @@ class Backups:
         if folder:
             await recovery.empty(folder)
         await asyncio.sleep(CONFIRMED_FOR)
-        location = context.config.recovery
-        return Abandoned(str(location.under(catalog)) if location and not folder else None)
+        return Abandoned(None if folder else str(context.config.recovery.under(catalog)))
 
     async def _hold(self, backup: Backup, entry: HeldBackup, files: dict[str, set[str]]) -> None:
         """In one commit, since a hold with no entry is taken for a saved backup of release 0.1.0."""

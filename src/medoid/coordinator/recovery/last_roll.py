@@ -137,11 +137,10 @@ class LastRoll:
         if self._damage:
             yield f"{self._damage}: put a sound copy of that file in its place"
         if not self.location and (url := backup.recovery or roll.moved_to):
-            own = self._data.context.config.recovery
-            found = f"{own} has none as late as this backup" if own else "this coordinator has no --recovery"
             yield (
-                f"the lost catalog kept its record of them in the recovery location {url}, and {found}: "
-                "start the coordinators with --recovery and that location, as it was"
+                f"the lost catalog kept its record of them in the recovery location {url}, and "
+                f"{self._data.context.config.recovery} has none as late as this backup: start the "
+                "coordinators with that location, as it was"
             )
         later = [each for each in self._seen if each.at > roll.at]
         if self.is_outdated or any(each.moved_to and each.gaps == roll.gaps for each in later):

@@ -73,7 +73,11 @@ async def may_outlive_abandon(data: Data, names: list[str], folder: Folder | Non
     if not kept and len({node.machine for node in places.answered if node.name in holders}) < QUORUM:
         return []  # a disk that has come from another cluster, which loses nothing by this
     rolls = [kept[1]] if kept else await _rolls_on_nodes(data, places)
-    if not (own := [each for each in rolls if each.catalog == names[0]]):
-        return []
-    roll = max(own, key=lambda each: each.at)
+    roll = max((each for each in rolls if each.catalog == names[0]), key=lambda each: each.at, default=None)
+    if roll is None or not roll.nodes:  # one on the nodes may only say where the whole one is
+        return [
+            "nothing within reach says which machines the lost catalog had, so it could acknowledge writes "
+            "on others: start the coordinators with its recovery location, or stop its etcd members and "
+            "coordinators for good and add --stopped"
+        ]
     return may_run_on(roll, {node.machine for node in places.absent(roll.nodes, names)}, bool(kept))

@@ -20,7 +20,7 @@ _PATIENCE = 6.0  # seconds; `status` waits a little longer
 _WHILE_SOUND = 10.0  # seconds between looks: a bucket charges for each call
 _TRIAL = "trials/write"
 _START_ANEW = (
-    "To give that one up for good, start every coordinator with the new --recovery, or with none, and run "
+    "To give that one up for good, start every coordinator with the new --recovery, and run "
     "`medoid catalog release`"
 )
 
@@ -28,7 +28,7 @@ _START_ANEW = (
 class _Fault(msgspec.Struct, frozen=True):
     text: str
     lacks: str = ""
-    """The cluster's mark, if it reaches its own location, or has none, and that is not the cluster's."""
+    """The cluster's mark, if it reaches its own location, and that is not the cluster's."""
 
 
 _FAULTS = Table("recovery-faults/", _Fault, InBackup.REBUILT)  # lease: by the coordinator's name
@@ -44,7 +44,7 @@ class RecoveryWatch:
     async def look(self) -> None:
         """Tell the other coordinators what this one finds."""
         context, store, location = self._context, self._context.etcd, self._context.config.recovery
-        is_due = time.monotonic() - self._sound_at >= _WHILE_SOUND or (location and location.has_refused)
+        is_due = time.monotonic() - self._sound_at >= _WHILE_SOUND or location.has_refused
         if not is_due or not (lease := context.lease.id):
             return
         asked = await _LET_GO.get(store, "")
@@ -68,8 +68,8 @@ class RecoveryWatch:
         await self._clock.now()
         try:
             async with asyncio.timeout(_PATIENCE):
-                if folder := await own_folder(self._context, self._clock.time.catalog):
-                    await folder.files.require_writable(_TRIAL)
+                folder = await own_folder(self._context, self._clock.time.catalog)
+                await folder.files.require_writable(_TRIAL)
         except Misplaced as error:
             return _Fault(f"{error}. {_START_ANEW}", error.mark)
         except (Unavailable, TimeoutError) as error:
@@ -93,7 +93,4 @@ class RecoveryWatch:
         config = self._context.config
         faults = {each.key: each.record for each in await _FAULTS.scan(self._context.etcd)}
         found = (faults | {config.name: await self._fault()}).values()
-        health = Health(problems=[f"Backups and purges must wait. {each.text}" for each in found if each])
-        if not (config.recovery or health.problems):
-            health.notes.append("no --recovery location, so the cluster makes no backups by itself")
-        return health
+        return Health(problems=[f"Backups and purges must wait. {each.text}" for each in found if each])

@@ -36,9 +36,7 @@ class Locations:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._etcd = context.etcd
-        recovery = context.config.recovery and plain_url(
-            str(context.config.recovery).replace("://***@", "://")
-        )
+        recovery = plain_url(str(context.config.recovery).replace("://***@", "://"))
         self._barred = with_synonyms(recovery.partition("?***")[0].rstrip("/") + "/") if recovery else []
         self._resolved_through = 0
 

@@ -191,8 +191,8 @@ async def is_current_in(folder: Folder, held: Held, catalog: str) -> bool:
 def vouching(machines: int, has_location: bool) -> int:
     """How many of a catalog's machines can vouch for it. A restore must not leave so many untold.
 
-    With a location they only stand in for it, so more can be asked of them, and less of a restore.
-    With none, half will do. They are asked every second while there are changes, so of many a few must do.
+    They only stand in for the location, so much can be asked of them, and little of a restore. Up to release
+    0.6.0 a catalog could have none, and then took the word of half of them, or of a few among many.
     """
     if has_location:
         return max(QUORUM, machines - max(1, (machines - 1) // 3))
@@ -209,14 +209,12 @@ async def unseat(context: Context, nodes: Container[str]) -> None:
 
 async def is_current_on_nodes(context: Context, held: Held, catalog: str, vouch: bool = False) -> bool | None:
     """By the word of two machines, or of enough to `vouch` for it. None if too few agree."""
-    members, has_location = context.members.nodes.values(), bool(context.config.recovery)
-    machines = {node.machine for node in members}
-    needed = vouching(len(machines), has_location) if vouch else QUORUM
+    machines = {node.machine for node in context.members.nodes.values()}
+    needed = vouching(len(machines), True) if vouch else QUORUM
     stored = await ELECTORATE.get(context.etcd, "") if vouch else None
-    electorate = stored.record if stored else Electorate.of([], has_location)
-    # A restore from the location knows of no removal since the last roll there.
-    seats = len(electorate.machines if electorate.has_location else electorate.machines & machines)
-    votes = min(seats, vouching(seats, has_location or electorate.has_location))
+    electorate = stored.record if stored else Electorate.of([])
+    seats = len(electorate.machines)  # a restore knows of no removal since the last roll
+    votes = min(seats, vouching(seats, True))
     agreeing, refusing, enough = list[NodeInfo](), list[NodeInfo](), asyncio.Event()
 
     def have_agreed(count: int) -> bool:

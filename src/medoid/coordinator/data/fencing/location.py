@@ -44,15 +44,13 @@ class Folder(NamedTuple):
     """Random, and the same in a copy of the folder."""
 
 
-async def own_folder(context: Context, catalog: str) -> Folder | None:
-    """That of the running catalog, made on first use. None if the cluster has no recovery location.
+async def own_folder(context: Context, catalog: str) -> Folder:
+    """That of the running catalog, made on first use.
 
     It is checked on each call, so ask anew for each piece of work.
     """
     location, name = context.config.recovery, context.config.name
     if (chosen := await CHOSEN.get(context.etcd, catalog)) is None:
-        if location is None:
-            return None
         await sign(context, location.under(catalog))
         await location.under(catalog).create(_MARK, secrets.token_hex(8).encode())
         if (made := await folder_of(context, catalog)) is None:
@@ -62,17 +60,15 @@ async def own_folder(context: Context, catalog: str) -> Folder | None:
         return await own_folder(context, catalog)
     if (folder := await folder_of(context, catalog)) and folder.mark == chosen.record.mark:
         return folder
-    lacks = f"does not find it in {location}" if location else "has no --recovery"
     raise Misplaced(
-        f"The cluster's recovery location is {chosen.record.url}, or a copy of it, and {name} {lacks}",
+        f"The cluster's recovery location is {chosen.record.url}, or a copy of it, and {name} does not find "
+        f"it in {location}",
         chosen.record.mark,
     )
 
 
 async def folder_of(context: Context, catalog: str) -> Folder | None:
     """That of any catalog, such as a lost one. None if this coordinator's location has none for it."""
-    if context.config.recovery is None:
-        return None
     files = context.config.recovery.under(catalog)
     mark = await files.read(_MARK)
     return None if mark is None else Folder(files.marked_by(_MARK), mark.decode(errors="replace"))

@@ -32,12 +32,11 @@ from medoid.catalog.rolls import (
 from medoid.catalog.tables import Stored, Table
 from medoid.catalog.tokens import RIGHTS_CHANGED
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.fencing.generations import confirm, vouching
+from medoid.coordinator.data.fencing.generations import PATIENCE, confirm, vouching
 from medoid.coordinator.data.fencing.location import own_folder
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.errors import Unavailable
-from medoid.protocol.copies import QUORUM
 from medoid.protocol.files import Target
 from medoid.storage.container import Container, Damaged, pack
 from medoid.storage.location import Location
@@ -49,8 +48,8 @@ ROLLS = "rolls"
 COPIES = "files"
 """Another, with a copy of each hold, mend and list of IDs that the latest roll names."""
 _ROLL_NAME = re.compile(r"\d{16}-\d{16}")
-_ON_NODES = "roll/"  # one blob, followed by the roll's digest
-_MOVED = _ON_NODES + "moved/{:016}"  # or by the revision of one in the location, which sorts after any digest
+_ON_NODES = "roll/"  # one blob. A cluster that had no location went on with the roll's digest
+_MOVED = _ON_NODES + "moved/{:016}"  # the revision of a roll in the location; this sorts after any digest
 
 
 class _Draft(NamedTuple):
@@ -66,7 +65,7 @@ class _Draft(NamedTuple):
     last_news: int
     """The revision at which the latest unfinished purge began, or the rights changed."""
     electorate: Electorate | None
-    """That of the last roll, if that lies only on the nodes."""
+    """That of the last roll, unless that is in this location."""
 
 
 async def latest_roll(location: Location) -> tuple[str, Roll] | None:
@@ -113,15 +112,10 @@ class Rolls:
     def note_lost(self, name: str) -> None:
         self._lost = name
 
-    async def location(self) -> Location | None:
+    async def location(self) -> Location:
         """Where the rolls go."""
         await self._clock.refresh()
-        folder = await own_folder(self._context, self._clock.time.catalog)
-        return folder and folder.files
-
-    async def whereabouts(self) -> str:
-        """For a backup's `recovery`."""
-        return str(await self.location() or "")
+        return (await own_folder(self._context, self._clock.time.catalog)).files
 
     async def publish(self, purge: str = "") -> None:
         """Afterwards a restore finds a roll that is no older than this call, and the lists of that purge."""
@@ -132,6 +126,13 @@ class Rolls:
         """The same, on the catalog's word for what the location has."""
         if (draft := await self._draft()) and not (draft.published and _is_out(draft, draft.published)):
             await self._publish("")
+
+    async def publish_first(self) -> None:
+        """With the first collection, so that `abandon` knows the machines. The steward tries again."""
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(PATIENCE):
+                if not await PUBLISHED.get(self._etcd, ""):
+                    await self.publish()
 
     async def publish_revocation(self, revision: int) -> None:
         """Afterwards no restore undoes what was revoked up to that revision."""
@@ -148,7 +149,7 @@ class Rolls:
         """Write a hold or a mend to the nodes again, from its copy. False if the location has none."""
         location, name, content = await self.location(), blob.record.name, None
         with contextlib.suppress(Damaged):
-            content = await read_checked(location, f"{COPIES}/{name}") if location else None
+            content = await read_checked(location, f"{COPIES}/{name}")
         if content is None:
             return False
         async with self._clock.stamp() as stamp:
@@ -157,19 +158,8 @@ class Rolls:
             return (await self._etcd.txn(when, [BLOBS.put(blob.key, file)])).succeeded
 
     async def _publish(self, purge: str) -> None:
-        location = await self.location()
-        while not await (self._to_location(location, purge) if location else self._to_nodes()):
-            location = await self.location()
-
-    async def _to_nodes(self) -> bool:
-        if (draft := await self._draft()) is None or (draft.on_nodes and _is_on(draft, draft.on_nodes)):
-            return True
-        roll = await self._completed(draft.roll)
-        # Only then does the next roll go to its machines, whether or not this one is committed.
-        if draft.electorate == Electorate.of(roll.nodes, False):
-            roll = replace(roll, may_be_away=_may_be_away(draft.electorate))
-        # If the location has been chosen meanwhile, this roll must not follow the one that says so.
-        return await self._put_on_nodes(draft, roll, [PUBLISHED.absent("")], _seating(roll, False))
+        while not await self._to_location(await self.location(), purge):
+            pass
 
     async def _to_location(self, location: Location, purge: str) -> bool:
         # Listed before the catalog is read: whatever is there and is not on the roll is then out of date.
@@ -192,11 +182,12 @@ class Rolls:
             same = PUBLISHED.unchanged(published) if published else PUBLISHED.absent("")
             notes = [
                 PUBLISHED.put("", Published(name, draft.digest, roll.at[1])),
-                *_seating(roll, True),
+                ELECTORATE.put("", Electorate.of(roll.nodes)),
             ]
             # The nodes hear of each purge and revocation too, so no old copy of the location can pass for it.
             have_heard = draft.on_nodes and draft.on_nodes.key >= _MOVED.format(draft.last_news)
-            if published and have_heard and not draft.is_lost:
+            is_needless = not (draft.files or draft.on_nodes)  # there has been no backup and no purge
+            if is_needless or (published and have_heard and not draft.is_lost):
                 await self._etcd.txn([same], notes)
             else:
                 short = replace(roll, moved_to=str(location), nodes=[], purged_lists=[])
@@ -221,23 +212,22 @@ class Rolls:
         self, draft: _Draft, roll: Roll, when: list[etcd.Compare], ops: list[etcd.Op]
     ) -> bool:
         machines = len({node.machine for node in self._context.members.nodes.values()})
-        old, key = draft.on_nodes, _MOVED.format(roll.at[1]) if roll.moved_to else _ON_NODES + draft.digest
+        old, key = draft.on_nodes, _MOVED.format(roll.at[1])
         await self._clock.refresh()
         async with self._clock.stamp() as stamp:
             file = await self._replicas.write(ROLL_KIND, records.encode(roll), stamp)
             if draft.electorate:
                 await self._hand_down(file, stamp, draft.electorate)
-            await self._replicas.scatter(
-                file, stamp, machines if roll.moved_to else vouching(machines, False)
-            )
+            await self._replicas.scatter(file, stamp, machines)
             same = BLOBS.unchanged(old) if old else BLOBS.none_under(_ON_NODES)
             named = [BLOBS.put(key, file), *([BLOBS.delete(old.key)] if old and old.key != key else [])]
             return (await self._etcd.txn([same, *when, floor_allows(stamp)], [*ops, *named])).succeeded
 
     async def _hand_down(self, file: File, stamp: int, before: Electorate) -> None:
-        """A restore that finds the roll before this one looks at, and fences, only the disks that it names.
+        """For the first roll in a location, which the cluster's earlier backups know nothing of.
 
-        So as many of those as can vouch must take it. Or a lost catalog could seat new machines of its own.
+        A restore that finds only the roll before it looks at, and fences, only the disks which that names. So
+        as many of those as could vouch must take this one.
         """
         await (members := self._context.members).refresh()
         named = [node for node in members.nodes.values() if node in before]
@@ -252,11 +242,13 @@ class Rolls:
             )
 
     async def _draft(self) -> _Draft | None:
-        """None while there is nothing to tell, or the catalog is half restored."""
+        """None while the catalog is unused, and so may yet be replaced by a restore, or half restored."""
         single = TIME, RESTORE, PUBLISHED, LEDGER, GAPS
         asked = [*(table.read("") for table in single), BLOBS.read_under(_ON_NODES), etcd.read(CHANGED)]
-        found = await self._etcd.txn((), [*asked, RIGHTS_CHANGED.read("")])
-        time, restore, published, ledger, gaps, on_nodes, changed, rights = found.reads
+        found = await self._etcd.txn(
+            (), [*asked, RIGHTS_CHANGED.read(""), COLLECTIONS.read_under("", limit=1)]
+        )
+        time, restore, published, ledger, gaps, on_nodes, changed, rights, collections = found.reads
         now, progress = TIME.one(time), RESTORE.one(restore)
         if now is None or (progress and progress.record.finished_by is None):
             return None
@@ -265,7 +257,7 @@ class Rolls:
             return {each.key: each.record for each in await table.scan(self._etcd, under, found.revision)}
 
         blobs, mends = await scan(BLOBS, HOLDS) | await scan(BLOBS, ids_name("")), await scan(BLOBS, MENDS)
-        if not (blobs or on_nodes or await self._could_outlive_abandon()):
+        if not (collections or published or blobs or on_nodes):
             return None
         purges = await PURGES.scan(self._etcd, revision=found.revision)
         roll = Roll(
@@ -281,10 +273,8 @@ class Rolls:
             ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
         )
         electorate = None if published else (await scan(ELECTORATE)).get("")
-        # After a change of members, a second roll says again that some may be away.
-        disks = sorted(electorate.disks) if electorate and _may_be_away(electorate) else []
         revisions = [entry.revision for entry in changed + rights]
-        digest = digest_of(replace(roll, at=(0, 0)), revisions, *disks)
+        digest = digest_of(replace(roll, at=(0, 0)), revisions)
         last_news = max([0, *(each.created for each in purges), *(each.revision for each in rights)])
         last = BLOBS.one(on_nodes)
         is_lost = bool(last and last.record.name == self._lost)
@@ -299,14 +289,6 @@ class Rolls:
             electorate,
         )
 
-    async def _could_outlive_abandon(self) -> bool:
-        """Whether its machines could form two sides. With no location, only a roll tells one of the other."""
-        context = self._context
-        machines = {node.machine for node in context.members.nodes.values()}
-        if context.config.recovery or len(machines) < 2 * QUORUM:
-            return False
-        return any((await self._etcd.txn((), [COLLECTIONS.read_under("", limit=1)])).reads)
-
     async def _completed(self, roll: Roll) -> Roll:
         nodes = await NODES.scan(self._etcd, revision=roll.at[1])
         lists = sorted(await PURGED_LISTS.scan(self._etcd, revision=roll.at[1]), key=lambda it: it.revision)
@@ -318,16 +300,6 @@ class Rolls:
         )
 
 
-def _may_be_away(electorate: Electorate) -> int:
-    """One or a sixteenth, if that leaves two of those to which the next roll is handed down."""
-    machines = len(electorate.machines)
-    return min(max(1, machines // 16), vouching(machines, False) - 2)
-
-
-def _seating(roll: Roll, has_location: bool) -> list[etcd.Op]:
-    return [ELECTORATE.put("", Electorate.of(roll.nodes, has_location))]
-
-
 def _name_of(roll: Roll) -> str:
     """A restore puts the clock forward, so names sort by age across restores too."""
     return f"{int(roll.at[0]):016}-{roll.at[1]:016}"
@@ -335,7 +307,3 @@ def _name_of(roll: Roll) -> str:
 
 def _is_out(draft: _Draft, published: Stored[Published]) -> bool:
     return published.record.digest == draft.digest and not draft.is_lost
-
-
-def _is_on(draft: _Draft, on_nodes: Stored[File]) -> bool:
-    return on_nodes.key == _ON_NODES + draft.digest and not draft.is_lost
