@@ -209,6 +209,14 @@ async def test_work_that_a_release_before_the_last_left_running_is_cancelled(tea
         for job, owner in owners.items():
             await data.context.etcd.txn([], [driving(job, team.cluster.node_url("node-0"), 0)])
             await jobs.submit(Submit(collection=team.name, snapshot="v1", k=3, job=job), owner)
+        with (
+            mock.patch.multiple(data.context.members, least_release=0, refresh=mock.AsyncMock()),
+            mock.patch.object(transfers, "cancel_alone", side_effect=medoid.Unavailable("etcd is away")),
+            pytest.raises(medoid.Unavailable),  # or the gate would open with that transfer running
+        ):
+            await cancel_old_work(
+                data.context, mock.Mock(**{"catalog.running": mock.AsyncMock(return_value={})}), transfers
+            )
         for least, state in (LEAST_BESIDE, "running"), (LEAST_BESIDE - 1, "cancelled"):
             with mock.patch.multiple(data.context.members, least_release=least, refresh=mock.AsyncMock()):
                 await cancel_old_work(data.context, jobs, transfers)

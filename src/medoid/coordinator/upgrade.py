@@ -4,7 +4,7 @@ Each gate names the release that it waits for, and is deleted in the release aft
 """
 
 import asyncio
-import contextlib
+import logging
 from collections.abc import Awaitable, Callable
 
 from medoid.api.operations import some_of
@@ -19,6 +19,8 @@ from medoid.net.loops import every
 from medoid.net.peers import Peers
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.release import LEAST_BESIDE, RELEASE, WHICH_RELEASE
+
+log = logging.getLogger(__name__)
 
 
 def is_known_finished(context: Context, *, to: int) -> bool:
@@ -50,9 +52,10 @@ async def shut_out_the_earliest(context: Context, cancel_work: Callable[[], Awai
     Releases before the last are shut out only once they have stopped, so a cluster that is rolled by mistake
     goes on.
     """
+    cause = ""
     while True:
         running = []
-        with contextlib.suppress(Error, OSError):  # the catalog may not be up yet
+        try:
             await context.members.refresh()
             if is_known_finished(context, to=LEAST_BESIDE):
                 return
@@ -61,6 +64,9 @@ async def shut_out_the_earliest(context: Context, cancel_work: Callable[[], Awai
                 if not await is_finished(context, to=RELEASE):
                     await _raise_least(context, LEAST_BESIDE, [])
                 continue
+        except (Error, OSError) as error:  # the catalog may not be up yet
+            if cause != (cause := str(error)):
+                log.info("waiting to start: %s", cause)
         if running:
             raise Conflict(
                 f"a release before 0.{LEAST_BESIDE}.0 still runs on {some_of(running)}, and cannot run "
