@@ -113,20 +113,26 @@ def test_one_that_cannot_be_stored_is_shown_and_keeps_no_files(cluster):
     assert listed(cluster) == stored(cluster) and listed(cluster)[0] == good[1]
 
 
-def test_those_of_an_outage_spare_the_last_that_the_absent_disk_can_restore(cluster):
+@pytest.mark.parametrize("automatic", [True, False])
+def test_those_of_an_outage_release_none_that_the_absent_disk_can_restore(cluster, tmp_path, automatic):
+    def make(count):
+        for _ in range(count):
+            assert let_pass(cluster, HOUR) == "" if automatic else back_up(cluster, tmp_path / "backup.json")
+        return listed(cluster, automatic)
+
     (rows := cluster.client().collection("rows")).snapshot()
     await_copies(cluster, steward := Stepper(cluster))
     eventually(lambda: steward.do("mend") or not scan(cluster, FALLBACKS))
-    let_pass(cluster, HOUR)
-    (strong,) = listed(cluster)
+    strong = make(2)
     await_copies(cluster, steward)
     cluster.kill("node-2")
     rows.insert([1], [[3, 4]])
-    assert let_pass(cluster, HOUR, HOUR, HOUR) == ""
-    assert listed(cluster) == stored(cluster) and listed(cluster)[:-2] == [strong]
+    kept = make(3)
+    assert (kept[:-2], len(strong), stored(cluster)) == (strong, 2, kept * automatic)
     cluster.wipe("node-0", "node-1")
     lose_catalog(cluster)
-    cluster.run("catalog", "restore", "--id", strong)
+    choice = ["--id", strong[1]] if automatic else [tmp_path / f"backup.json.{strong[1]}"]
+    cluster.run("catalog", "restore", *choice)
     assert cluster.client().collection("rows").snapshot().rows == 1
 
 

@@ -153,7 +153,7 @@ class HeldBackup(msgspec.Struct, kw_only=True, frozen=True):
     whole: bool = False
     """Each of its files was on some node. Only such a backup counts against earlier ones."""
     weak: bool | msgspec.UnsetType = msgspec.UNSET
-    """An automatic one of which some rows had fewer copies than before. The last one that is not stays."""
+    """It was made while new files got fewer copies than usual. It counts against no safer backup."""
     restored: bool = False
     """It is from before a restore. A backup of release 0.2.0 or earlier may then be kept and not listed."""
     attempt: bool | msgspec.UnsetType = msgspec.UNSET

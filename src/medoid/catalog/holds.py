@@ -2,7 +2,8 @@
 
 A hold is a blob that lists a backup's files. One record lists the holds, oldest first. Making a backup
 releases nothing: only word that a whole one is safely stored counts against those before it, and only once.
-Automatic backups count only against each other, and so do an operator's.
+Automatic backups count only against each other, and so do an operator's. One from an outage counts against
+none that is safer.
 """
 
 from collections import defaultdict
@@ -187,10 +188,7 @@ class Holds:
                 raise NotFound(f"no files are kept for the backup {backup[:200]!r}: make a new one")
             earlier, (this, *later) = ledger[:at], ledger[at:]
             if this.whole and not this.saved:
-                alike = [each for each in earlier if each.automatic == this.automatic]
-                # Only that one could be restored from the disk that is away, if the others were lost.
-                spared = [e for e in alike if e.saved and e.whole and not e.weak][-1:] if this.weak else []
-                earlier = [replace(e, left=e.left - (e in alike and e not in spared)) for e in earlier]
+                earlier = [replace(each, left=each.left - _counts_against(this, each)) for each in earlier]
             return _bounded([*earlier, replace(this, saved=True), *later])
 
         return await self._change(count, also=[BLOBS.delete(UNSAVED + backup)])
@@ -242,6 +240,12 @@ class Holds:
             if any(each.left <= 0 for each in after):  # more than one transaction could end
                 return await self.held()
             return [each for each in after if each.id in written]
+
+
+def _counts_against(new: HeldBackup, earlier: HeldBackup) -> bool:
+    """A weak one cannot stand in for one that survives the loss of more disks."""
+    is_safer = earlier.saved and earlier.whole and not earlier.weak
+    return new.automatic == earlier.automatic and not (new.weak and is_safer)
 
 
 def _bounded(ledger: Ledger) -> Ledger:

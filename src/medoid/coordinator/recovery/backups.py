@@ -108,7 +108,7 @@ class Backups:
         needed = await asyncio.gather(*map(self._files_of, backup.collections))
         files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
         entry = HeldBackup(id=backup.id, left=asked.keep, automatic=automatic, attempt=True)
-        if automatic and any(each.record.bases for each in await FALLBACKS.scan(self._etcd)):
+        if await self._is_short_of_copies():
             entry = replace(entry, weak=True)
         try:
             await self._hold(backup, entry, files)
@@ -130,6 +130,12 @@ class Backups:
             with contextlib.suppress(Unavailable):
                 await asyncio.shield(self._holds.withdraw(backup.id))
             raise
+
+    async def _is_short_of_copies(self) -> bool:
+        """In an outage, or until its writes are repaired. Not by count: some file always lacks a copy."""
+        if self._data.context.members.are_too_few():
+            return True
+        return any(each.record.bases for each in await FALLBACKS.scan(self._etcd))
 
     async def _seal(self) -> set[str]:
         """Returns the collections that a lost file keeps from it, by uid. The others are worth a backup."""
