@@ -15,11 +15,10 @@ import pyarrow.parquet as pq
 
 from tests.golden import folder
 from tests.golden.inputs import vectors
-from tests.release.earlier import Release
+from tests.release.earlier import SIXTH
 from tests.support.cluster import Cluster
 
 FOLDER = Path(__file__).with_name("format-6-unfinished")
-WRITER = Release("0.6.0", "e2fae4e4", 6)
 FILE = "known.parquet"
 
 
@@ -72,12 +71,12 @@ def _write(rows, file):
 
 def main():
     FOLDER.mkdir(exist_ok=True)
-    WRITER.build()
+    SIXTH.build()
     _write(KNOWN, FOLDER / FILE)
     with tempfile.TemporaryDirectory() as home, Cluster(Path(home, "cluster")) as cluster:
 
         def old(*words):
-            return subprocess.check_output([*WRITER.command, *map(str, words)], env=cluster.env, cwd=home)
+            return subprocess.check_output([*SIXTH.command, *map(str, words)], env=cluster.env, cwd=home)
 
         def send(rows, part):
             query = {"import_id": begun["import_id"], "part": part}
@@ -97,7 +96,7 @@ def main():
         )
         old("jobs", "keep", kept["job"])
 
-        dying = [WRITER.python, "-Pc", _DIES_BEFORE_THE_END, _write(STOPPED, Path(home, "stopped.parquet"))]
+        dying = [SIXTH.python, "-Pc", _DIES_BEFORE_THE_END, _write(STOPPED, Path(home, "stopped.parquet"))]
         assert subprocess.run(dying, env=cluster.env).returncode == 9
         http.call("POST", "/v1/collections", message={"name": "arriving", "dim": 4, "partitions": 1})
         begun = http.call("POST", "/v1/collections/arriving/imports", message={"fingerprint": "two parts"})

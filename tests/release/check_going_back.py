@@ -1,6 +1,7 @@
 """Earlier releases refuse by name what later ones stored, and delete none of it."""
 
 import asyncio
+import contextlib
 import subprocess
 from unittest import mock
 
@@ -14,7 +15,7 @@ from medoid.coordinator.steward import STEWARD
 from tests.data.helpers import Tracked, copies
 from tests.golden import folder, sparse
 from tests.operations.load import answer, fill
-from tests.release.earlier import FOURTH, LAST, THIRD
+from tests.release.earlier import FIFTH, FOURTH, LAST, THIRD
 from tests.release.keepsakes import Keepsakes
 from tests.support import foreground
 from tests.support.backups import lose_catalog
@@ -106,7 +107,10 @@ def test_the_fourth_release_refuses_later_formats_and_harms_nothing(start_cluste
     old("up", code=None)
     for command in ("export", rows.name, "rows"), ("select", rows.name, "-k", 2):
         done = old(*command, code=None)
-        assert done.returncode and "format 6; this release reads up to 4" in done.stdout + done.stderr
+        assert (
+            done.returncode
+            and f"format {records.FORMAT}; this release reads up to 4" in done.stdout + done.stderr
+        )
     old("status", code=3)
     old("down")
     assert all(path.exists() for path in files)
@@ -114,10 +118,21 @@ def test_the_fourth_release_refuses_later_formats_and_harms_nothing(start_cluste
     rows.check()
 
 
-def test_a_roll_from_an_earlier_release_is_refused_and_harms_nothing(tmp_path):
-    THIRD.build()
+@contextlib.contextmanager
+def starting(release, machines):
+    recovery = [] if release in (THIRD, FOURTH) else machines.recovery  # they lack the option
+    with (
+        mock.patch.object(foreground, "MEDOID", release.command),
+        mock.patch.object(machines, "recovery", recovery),
+    ):
+        yield
+
+
+@pytest.mark.parametrize("release", [FIFTH, THIRD], ids=lambda release: release.version)
+def test_a_rolling_upgrade_from_before_the_last_release_is_refused_and_harms_nothing(release, tmp_path):
+    release.build()
     with Machines(tmp_path) as machines:
-        with mock.patch.object(foreground, "MEDOID", THIRD.command):
+        with starting(release, machines):
             site = start_all(machines)
         expected = answer(fill(site.client, "rows", rows=500))
         machines.start("coordinator", 1)
@@ -137,7 +152,7 @@ def start_all(machines):
     return site
 
 
-@pytest.mark.parametrize("release", [LAST, FOURTH, THIRD], ids=lambda release: release.version)
+@pytest.mark.parametrize("release", [LAST, FIFTH, FOURTH, THIRD], ids=lambda release: release.version)
 def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_path):
     release.build()
     with Machines(tmp_path) as machines:
@@ -145,19 +160,20 @@ def test_an_earlier_coordinator_is_kept_out_of_an_upgraded_cluster(release, tmp_
         expected = answer(fill(site.client, "rows", rows=500))
         site.run("nodes", "drain", "m3")
         machines.kill("coordinator", 0)
-        with mock.patch.object(foreground, "MEDOID", release.command):
+        with starting(release, machines):
             machines.start("coordinator", 0)
             site.restart(3)
-        refusal = f"format 6; this release reads up to {release.algorithm}"
-        # Only 0.3.0 names the format in its status. The later two stop at an earlier sign.
-        signs = {FOURTH: "no node runs the algorithm", LAST: "the catalog does not answer"}
-        site.problem(signs.get(release, refusal))
+        refusal = f"format {records.FORMAT}; this release reads up to {release.algorithm}"
+        # Only 0.3.0 names the format in its status. The later ones stop at an earlier sign.
+        signs = {THIRD: refusal, FOURTH: "no node runs the algorithm"}
+        site.problem(signs.get(release, "the catalog does not answer"))
         eventually(lambda: refusal in machines.log("coordinator", 0), what="the cause in its log")
         old = Keepsakes(tmp_path, release, site.env).old
         for command in ("nodes", "drain", "m3"), ("select", "rows", "-k", 3, "--seed", 9):
             # A client of 0.4.0 or later first waits for a later coordinator.
             said = old(*command, code=3 if release is not THIRD else 1).stderr
-            met_first = 5 if (release, command[0]) == (THIRD, "select") else 6  # in the collection's records
+            # 0.3.0 first meets the collection's records.
+            met_first = 5 if (release, command[0]) == (THIRD, "select") else records.FORMAT
             assert f"format {met_first}; this release reads up to {release.algorithm}" in said
 
         machines.start("coordinator", 1)  # which must become the steward, though the other was there first

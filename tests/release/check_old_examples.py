@@ -20,7 +20,6 @@ from tests.support.cluster import Cluster
 
 DOCS = LAST.source / "docs"
 ROWS = 120_000  # the README picks 50,000 of the half that is from the web
-_REPLACED = {"Restored": ["may_miss_purges"]}  # no page had it, and the changelog names its successor
 
 pytestmark = pytest.mark.usefixtures("old")
 
@@ -187,10 +186,7 @@ def test_no_route_or_field_is_gone_and_no_request_needs_more(tmp_path, start_clu
     )
     for name, schema in then["components"]["schemas"].items():
         found = now["components"]["schemas"][name]
-        assert set(schema.get("properties", ())) <= {
-            *found.get("properties", ()),
-            *_REPLACED.get(name, ()),
-        }, name
+        assert set(schema.get("properties", ())) <= set(found.get("properties", ())), name
         if f'/{name}"' in bodies:
             assert set(found.get("required", ())) <= set(schema.get("required", ())), name
 

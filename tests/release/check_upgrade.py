@@ -14,7 +14,7 @@ from medoid.catalog.data import BATCHES
 from tests.faults.faults import FAULTS
 from tests.faults.rig import MACHINES, Rig
 from tests.faults.schedule import draw_schedule
-from tests.release.earlier import FIRST, FOURTH, LAST, SECOND, THIRD
+from tests.release.earlier import FIFTH, FIRST, FOURTH, LAST, SECOND, THIRD
 from tests.release.keepsakes import SAMPLE, Keepsakes
 from tests.release.load import Load
 from tests.support.cluster import MEDOID, Cluster, clean_env, eventually
@@ -28,7 +28,7 @@ def begin(load, keepsakes):
     load.start()
     load.go_on()
     keepsakes.back_up(keepsakes.old, load.named_snapshots())
-    if load.earlier in (THIRD, FOURTH, LAST):
+    if load.earlier not in (FIRST, SECOND):
         keepsakes.purge_a_note(keepsakes.old)
         keepsakes.await_purges()
 
@@ -52,7 +52,9 @@ def end(load, keepsakes, lose_catalog, single_faults):
     load.check_history(single_faults)
 
 
-@pytest.mark.parametrize("release", [LAST, FOURTH, THIRD, SECOND, FIRST], ids=lambda release: release.version)
+@pytest.mark.parametrize(
+    "release", [LAST, FIFTH, FOURTH, THIRD, SECOND, FIRST], ids=lambda release: release.version
+)
 def test_after_a_kill_with_writes_unsealed(release, old, tmp_path, request):
     async def unsealed():
         async with cluster.etcd() as etcd:
@@ -83,9 +85,9 @@ def test_after_a_kill_with_writes_unsealed(release, old, tmp_path, request):
 class Upgrading(Rig):
     """Each process runs the earlier release until it is upgraded."""
 
-    def __init__(self, folder, release):
+    def __init__(self, folder, release, has_location):
         super().__init__(folder, isolated=False)
-        self.release, self.upgraded = release, set()
+        self.release, self.upgraded, self._has_location = release, set(), has_location
 
     def upgrade(self, seats):
         """As a service manager restarts them."""
@@ -100,7 +102,7 @@ class Upgrading(Rig):
         command = super()._command(seat)
         if seat in self.upgraded:
             return command
-        if self.release is FOURTH and "--recovery" in command:  # which that release lacks
+        if not self._has_location and "--recovery" in command:
             del command[(at := command.index("--recovery")) : at + 2]
         return self.release.command + command[len(MEDOID) :]
 
@@ -153,18 +155,10 @@ def strike(rig, load, seed):
     rig.wait_healthy()
 
 
-@pytest.mark.parametrize("release", [LAST, FOURTH], ids=lambda release: release.version)
 @pytest.mark.parametrize("order", [whole_machines, roles_apart])
 @pytest.mark.timeout(3600)  # faults and purges make its history, which is replayed, several times as long
 def test_a_machine_at_a_time(order, release, old, tmp_path, request):
-    def lose_catalog():
-        rig.kill(rig.seats())
-        for seat in rig.seats("etcd"):
-            shutil.rmtree(seat.data)
-        rig.start(rig.seats())
-        eventually(lambda: keepsakes.processes_up() == len(rig.seats()), what="every process")
-
-    with Upgrading(tmp_path, release) as rig:
+    with Upgrading(tmp_path, release, has_location=True) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
         keepsakes = Keepsakes(tmp_path, release, reaching(rig.urls, rig.token, rig.ca_file))
@@ -185,7 +179,39 @@ def test_a_machine_at_a_time(order, release, old, tmp_path, request):
                 for run, url in (keepsakes.old, new_url), (keepsakes.new, new_url), (keepsakes.old, old_url):
                     keepsakes.back_up(partial(run, url=url), load.named_snapshots())
                 keepsakes.begin_an_old_purge(old_url)  # of those backups too
-        end(load, keepsakes, lose_catalog, single_faults=True)
+        end(load, keepsakes, partial(lose_catalog_of, rig, keepsakes), single_faults=True)
+
+
+def test_a_cluster_with_no_recovery_location_gets_one(release, old, tmp_path):
+    """It takes writes throughout, and its earlier backup then knows of a purge."""
+    with Upgrading(tmp_path, release, has_location=False) as rig:
+        rig.start(rig.seats())
+        rig.wait_healthy()
+        keepsakes = Keepsakes(tmp_path, release, reaching(rig.urls, rig.token, rig.ca_file))
+        keepsakes.make()
+        keepsakes.back_up(keepsakes.old, [])
+        medoid.Client(rig.urls, rig.token, rig.ca_file).create_collection("meanwhile", 2)
+        for step, seats in enumerate(whole_machines(rig)):
+            rig.upgrade(seats)
+            eventually(lambda: keepsakes.processes_up() == len(rig.seats()), what="every process")
+            for at, url in enumerate(rig.urls):
+                rows = old.Client(url, rig.token, rig.ca_file).collection("meanwhile")
+                rows.insert([3 * step + at], [[1.0, 2.0]])
+        keepsakes.wait_healthy()
+        assert len(keepsakes.new("select", "meanwhile", "-k", 20).stdout.split()) == 12
+        keepsakes.purge_a_note(keepsakes.new)
+        keepsakes.await_purges()
+        lose_catalog_of(rig, keepsakes)
+        keepsakes.new("catalog", "restore", keepsakes.backups[0][0], "--with-tokens")
+        keepsakes.check_rows_and_tokens()
+
+
+def lose_catalog_of(rig, keepsakes):
+    rig.kill(rig.seats())
+    for seat in rig.seats("etcd"):
+        shutil.rmtree(seat.data)
+    rig.start(rig.seats())
+    eventually(lambda: keepsakes.processes_up() == len(rig.seats()), what="every process")
 
 
 def reaching(urls, token, ca_file):

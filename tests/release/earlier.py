@@ -66,5 +66,6 @@ SECOND = Release("0.2.0", "8bbf326", 2)
 THIRD = Release("0.3.0", "89454ff", 3)
 FOURTH = Release("0.4.0", "39f6e63", 4)
 FIFTH = Release("0.5.0", "a1bbc0b", 5)
-LAST = Release("0.6.0", "e2fae4e4", 6)
+SIXTH = Release("0.6.0", "e2fae4e4", 6)
+LAST = SIXTH
 """Only its processes run beside ours. What any release stored must open."""

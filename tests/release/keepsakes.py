@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import medoid
-from tests.release.earlier import FIRST, FOURTH, ROOT
+from tests.release.earlier import FIRST, ROOT
 from tests.support.cluster import MEDOID, eventually
 
 SAMPLE = ROOT / "docs/sample"
@@ -109,10 +109,7 @@ class Keepsakes:
 
     def check_while_mixed(self, new_url, old_url):
         """A purge that an old coordinator takes must outlast the upgrade."""
-        if self._release is FOURTH:
-            assert "until the upgrade is finished" in self.new(*_PURGE, code=2, url=new_url).stderr
-        else:
-            self.purge_a_note(self.new, url=new_url)
+        self.purge_a_note(self.new, url=new_url)
         self.begin_an_old_purge(old_url)
         self.new("jobs", "keep", self._result["job"], url=new_url)
         wide = {f"attribute number {number}": [0, 1, 2] for number in range(40)}

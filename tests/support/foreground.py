@@ -33,6 +33,7 @@ class Machines:
         run_medoid("certs", folder / "certs", host, env=clean_env())
         self.credentials = folder / "certs" / host
         self.members = [0, 1, 2]
+        self.recovery = ["--recovery", folder / "recovery"]
 
     def __enter__(self):
         return self
@@ -65,7 +66,7 @@ class Machines:
         coordinators = ",".join(self.address("coordinator", each) for each in range(3))
         own = {
             "etcd": ["--members", members, "--data-dir", self.data_dir(role, i)],
-            "coordinator": ["--etcd", members, "--machine", f"m{i}", "--recovery", self.folder / "recovery"],
+            "coordinator": ["--etcd", members, "--machine", f"m{i}", *self.recovery],
             "node": [
                 "--coordinators",
                 coordinators,
