@@ -14,6 +14,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.simulator.plugin import is_simulated
+
 _DURATIONS = Path(__file__).with_name("durations.json")
 _GUESSES = {"survive": 150, "start_cluster": 20, "start_shared_cluster": 1}  # seconds, by fixture
 _QUICK = 0.2
@@ -76,6 +78,8 @@ def pytest_collection_modifyitems(config, items):
 
 
 def _shares_with(item):
+    if is_simulated(item):
+        return None
     scopes = {each.scope for found in item._fixtureinfo.name2fixturedefs.values() for each in found}
     return item.path if scopes & {"module", "class"} or item.get_closest_marker("in_order") else None
 

@@ -22,7 +22,7 @@ _STANDS_IN_FOR = 60.0  # seconds after its end
 class _Look:
     basis: object
     task: asyncio.Task[Health] = field(init=False)
-    began: float = field(default_factory=time.monotonic)
+    began: float = field(default_factory=lambda: time.monotonic())  # a simulation replaces the clock
     ended: float = math.inf
     is_late: bool = False
     """A caller has had to go without it."""

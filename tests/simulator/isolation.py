@@ -1,0 +1,102 @@
+"""What each simulated process has to itself, though they all share one interpreter.
+
+That is its environment, its standard streams and its logging. And what a test patches in a module or a class
+stays in the test's own process, as it does beside a real cluster.
+"""
+
+import contextlib
+import logging
+import os
+import sys
+import types
+from unittest import mock
+
+import click.globals
+import pytest
+from _pytest.compat import NOTSET
+
+_OWN = (
+    (os, "environ"),
+    (sys, "stdout"),
+    (sys, "stderr"),
+    (logging.root, "handlers"),
+    (logging.root, "level"),
+    (click.globals, "_local"),
+)
+
+
+class View:
+    def __init__(self, environ=None, stdout=None, stderr=None):
+        self._values = [environ, stdout, stderr, [], logging.WARNING, types.SimpleNamespace()]
+
+    def enter(self):
+        for (owner, name), value in zip(_OWN, self._values, strict=True):
+            setattr(owner, name, value)
+
+    def leave(self):
+        self._values = [getattr(owner, name) for owner, name in _OWN]
+
+
+class ViewOfTheTest(View):
+    def __init__(self, patches):
+        self._patched = []  # who patched, the owner, the name, and what that had before
+        self._hidden = []
+        self._is_shared = False
+
+        def enter_mock(patcher):
+            new = real_enter(patcher)
+            note(
+                patcher,
+                patcher.target,
+                patcher.attribute,
+                patcher.temp_original if patcher.is_local else NOTSET,
+            )
+            return new
+
+        def set_attribute(monkey, *arguments, **named):
+            real_set(monkey, *arguments, **named)
+            note(monkey, *monkey._setattr[-1])
+
+        def note(patcher, owner, name, real):
+            if isinstance(owner, type | types.ModuleType) and not self._is_shared:
+                self._patched.append((patcher, owner, name, real))
+
+        def forget(patcher):
+            self._patched = [each for each in self._patched if each[0] is not patcher]
+
+        real_enter = patches.function(mock._patch, "__enter__", enter_mock)
+        real_exit = patches.function(
+            mock._patch, "__exit__", lambda it, *error: forget(it) or real_exit(it, *error)
+        )
+        real_set = patches.function(pytest.MonkeyPatch, "setattr", set_attribute)
+        real_undo = patches.function(pytest.MonkeyPatch, "undo", lambda it: forget(it) or real_undo(it))
+        # A logger remembers the answer, which here depends on who asks.
+        patches.function(logging.Logger, "isEnabledFor", lambda it, level: level >= it.getEffectiveLevel())
+        patches.function(logging, "captureWarnings", lambda _: None)
+        patches.value(logging, "raiseExceptions", logging.raiseExceptions)
+
+    @contextlib.contextmanager
+    def shared(self):
+        self._is_shared = True
+        try:
+            yield
+        finally:
+            self._is_shared = False
+
+    def leave(self):
+        super().leave()
+        for _, owner, name, real in reversed(self._patched):
+            self._hidden.append((owner, name, vars(owner).get(name, NOTSET)))
+            _set(owner, name, real)
+
+    def enter(self):
+        while self._hidden:
+            _set(*self._hidden.pop())
+        super().enter()
+
+
+def _set(owner, name, value):
+    if value is NOTSET:
+        delattr(owner, name)
+    else:
+        setattr(owner, name, value)

@@ -1,0 +1,95 @@
+"""A simulation: its parts, wired together."""
+
+import contextlib
+import gc
+import importlib
+
+from medoid.cli import main
+from medoid.cli.launcher import box
+from medoid.cli.launcher.ports import span
+from tests.simulator import launcher, loop, machine, processes, sockets, threads
+from tests.simulator.catalog import Catalogs
+from tests.simulator.history import History
+from tests.simulator.isolation import ViewOfTheTest
+from tests.simulator.network import Network
+from tests.simulator.patches import Patches
+from tests.simulator.scheduler import Scheduler
+
+_COLLECT_EVERY = 10  # seconds
+
+
+class World:
+    """Within `with`, every `Cluster` is simulated, and so are the caller's own clocks, threads and loops.
+
+    It raises `Stuck` after so many simulated `seconds`.
+    """
+
+    def __init__(self, seed=0, seconds=1800):
+        self.seed = seed
+        self.scheduler = Scheduler(seed, seconds)
+        self.history = History(self.scheduler)
+        self.network = Network(self.scheduler, self.history)
+
+    def __enter__(self):
+        scheduler, network = self.scheduler, self.network
+        _import_the_product()
+        with Patches() as patches:
+            patches.enter_context(self._collecting())
+            threads.install(patches, scheduler)
+            machine.install(patches, scheduler, self.seed)
+            loop.install(patches, scheduler, network)
+            sockets.install(patches, network)
+            processes.install(patches, scheduler)
+            launcher.install(patches, scheduler, network, Catalogs(patches, scheduler, network, self.history))
+            scheduler.test.view = ViewOfTheTest(patches)
+            patches.enter_context(scheduler)
+            patches.callback(scheduler.unwind)
+            self._undo = patches.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        self._undo.close()
+
+    def cut(self, slots, others=None):
+        """Cut these processes off from the others, or else from everything, clients included.
+
+        Packets are held until `heal`. Both take what `cluster.slots` gives.
+        """
+        self.network.cut(_ports(slots), others and _ports(others))
+
+    def heal(self):
+        self.network.heal()
+
+    def everywhere(self):
+        """What the test patches within this block holds in the servers too, for as long as it lasts."""
+        return self.scheduler.test.view.shared()
+
+    @contextlib.contextmanager
+    def _collecting(self):
+        """Garbage goes at set times, since finalizers close connections."""
+
+        def collect():
+            gc.collect(0)
+            self.scheduler.after(_COLLECT_EVERY, collect)
+
+        gc.collect()
+        gc.freeze()  # so that the next world's first collection walks only what is left of this one
+        gc.disable()
+        self.scheduler.after(_COLLECT_EVERY, collect)
+        try:
+            yield
+        finally:
+            gc.enable()
+
+
+def _ports(slots):
+    return [port for slot in slots for port in range(slot.port, slot.port + span(slot.role))]
+
+
+def _import_the_product():
+    """Or a module would bind the stand-ins, and its import would draw on the seed in the first run only."""
+    for name in main.USER_COMMANDS | main.OPERATOR_COMMANDS:
+        main.medoid.get_command(None, name)
+    for name in ("coordinator.server", "node.server", "client.client", "cli.launcher.certificates"):
+        importlib.import_module(f"medoid.{name}")
+    box.preload()
