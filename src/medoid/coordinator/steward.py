@@ -187,7 +187,7 @@ class Steward:
             self._reporter.forget()
             return self._garbage.forget()
         for _ in range(int(_LONGEST_REST)):
-            if self._context.members.is_rush:
+            if self._context.members.is_rush and not self._repair.is_needed:
                 await asyncio.sleep(1)
         start = time.monotonic()
         try:

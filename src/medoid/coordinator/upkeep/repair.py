@@ -1,19 +1,22 @@
-"""Repair and rebalancing: every file gets its copies on a triple, and a segment's are at home."""
+"""Repair gives files the copies that they lack. Rebalancing moves copies to a triple, and a segment's home.
+
+Each works in waves of its own, side by side, so neither waits for the other. A file is in one or the other.
+"""
 
 import asyncio
 import logging
 import math
 import time
-from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from medoid.catalog.clock import Clock, floor_allows
-from medoid.catalog.data import BATCHES, BLOBS, HEADS, Batch, Collection, File, Head
+from medoid.catalog.clock import Clock
+from medoid.catalog.data import BLOBS, HEADS, Batch, Collection, File, Head
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import Layout
 from medoid.catalog.mends import MENDS, mend_name
@@ -28,10 +31,12 @@ from medoid.coordinator.data.replicas.homes import Placement
 from medoid.coordinator.data.replicas.targets import hash_of
 from medoid.coordinator.upkeep.copying import Copying
 from medoid.coordinator.upkeep.held import Held, uncleared
+from medoid.coordinator.upkeep.recording import Recorder
+from medoid.coordinator.upkeep.rehoming import NewHomes, Rehoming
 from medoid.coordinator.upkeep.survey import Listed, Listing, Survey
-from medoid.coordinator.upkeep.throttle import in_waves, pace
+from medoid.coordinator.upkeep.throttle import WAVE, in_waves, pace
 from medoid.errors import Error
-from medoid.net.loops import breathing
+from medoid.net.loops import breathing, for_callers
 from medoid.protocol.copies import COPIES, QUORUM, copies_of
 from medoid.protocol.files import Copy
 
@@ -41,6 +46,7 @@ _RATE = 100e6
 _LANES = 4
 _MOST_PLANNED = 20_000
 _OTHERS_FIRST = 60.0  # seconds for which a node that failed to copy a file is its last choice
+_DEALING = 0.5  # seconds that repair spends on finding new homes. The other collections make do with spares
 
 
 class _Asked(NamedTuple):
@@ -49,6 +55,14 @@ class _Asked(NamedTuple):
     nodes: list[str]
     are_all: bool = False
     """If three or more of them have it afterwards, any other holder is dropped."""
+
+
+class _Plan(NamedTuple):
+    rank: tuple[float, int]
+    """The lowest goes first."""
+    box: str
+    listed: Listed
+    asked: _Asked
 
 
 class Repair:
@@ -64,95 +78,144 @@ class Repair:
         """When a node last failed to copy a file."""
         self.copying = Copying(context.peers, _RATE / _LANES)
         self._placement = Placement([])
-        self._draining: set[str] = set()
+        self._rehoming = Rehoming()
+        self._machines = 0
+        """That take files."""
+        self._may_rehome = False
         self._sent = Counter[str]()
-        """The bytes that this wave has ordered for each node."""
+        """The bytes that have been ordered for each node since the survey."""
+        self._rebalancing: asyncio.Task[bool] | None = None
+        self.is_needed = False
+        """The last survey found copies that can be made again."""
 
     async def run(self, listing: Listing) -> bool:
-        """One wave of work, the files with the fewest copies first. True if it got anything done."""
-        gone, recent = self._context.members.absences.record.gone, time.monotonic() - _OTHERS_FIRST
+        """One wave of repair, with one of rebalancing beside it. True if either is getting anything done."""
+        await self._prepare(listing)
+        lacking, others = list[Listed](), list[Listed]()
+        async for listed in breathing(listing.files):
+            (lacking if self._lacks_copies(listed.file) else others).append(listed)
+        for listed in listing.exposed:
+            (lacking if self._survey.copies(listed.file) < COPIES else others).append(listed)
+        harmed = {each.record.uid for each in lacking if isinstance(each.record, Collection)}
+        homes = await self._new_homes([each for each in listing.layouts if each[0].uid in harmed], _DEALING)
+        repairs = await self._plan(lacking, homes, self._survey.copies)
+        self.is_needed = any(plan.rank[0] == -math.inf for plan in repairs)
+        # The listing may be older than the last wave's commits, so the next wave needs the next listing.
+        if self._rebalancing is None:
+            self._rebalancing = for_callers(self._rebalance(listing, others, _collections_in(repairs)))
+        rebalancing = self._rebalancing
+        if not (progress := await self._wave(repairs, homes)):
+            await asyncio.wait([rebalancing], timeout=WAVE)  # in place of the steward's rest
+        if not rebalancing.done():
+            return True
+        self._rebalancing = None
+        return rebalancing.result() or progress
+
+    async def _prepare(self, listing: Listing) -> None:
+        members, recent = self._context.members, time.monotonic() - _OTHERS_FIRST
         self._failed = {pair: when for pair, when in self._failed.items() if when > recent}
         self._sent.clear()
+        self._rehoming.forget_all_but(set(listing.collections))
         if not (listing.files or listing.exposed):
-            return False
-        self._placement, plans = await self._replicas.placement(), []
-        machines = len({node.machine for node in self._replicas.open_nodes() if node.name not in gone})
-        self._draining = {name for name, node in self._survey.nodes.items() if node.draining}
-        short = await self._survey.short(listing)
-        may_rehome = listing.layouts and machines >= COPIES and not self._context.members.are_too_few()
-        rehomed = await self._rehome(listing) if may_rehome else []
-        async for listed in breathing(listing.files):
-            if listed.homes and listed.record in rehomed:
-                continue
-            if self._is_settled(listed, machines, short) or not self._sources(listed.file):
-                continue
-            if (asked := self._nodes_to_ask(listed, gone)).nodes:
-                plans.append((self._urgency(listed.file, asked.nodes), listed, asked))
-        async for listed in breathing(listing.exposed):
-            nodes = [n for n in self._nodes_to_ask(listed, gone).nodes if n not in listed.file.holders]
-            if nodes and self._survey.copies(listed.file):
-                plans.append((self._urgency(listed.file, nodes), listed, _Asked(nodes)))
-        if not plans:
-            return bool(rehomed)
-        plans = sorted(plans, key=lambda plan: plan[0])[:_MOST_PLANNED]
-        moved: defaultdict[str, dict[File, File]] = defaultdict(dict)
-        progress = bool(rehomed)
+            return
+        self._placement, gone = await self._replicas.placement(), members.absences.record.gone
+        self._machines = len({node.machine for node in self._replicas.open_nodes() if node.name not in gone})
+        self._may_rehome = bool(listing.layouts) and self._machines >= COPIES and not members.are_too_few()
+        if self._may_rehome and self._placement.triples != members.triples.record.triples:
+            put = TRIPLES.put("", Triples(self._placement.triples))
+            await self._context.etcd.txn([TRIPLES.unchanged(members.triples)], [put])
 
-        async def mend(listed: Listed, asked: _Asked) -> None:
-            nonlocal progress
+    async def _new_homes(self, layouts: list[tuple[Collection, Layout]], seconds: float) -> NewHomes:
+        return await self._rehoming.plan(self._placement, layouts if self._may_rehome else [], seconds)
+
+    async def _rebalance(self, listing: Listing, files: list[Listed], in_repair: set[str]) -> bool:
+        """Drains go first. Beside a repair, it has only one of each box's lanes."""
+        leaving = {name for name, node in self._survey.nodes.items() if node.draining}
+        homes = await self._new_homes(listing.layouts, math.inf)
+        unsettled = [
+            listed
+            async for listed in breathing(files)
+            if not (leaving.isdisjoint(listed.file.holders) and self._is_in_place(homes.of(listed)))
+        ]
+        moves = await self._plan(unsettled, homes, lambda file: -len(leaving.intersection(file.holders)))
+        unmoved = homes.deals.keys() - _collections_in(moves) - in_repair
+        return await self._wave(
+            moves, homes, [listing.collections[uid] for uid in sorted(unmoved)], is_narrow=self.is_needed
+        )
+
+    async def _plan(self, files: list[Listed], homes: NewHomes, rank: Callable[[File], int]) -> list[_Plan]:
+        gone, plans = self._context.members.absences.record.gone, list[_Plan]()
+        async for listed in breathing(map(homes.of, files)):
+            file = listed.file
+            if not (self._survey.copies(file) if isinstance(listed.record, Held) else self._sources(file)):
+                continue
+            asked = self._nodes_to_ask(listed, gone)
             if isinstance(listed.record, Held):
-                copied = await self._copy_held(listed.file, asked, stamp)
+                asked = _Asked([name for name in asked.nodes if name not in file.holders])
+            if asked.nodes:
+                box = self._survey.nodes[asked.nodes[0]].box
+                plans.append(_Plan((self._last_failure(file, asked.nodes), rank(file)), box, listed, asked))
+        # A segment comes before its layout's own file, since it may have that replaced.
+        plans.sort(key=lambda plan: (plan.rank, _is_layout(plan.listed)))
+        return plans[:_MOST_PLANNED]
+
+    async def _wave(
+        self, plans: list[_Plan], homes: NewHomes, unmoved: Sequence[Collection] = (), is_narrow: bool = False
+    ) -> bool:
+        """`unmoved` are the collections that have only new homes to record."""
+        if not (plans or unmoved):
+            return False
+        progress = False
+        to_come = Counter(
+            (p.listed.record.uid, p.rank) for p in plans if isinstance(p.listed.record, Collection)
+        )
+
+        async def carry_out(plan: _Plan) -> None:
+            nonlocal progress
+            old, record = plan.listed.file, plan.listed.record
+            if isinstance(record, Held):
+                copied = await self._copy_held(old, plan.asked, stamp)
                 progress |= copied
-                return
-            if await self._is_sealed(listed.record):
-                return
-            file = await self._copy(listed.file, asked, stamp, listed.record)
-            progress |= file is not None
-            if file and file != listed.file:
-                if isinstance(listed.record, Stored):
-                    await self._commit(listed.record, file, stamp)
-                else:
-                    moved[listed.record.uid][listed.file] = file
+            elif isinstance(record, Collection):
+                file = await self._copy(old, plan.asked, stamp)
+                progress |= file is not None
+                recorder.note_segment(record, old, file or old)
+                to_come[record.uid, plan.rank] -= 1
+                if not to_come[record.uid, plan.rank]:
+                    await recorder.write_layout(record)
+            elif not (record.key in recorder.rewritten or await self._is_sealed(record)):
+                file = await self._copy(old, plan.asked, stamp, record)
+                progress |= file is not None
+                if file and file != old:
+                    await recorder.write_holders(record, file)
 
         async with self._clock.stamp() as stamp:
-            is_hunted = await self._hunted() if listing.exposed else None
+            has_held = any(isinstance(plan.listed.record, Held) for plan in plans)
+            is_hunted = await self._hunted() if has_held else None
+            recorder = Recorder(self._context.etcd, self._layouts, homes.deals, stamp)
             work = [
-                (self._survey.nodes[asked.nodes[0]].box, listed.file.size, partial(mend, listed, asked))
-                for _, listed, asked in plans
-                if not (is_hunted and isinstance(listed.record, Held) and is_hunted(listed.record))
+                (plan.box, plan.listed.file.size, partial(carry_out, plan))
+                for plan in plans
+                if not (is_hunted and isinstance(plan.listed.record, Held) and is_hunted(plan.listed.record))
             ]
-            await in_waves(
-                work, _RATE, _LANES, {node.box: node.cores for node in self._survey.nodes.values()}
-            )
-            for collection, _ in listing.layouts:
-                if collection.uid in moved:
-                    await self._update(
-                        collection, partial(Layout.with_files, moved=moved[collection.uid]), stamp
-                    )
-        return progress
+            work += (("", 0, partial(recorder.write_layout, each)) for each in unmoved)
+            cores = {node.box: 1 if is_narrow else node.cores for node in self._survey.nodes.values()}
+            async with recorder.to_the_end():
+                await in_waves(work, _RATE, _LANES, cores)
+        return progress or bool(recorder.rewritten)
 
-    async def _rehome(self, listing: Listing) -> list[Collection]:
-        members, placement, rehomed = self._context.members, self._placement, []
-        if placement.triples != members.triples.record.triples:
-            put = TRIPLES.put("", Triples(placement.triples))
-            await self._context.etcd.txn([TRIPLES.unchanged(members.triples)], [put])
-        for collection, layout in listing.layouts:
-            if layout.placed_on != placement.fingerprint:
-                homes, placed_on = await self._replicas.homes(collection.uid, layout.partition_homes())
-                change = partial(Layout.with_homes, homes=homes, placed_on=placed_on)
-                async with self._clock.stamp() as stamp:
-                    if await self._update(collection, change, stamp):
-                        rehomed.append(collection)
-        return rehomed
+    def _wanted(self, file: File) -> int:
+        return max(COPIES, min(copies_of(file.name), self._machines))
 
-    def _is_settled(self, listed: Listed, machines: int, short: Container[str]) -> bool:
+    def _lacks_copies(self, file: File) -> bool:
+        return self._survey.copies(file) < self._wanted(file)
+
+    def _is_in_place(self, listed: Listed) -> bool:
+        """Of a file that has enough copies."""
         file, homes = listed.file, listed.homes
-        if file.name in short or not self._draining.isdisjoint(file.holders):
-            return False
         if homes:
             return len(file.holders) == COPIES and set(homes) == set(file.holders)
-        wanted = max(COPIES, min(copies_of(file.name), machines))
-        return len(file.holders) == self._survey.copies(file) == wanted and self._may_stay(listed)
+        return len(file.holders) == self._wanted(file) and self._may_stay(listed)
 
     def _may_stay(self, listed: Listed) -> bool:
         """A batch will be sealed before it is worth moving."""
@@ -171,13 +234,11 @@ class Repair:
         listed = [name for name in file.holders if survey.has(name, file)]
         return listed or survey.showing(file)
 
-    def _urgency(self, file: File, nodes: Sequence[str]) -> tuple[float, int]:
+    def _last_failure(self, file: File, nodes: Sequence[str]) -> float:
         """What has just failed comes last, or it could use up every wave."""
         if nodes[0] in self.copying.late:
-            return math.inf, 0
-        return max(self._failed.get((name, file.name), -math.inf) for name in nodes), self._survey.copies(
-            file
-        )
+            return math.inf
+        return max(self._failed.get((name, file.name), -math.inf) for name in nodes)
 
     def _nodes_to_ask(self, listed: Listed, gone: frozenset[str]) -> _Asked:
         file, survey = listed.file, self._survey
@@ -234,7 +295,7 @@ class Repair:
         survey, sources = self._survey, self._sources(file)
         members = self._context.members.nodes  # unlike the survey's, they are no older than the stamp
         nodes = [name for name in asked.nodes if name in members and not members[name].draining]
-        nodes = [name for name in nodes if name not in self.copying.late]
+        nodes = [name for name in nodes if name in survey.holdings and name not in self.copying.late]
         order = Copy(self._replicas.ref(replace(file, holders=tuple(sources))), stamp)
 
         async def copy_to(name: str) -> bool:
@@ -293,19 +354,11 @@ class Repair:
         await pace(start, found.size, _RATE, _LANES)  # the wave did not know its size
         return copied is not None
 
-    async def _commit(self, stored: Stored, file: File, stamp: int) -> None:
-        key, record = stored.key, stored.record
-        if isinstance(record, Batch):
-            unchanged, put = BATCHES.unchanged(stored), BATCHES.put(key, replace(record, file=file))
-        elif isinstance(record, Head):
-            unchanged, put = HEADS.unchanged(stored), HEADS.put(key, replace(record, layout=file))
-        else:
-            unchanged, put = BLOBS.unchanged(stored), BLOBS.put(key, file)
-        await self._context.etcd.txn([unchanged, floor_allows(stamp)], [put])
 
-    async def _update(self, collection: Collection, change: Callable[[Layout], Layout], stamp: int) -> bool:
-        try:
-            return await self._layouts.update(collection, lambda head, layout: (head, change(layout)), stamp)
-        except Error as error:
-            log.warning("the layout of %s stays as it is: %s", collection.name, error)
-            return False
+def _collections_in(plans: list[_Plan]) -> set[str]:
+    """The uids of those whose segments they copy."""
+    return {plan.listed.record.uid for plan in plans if isinstance(plan.listed.record, Collection)}
+
+
+def _is_layout(listed: Listed) -> bool:
+    return isinstance(listed.record, Stored) and isinstance(listed.record.record, Head)

@@ -38,6 +38,7 @@ from medoid.protocol.files import INVENTORY, Inventory, Space
 from medoid.protocol.nodes import NodeInfo
 
 _ASKED_AT_ONCE = 64
+_LOADED_AT_ONCE = 16
 _PATIENCE, _BRIEF, _SLOW = 10.0, 2.5, 0.5  # seconds for an inventory
 
 
@@ -229,10 +230,17 @@ class Survey:
 
     @property
     def hears_enough(self) -> bool:
-        """Half of the nodes, or every machine but one, however many nodes that has."""
+        """Half of the nodes, or every machine but one, however many nodes that has.
+
+        While three machines answer, nodes that have been given up do not count. Or dead ones that nobody
+        removes would in time stop all repair.
+        """
         heard = [self.nodes[name].machine for name, held in self.holdings.items() if held.answers]
-        silent = {self.nodes[name].machine for name, held in self.holdings.items() if not held.answers}
-        return 2 * len(heard) >= len(self.holdings) or (len(silent) == 1 and len(set(heard)) >= QUORUM)
+        silent = {name for name, held in self.holdings.items() if not held.answers}
+        if len(set(heard)) >= COPIES:
+            silent -= self._context.members.absences.record.gone
+        is_one_machine = len({self.nodes[name].machine for name in silent}) == 1
+        return len(heard) >= len(silent) or (is_one_machine and len(set(heard)) >= QUORUM)
 
     @property
     def free_disk(self) -> int | None:
@@ -328,14 +336,13 @@ class Survey:
                 listing.files.append(Listed(batch.record.file, batch))
                 listing.unsealed.append(batch.record)
         # Read after the heads, so that a head without its collection has been dropped.
-        for collection in (stored.record for stored in await COLLECTIONS.scan(store)):
-            if head := heads.get(collection.uid):
-                listing.collections[collection.uid] = collection
-            if head and head.record.layout:
-                listing.files.append(Listed(head.record.layout, head))
-                try:
-                    layout = await self._layouts.load(collection.uid, head.record)
-                except Unavailable:
+        collections = (stored.record for stored in await COLLECTIONS.scan(store))
+        listing.collections = {each.uid: each for each in collections if each.uid in heads}
+        layouts = await self._load({uid: heads[uid].record for uid in listing.collections})
+        for uid, collection in listing.collections.items():
+            if file := heads[uid].record.layout:
+                listing.files.append(Listed(file, heads[uid]))
+                if (layout := layouts[uid]) is None:
                     listing.unreadable.append(collection)
                     continue
                 listing.layouts.append((collection, layout))
@@ -345,6 +352,19 @@ class Survey:
             notes = await OLD_SEGMENTS.get_many(store, [each.uid for each in listing.unreadable])
             listing.old_segments = {stored.key: set(stored.record) for stored in notes}
         return listing
+
+    async def _load(self, heads: dict[str, Head]) -> dict[str, Layout | None]:
+        """By uid; None if it cannot be read. A new steward has to fetch them all before any repair."""
+        layouts = {uid: self._layouts.in_memory(uid, head) for uid, head in heads.items() if head.layout}
+        unread = iter([uid for uid, layout in layouts.items() if layout is None])
+
+        async def load() -> None:
+            for uid in unread:
+                with contextlib.suppress(Unavailable):
+                    layouts[uid] = await self._layouts.load(uid, heads[uid])
+
+        await all_of(load() for _ in range(_LOADED_AT_ONCE))
+        return layouts
 
     async def _ask(self, node: NodeInfo, held: Holdings, hurried: bool) -> None:
         peers = self._context.peers

@@ -9,7 +9,7 @@ from medoid.net.loops import all_of
 
 Step = Callable[[], Awaitable[object]]
 
-_WAVE = 5.0  # seconds after which what is done is committed, and the rest planned afresh
+WAVE = 5.0  # seconds after which what is done is committed, and the rest planned afresh
 _BOXES_AT_ONCE = 256
 
 
@@ -28,7 +28,7 @@ async def in_waves(
     queues = defaultdict(list)
     for box, size, step in work:
         queues[box].append((size, step))
-    stop, turns = time.monotonic() + _WAVE, asyncio.Semaphore(_BOXES_AT_ONCE)
+    stop, turns = time.monotonic() + WAVE, asyncio.Semaphore(_BOXES_AT_ONCE)
 
     async def lane(queue: Iterator[tuple[int, Step]]) -> None:
         async with turns:

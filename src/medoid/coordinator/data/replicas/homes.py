@@ -89,6 +89,8 @@ class _Dealing:
 
     def finish(self) -> list[Homes]:
         self._keep()
+        if self._is_spread():
+            return self._homes
         quotas = self._quotas()
         if (surplus := self._firsts - quotas).total() > _TOLERATED * len(self._homes):
             self._take_back(surplus)
@@ -108,6 +110,13 @@ class _Dealing:
             holding = [name for name in homes if name in old]
             first = old[0] if old[0] in homes else min(holding, key=self._firsts.__getitem__)
             self._give(run, (first, *(name for name in homes if name != first)))
+
+    def _is_spread(self) -> bool:
+        """Nearly every partition has a machine to itself. So a small collection stays whoever joins."""
+        if not all(self._homes):
+            return False
+        machines = {self._placement.machine_of[name] for name in self._firsts}
+        return len(self._homes) - len(machines) <= _TOLERATED * len(self._homes)
 
     def _quotas(self) -> Counter[str]:
         """Each node's first choices: even by machine, and within each. The odd ones stay where they are."""
