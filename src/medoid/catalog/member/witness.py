@@ -1,11 +1,13 @@
 """A keeper's own account of its member's records, which no later damage to the member's file can reach.
 
 It starts from records on which two members agree, and follows the writes as etcd applies them. So it can
-vouch for a copy of that file while the third member is away.
+vouch for a copy of that file while the third member is away. etcd's stream of writes can have gaps, so the
+account is checked again from time to time, and starts anew if two members agree against it.
 """
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any, NamedTuple, Protocol
 
@@ -17,11 +19,19 @@ from medoid.catalog.etcd import Refused
 from medoid.catalog.member.config import client_url
 from medoid.errors import Unavailable
 from medoid.net.addresses import Address
+from medoid.net.loops import first_of
+
+log = logging.getLogger(__name__)
 
 Json = dict[str, Any]
+Originals = Callable[[], Awaitable[list[Address]]]
+"""Gives the other members whose records owe nothing to this one's, or were compared."""
 EVERY_KEY = "AA=="
 _MODULUS = 1 << 64
 _REST = 10  # times as long as a start took, if that was in vain
+_CHECK_EVERY, _CHECK_REST = 30.0, 100  # seconds; or so many times as long as the last check took
+_LONGEST_CHECK = 10.0  # seconds. One that takes longer has waited for a member
+_PASSING = Unavailable, Refused, aiohttp.ClientError, OSError, msgspec.DecodeError
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=30)
 
 
@@ -53,17 +63,13 @@ class Witness:
         """Of each record, by that of its key."""
         self.account: Account | None = None
 
-    async def run(self, originals: Callable[[], Awaitable[list[Address]]]) -> None:
-        """`originals` gives the other members whose records owe nothing to this one's, or were compared."""
+    async def run(self, originals: Originals) -> None:
         try:
             while True:
-                with contextlib.suppress(
-                    Unavailable, Refused, aiohttp.ClientError, OSError, msgspec.DecodeError
-                ):
-                    if self._disk.is_uncompared():
-                        self.account = None
-                    elif self.account or await self._start(await originals()):
-                        await self._follow()
+                with contextlib.suppress(*_PASSING):
+                    if not self._disk.is_uncompared() and await self._start(await originals()):
+                        await first_of(self._until_lost(), self._until_refuted(originals))
+                self.account = None
                 await asyncio.sleep(0.5)
         finally:
             self.account, self._hashes = None, {}
@@ -85,13 +91,39 @@ class Witness:
         await asyncio.sleep(rest)
         return False
 
+    async def _until_lost(self) -> None:
+        while self.account and not self._disk.is_uncompared():
+            with contextlib.suppress(*_PASSING):
+                await self._follow()
+            await asyncio.sleep(0.5 if self.account else 0)
+
+    async def _until_refuted(self, originals: Originals) -> None:
+        """Its own member's word is not enough, since that one's damage is what the account must outlast."""
+        clock, took = asyncio.get_running_loop().time, 0.0
+        while True:
+            await asyncio.sleep(max(_CHECK_EVERY, _CHECK_REST * took))
+            began, account = clock(), self.account
+            with contextlib.suppress(*_PASSING):
+                if (
+                    account
+                    and _total(own := await self._read(self._member, account.revision)) != account.total
+                ):
+                    for other in await originals():
+                        with contextlib.suppress(*_PASSING):
+                            if own == await self._read(other, account.revision):
+                                return log.warning("the account of etcd's records was wrong, and starts anew")
+            took = min(clock() - began, _LONGEST_CHECK)
+
     async def _read(self, member: Address, revision: int) -> dict[int, int]:
         pages = self._records.pages(member, revision)
         return {_key_hash(pair): _hash(pair) async for _, page in pages for pair in page.get("kvs", ())}
 
     async def _follow(self) -> None:
         assert self.account
-        watch = {"key": EVERY_KEY, "range_end": EVERY_KEY, "start_revision": self.account.revision + 1}
+        # etcd 3.4.23 accepts a watch from the revision to which it was compacted, but drops that one's
+        # deletes. So this starts at a revision whose events are already in the account.
+        known = self.account.revision
+        watch = {"key": EVERY_KEY, "range_end": EVERY_KEY, "start_revision": known}
         url, events = f"{client_url(self._member)}/v3/watch", list[Json]()
         request = {"create_request": watch | {"fragment": True}}
         async with self._session.post(url, json=request, timeout=_TIMEOUT) as stream:
@@ -101,7 +133,9 @@ class Witness:
                 if reply.get("canceled") or self._disk.is_uncompared():
                     self.account = None
                     return
-                events += reply.get("events", ())
+                events += (
+                    each for each in reply.get("events", ()) if int(each["kv"]["mod_revision"]) > known
+                )
                 if events and not reply.get("fragment"):
                     self.account, events = self._after(self.account, events), []
 
