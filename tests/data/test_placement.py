@@ -108,3 +108,14 @@ def test_no_choice_of_holders_is_more_level(holders):
         return max(Counter(key for key in choice if key is not None).values(), default=0)
 
     assert most(chosen) == min(map(most, itertools.product(*filter(None, able))))
+
+
+@pytest.mark.parametrize("partitions", [1, 3])
+def test_a_small_collection_moves_only_with_its_triples_when_a_larger_machine_joins(partitions):
+    nodes = nodes_of(list(range(40)), 2, 0)
+    before = Placement(nodes)
+    after = Placement([*nodes, *nodes_of([40], 8, 0)], before.triples)
+    old = {salt: before.deal([()] * partitions, salt) for salt in map(str, range(300))}
+    staying = {salt: homes for salt, homes in old.items() if all(map(after.has_triple, homes))}
+    assert len(staying) > 30
+    assert all(after.deal(homes, salt) == homes for salt, homes in staying.items())

@@ -129,7 +129,7 @@ class Repair:
         return await self._rehoming.plan(self._placement, layouts if self._may_rehome else [], seconds)
 
     async def _rebalance(self, listing: Listing, files: list[Listed], in_repair: set[str]) -> bool:
-        """Drains go first. Beside a repair, it has only one of each box's lanes."""
+        """Drains go first."""
         leaving = {name for name, node in self._survey.nodes.items() if node.draining}
         homes = await self._new_homes(listing.layouts, math.inf)
         unsettled = [
@@ -139,9 +139,8 @@ class Repair:
         ]
         moves = await self._plan(unsettled, homes, lambda file: -len(leaving.intersection(file.holders)))
         unmoved = homes.deals.keys() - _collections_in(moves) - in_repair
-        return await self._wave(
-            moves, homes, [listing.collections[uid] for uid in sorted(unmoved)], is_narrow=self.is_needed
-        )
+        collections = [listing.collections[uid] for uid in sorted(unmoved)]
+        return await self._wave(moves, homes, collections, gives_way=lambda: self.is_needed)
 
     async def _plan(self, files: list[Listed], homes: NewHomes, rank: Callable[[File], int]) -> list[_Plan]:
         gone, plans = self._context.members.absences.record.gone, list[_Plan]()
@@ -160,7 +159,11 @@ class Repair:
         return plans[:_MOST_PLANNED]
 
     async def _wave(
-        self, plans: list[_Plan], homes: NewHomes, unmoved: Sequence[Collection] = (), is_narrow: bool = False
+        self,
+        plans: list[_Plan],
+        homes: NewHomes,
+        unmoved: Sequence[Collection] = (),
+        gives_way: Callable[[], bool] = lambda: False,
     ) -> bool:
         """`unmoved` are the collections that have only new homes to record."""
         if not (plans or unmoved):
@@ -199,9 +202,9 @@ class Repair:
                 if not (is_hunted and isinstance(plan.listed.record, Held) and is_hunted(plan.listed.record))
             ]
             work += (("", 0, partial(recorder.write_layout, each)) for each in unmoved)
-            cores = {node.box: 1 if is_narrow else node.cores for node in self._survey.nodes.values()}
+            cores = {node.box: node.cores for node in self._survey.nodes.values()}
             async with recorder.to_the_end():
-                await in_waves(work, _RATE, _LANES, cores)
+                await in_waves(work, _RATE, _LANES, cores, gives_way)
         return progress or bool(recorder.rewritten)
 
     def _wanted(self, file: File) -> int:
