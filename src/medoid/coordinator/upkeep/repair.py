@@ -211,7 +211,7 @@ class Repair:
         return max(COPIES, min(copies_of(file.name), self._machines))
 
     def _lacks_copies(self, file: File) -> bool:
-        return self._survey.copies(file) < self._wanted(file)
+        return (copies := self._survey.copies(file)) < COPIES or copies < self._wanted(file)
 
     def _is_in_place(self, listed: Listed) -> bool:
         """Of a file that has enough copies."""
