@@ -272,7 +272,13 @@ class Steward:
             await asyncio.sleep(_rest_since(start, 1))
 
     async def _forget_dropped(self) -> None:
-        self._layouts.forget_all_but({head.key for head in await HEADS.scan(self._context.etcd)})
+        """Every coordinator does this, since any may have served a collection that another has dropped."""
+        overtaking = self._data.intake.overtaking
+        written = overtaking.collections  # before the scan, or a new collection would lose its write leader
+        uids = {head.key for head in await HEADS.scan(self._context.etcd)}
+        overtaking.forget(written - uids)
+        self._layouts.forget_all_but(uids)
+        self._data.collections.forget_all_but(uids)
 
 
 def _rest_since(start: float, least: float) -> float:

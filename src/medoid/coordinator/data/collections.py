@@ -46,6 +46,9 @@ class Collections:
         self.recent: dict[str, Stored[Collection]] = {}
         """As last read, for a transaction that compares the revision anyway."""
 
+    def forget_all_but(self, uids: set[str]) -> None:
+        self.recent = {name: stored for name, stored in self.recent.items() if stored.record.uid in uids}
+
     async def get(self, name: str, uid: str | None = None) -> Stored[Collection]:
         """With `uid`, only that collection, and never a later one of its name."""
         return (await self.get_with(name, uid, []))[0]

@@ -69,6 +69,17 @@ class Overtaking:
         self._seized_at: dict[str, float] = {}
         self._changing = WeakValueDictionary[str, asyncio.Task[None]]()
 
+    @property
+    def collections(self) -> set[str]:
+        """The uids of those whose write leaders it knows."""
+        return set(self._terms)
+
+    def forget(self, dropped: set[str]) -> None:
+        for uid in dropped:
+            if not (changing := self._changing.get(uid)) or changing.done():
+                self._terms.pop(uid, None)
+                self._own.pop(uid, None)
+
     async def commit_alone(
         self,
         uid: str,
