@@ -104,13 +104,13 @@ class _WithoutWriteLeaders(Peers):
 
 
 @contextlib.asynccontextmanager
-async def coordinator(cluster, **settings):
+async def coordinator(cluster, url="", **settings):
     """One more coordinator's data plane, in this process, with no lease and nothing in the background."""
     settings.setdefault(
         "recovery", Location.at(str(cluster.home.recovery or cluster.dir / no_location.FOLDER))
     )
     config = CoordinatorConfig(
-        name="test", machine="test", url="", etcd=(), security=cluster.security, **settings
+        name="test", machine="test", url=url, etcd=(), security=cluster.security, **settings
     )
     async with cluster.etcd() as store, _WithoutWriteLeaders(cluster.security) as peers:
         members = Members(store, peers)

@@ -20,7 +20,7 @@ from medoid.api.collections import BeginImport, Write
 from medoid.api.jobs import ARROW
 from medoid.catalog import etcd
 from medoid.catalog.data import BATCHES
-from medoid.coordinator.data.writes import overtaking, write_leader
+from medoid.coordinator.data.writes import write_leader
 from medoid.coordinator.data.writes.write_leader import UNSAID
 from medoid.errors import Stale, Unavailable
 from medoid.net.peers import Peers, Unreachable
@@ -30,6 +30,7 @@ from medoid.rows.ipc import encode_table
 from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import coordinator
 from tests.support.bare_http import answered
+from tests.support.leases import lease_held
 
 
 @pytest.fixture
@@ -305,19 +306,12 @@ def insert_through(cluster, url, name, one):
     Client(url, cluster.token).collection(name).insert([one], np.ones((1, 2)))
 
 
-_NO_THIRD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no turn outlasts its term")
-
-
-@pytest.mark.parametrize("is_third_in_reach", [True, pytest.param(False, marks=_NO_THIRD)])
-async def test_a_slow_write_lands_while_two_coordinators_are_cut_off_from_each_other(
-    cluster, client, name, monkeypatch, is_third_in_reach
-):
-    monkeypatch.setattr(overtaking, "_SEIZE_EVERY", 0)  # each upload takes longer
+async def test_a_slow_write_lands_while_two_coordinators_are_cut_off_from_each_other(cluster, client, name):
     client.create_collection(name, 2)
     insert_through(cluster, cluster.urls[0], name, 0)
     async with coordinator(cluster) as data:
         await data.clock.refresh()
-        cut_off(data, cluster.urls[:1] if is_third_in_reach else cluster.urls)
+        cut_off(data, cluster.urls[:1])
         store, send = data.context.etcd, deleting(data, await data.collections.get(name))
         for other in range(10, 20):
             seen = store.revision
@@ -327,18 +321,58 @@ async def test_a_slow_write_lands_while_two_coordinators_are_cut_off_from_each_o
         assert deleted == 1
 
 
-async def test_a_coordinator_that_reaches_no_other_seldom_ends_their_term(cluster, points, monkeypatch):
-    async with coordinator(cluster) as data:
-        await data.clock.refresh()
-        cut_off(data, cluster.urls)
-        send = partial(deleting(data, await data.collections.get(points.name)), [1], UNSAID)
-        monkeypatch.setattr(overtaking, "_SEIZE_EVERY", 3600)
-        assert await send() == 1
-        await asyncio.to_thread(points.insert, [4], np.ones((1, 2)))
+@contextlib.asynccontextmanager
+async def two_that_reach_no_other(cluster):
+    async with (
+        coordinator(cluster) as first,
+        coordinator(cluster, url="another") as second,
+        lease_held(first),
+        lease_held(second),
+    ):
+        for each in first, second:
+            await each.clock.refresh()
+            each.context.peers.is_gone = AsyncMock(return_value=False)
+            cut_off(each, [*cluster.urls, "", "another"])
+        yield first, second
+
+
+async def test_so_it_does_if_they_reach_no_third(cluster, client, name):
+    client.create_collection(name, 2)
+    async with two_that_reach_no_other(cluster) as (leader, data):
+        stored = await data.collections.get(name)
+        lead, send = deleting(leader, stored), deleting(data, stored)
+        assert await lead([0], UNSAID) == 1
+        seen = leader.context.etcd.revision
+        for other in range(10, 13):
+            assert await lead([other], UNSAID) == 1
+            with pytest.raises(Unavailable, match="reaches no other"):
+                await send([other], UNSAID)
+        assert await lead([1], seen, "slow") == 1
+
+
+@pytest.mark.parametrize("fate", ["loses its lease", "reaches no node", "is killed"])
+async def test_a_coordinator_that_reaches_no_other_waits_for_the_leader_to_fail(cluster, client, name, fate):
+    client.create_collection(name, 2)
+    async with two_that_reach_no_other(cluster) as (leader, data):
+        stored = await data.collections.get(name)
+        lead, send = (partial(deleting(each, stored), [1], UNSAID) for each in (leader, data))
+        assert await lead() == 1
+        await leader.intake.overtaking.resign_if_cut_off()
         with pytest.raises(Unavailable, match="reaches no other"):
             await send()
-        monkeypatch.setattr(overtaking, "_SEIZE_EVERY", 0)
+        if fate == "loses its lease":
+            await leader.context.etcd.call("lease/revoke", {"ID": str(leader.context.lease.id)})
+        elif fate == "reaches no node":
+            cut_off(leader, [node.url for node in leader.context.members.nodes.values()])
+            await leader.intake.overtaking.resign_if_cut_off()
+        else:
+            data.context.peers.is_gone.return_value = True
         assert await send() == 1
+        if fate == "is killed":  # or so a firewall made it seem
+            leader.context.peers.is_gone.return_value = True
+            assert await lead() == 1
+            with pytest.raises(Unavailable, match="reaches no other"):
+                await send()
 
 
 async def test_overtaken_writes_that_come_together_still_share_their_batches(cluster, points, monkeypatch):

@@ -89,6 +89,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
                 every(history.TELL_EVERY, lambda: history.tell_what_is_read(etcd, context.lease)),
                 every(0.5, members.refresh),
                 every(1, members.keep_warm),
+                every(2, data.intake.overtaking.resign_if_cut_off),
                 every(0.5, jobs.oversee),
                 every(1, recovery.look),
                 every(1, back_up),

@@ -3,13 +3,12 @@
 The first coordinator to commit becomes the leader, and any that cannot reach it has it replaced. That is
 safe at any moment: it stops the commits of the earlier term, and all that those wrote counts as any ID. But a
 slow write lands only in a term that lasts, so two that are cut off from each other must not take turns.
+Hence a term lives by its leader's lease, and a coordinator that reaches no other waits for that to end.
 """
 
 import asyncio
 import contextlib
-import math
 import secrets
-import time
 from collections.abc import Sequence
 from weakref import WeakValueDictionary
 
@@ -32,13 +31,13 @@ from medoid.coordinator.data.writes.write_leader import (
     Wait,
     WriteLeader,
 )
-from medoid.errors import Stale, Unavailable
+from medoid.errors import Error, Stale, Unavailable
 from medoid.net.loops import for_callers
+from medoid.net.server import PING
 from medoid.net.wire import Rpc
 
 _COMMIT_WITHIN = 5.0  # seconds, since a write leader that is cut off from etcd still answers pings
 _ATTEMPTS = 10
-_SEIZE_EVERY = 15.0  # seconds, for a coordinator that reaches no other
 _NO_CHANGE = etcd.delete("never-written")  # a write, so its task's fence and permit apply
 
 
@@ -66,7 +65,7 @@ class Overtaking:
         self._recent = RecentWrites()
         self._terms: dict[str, Stored[Term]] = {}
         self._own: dict[str, WriteLeader] = {}
-        self._seized_at: dict[str, float] = {}
+        self._seemed_gone: dict[str, int] = {}
         self._changing = WeakValueDictionary[str, asyncio.Task[None]]()
 
     @property
@@ -132,6 +131,20 @@ class Overtaking:
         if not (changing := self._changing.get(uid)) or changing.done():  # or it may wait for that caller
             await self._change_term(uid, revision, is_out_of_reach=False)
 
+    async def resign_if_cut_off(self) -> None:
+        """One that reaches only etcd can write no rows, and its lease would keep the others from writing."""
+        members, machine = self._context.members, self._context.config.machine
+        if not (terms := [each.term for each in self._own.values()]):
+            return
+        if not (elsewhere := [each for each in members.nodes.values() if each.machine != machine]):
+            return
+        for node in (each for each in elsewhere if members.is_up(each.name)):
+            with contextlib.suppress(Error):
+                return await self._context.peers.call(node.url, PING, None)
+        await self._etcd.in_batches(
+            etcd.only_if([WRITE_LEADERS.unchanged(each)], [WRITE_LEADERS.delete(each.key)]) for each in terms
+        )
+
     async def _ask(self, uid: str, order: Commit | Wait, timeout: float | None) -> Verdict:
         term, is_out_of_reach, peers = None, False, self._context.peers
         for _ in range(_ATTEMPTS):
@@ -167,24 +180,33 @@ class Overtaking:
                 except Unavailable:
                     continue
                 return await self._take_over(uid, revision)  # which then only learns of that term
-        if time.monotonic() > self._seized_at.get(uid, -math.inf) + _SEIZE_EVERY:
-            await self._take_over(uid, revision)
-            if uid in self._own:
-                self._seized_at[uid] = time.monotonic()
-        elif (term := await WRITE_LEADERS.get(self._etcd, uid + "/")) and term.revision == revision:
+        if await self._is_held(uid, revision, parted[1]):
             raise Unavailable(
                 "this coordinator reaches no other, and one of them commits these writes: try again"
             )
-        else:
-            await self._take_over(uid, revision)
+        await self._take_over(uid, revision)
+
+    async def _is_held(self, uid: str, revision: int, url: str) -> bool:
+        """Whether that term lasts, and its leader lives. Release 0.6.0 holds none by a lease."""
+        entry = await self._etcd.get(f"{WRITE_LEADERS.prefix}{uid}/")
+        if not (entry and entry.revision == revision and entry.lease):
+            return False
+        # A lease outlasts its process by some seconds. Only once, since a firewall may refuse in its name.
+        if self._seemed_gone.get(uid) != entry.lease and await self._context.peers.is_gone(url):
+            self._seemed_gone[uid] = entry.lease
+            return False
+        return True
 
     async def _take_over(self, uid: str, revision: int) -> None:
         key, own = uid + "/", Term(secrets.token_hex(8), self._context.config.url)
         reads = [WRITE_LEADERS.read(key), LAST_WRITES.read(key)]
         same = WRITE_LEADERS.not_written_after(key, revision)
-        outcome = await self._etcd.txn(
-            [same, HEADS.exists(uid)], [WRITE_LEADERS.put(key, own), *reads], reads
-        )
+        when = [same, HEADS.exists(uid)]
+        try:
+            claim = WRITE_LEADERS.put(key, own, self._context.lease.id)
+            outcome = await self._etcd.txn(when, [claim, *reads], reads)
+        except etcd.LeaseEnded:  # then any coordinator may end this term
+            outcome = await self._etcd.txn(when, [WRITE_LEADERS.put(key, own), *reads], reads)
         if (term := WRITE_LEADERS.one(outcome.reads[0])) != self._terms.pop(uid, None):
             self._own.pop(uid, None)
         if term:
