@@ -1,6 +1,7 @@
 """A purge follows its rows through annotations, drops and transfers, and spares other teams."""
 
 import asyncio
+from functools import partial
 
 import pyarrow as pa
 import pytest
@@ -13,7 +14,7 @@ from medoid.catalog.jobs import JOBS, driving, job_blob
 from medoid.catalog.segment_names import is_segment
 from medoid.coordinator.purge.downloads import PurgeWatch
 from medoid.coordinator.upkeep.garbage import Garbage
-from medoid.errors import BadRequest, NotFound
+from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.rows.annotating import is_among
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.times import times_in_text
@@ -128,7 +129,6 @@ def test_the_purge_of_a_dropped_collection_waits_for_its_segments(cluster, stewa
     assert not crowd.left_of(crowd.names[:1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first purge's record outlasts its receipt")
 def test_a_purges_request_id_is_new_after_the_request_window(cluster, steward):
     crowd = Crowd(cluster, partitions=1)
     crowd.purge(names := crowd.names[:1], request_id="erase")
@@ -138,6 +138,36 @@ def test_a_purges_request_id_is_new_after_the_request_window(cluster, steward):
     crowd.purge(names, request_id="erase")
     steward.until()
     assert names[0] not in crowd.ids()
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_only_its_receipt_makes_a_purge_a_copy(cluster, steward, is_dropped):
+    crowd = Crowd(cluster, partitions=1)
+    marks, names = annotated(cluster, crowd, "mark"), crowd.names[:1]
+    if is_dropped:
+        crowd.points.drop()
+    first, copy = (crowd.purge(names, request_id="erase")()["purge"] for _ in range(2))
+    with pytest.raises(Conflict, match="another write"):
+        crowd.purge(crowd.names[1:2], request_id="erase")
+    steward.until()
+    marks.insert(names, mark=["written again"])
+    assert first == copy == crowd.purge(names, request_id="erase")()["purge"]
+    on_coordinator(cluster, lambda data: data.context.etcd.txn((), [UNTIMED_RECEIPTS.delete_under("")]))
+    assert crowd.purge(names, request_id="erase")()["purge"] != first
+    steward.until()
+    assert names[0] not in entries(cluster, marks.name)
+
+
+def test_a_request_id_that_is_used_again_swallows_no_other_change(cluster):
+    crowd, call = Crowd(cluster, partitions=1), cluster.transport().call
+    take = partial(call, "POST", f"/v1/collections/{crowd.name}/snapshots", message={"request_id": "daily"})
+    before = take()["rows"]
+    crowd.write(["one more"])
+    assert take()["rows"] == before + 1
+    asked = {"name": f"{crowd.name}-2", "dim": 2, "request_id": "make"}
+    assert len({call("POST", "/v1/collections", message=asked)["uid"] for _ in range(2)}) == 1
+    with pytest.raises(Conflict, match="exists already"):
+        call("POST", "/v1/collections", message=asked | {"dim": 3})
 
 
 def job_that_names(crowd, group):

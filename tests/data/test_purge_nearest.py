@@ -1,6 +1,5 @@
 """A purge reaches `nearest` however a match's answer became an annotation, and only if it holds those IDs."""
 
-import contextlib
 import secrets
 
 import numpy as np
@@ -10,7 +9,7 @@ from medoid.errors import Conflict, Forbidden, NotFound
 from tests.support.annotating import begin_purge, entries
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
-from tests.support.purging import DIM, Crowd
+from tests.support.purging import DIM, NODES, Crowd, go_as_far_as_possible, holders
 
 
 @pytest.fixture(scope="module")
@@ -80,33 +79,50 @@ def test_an_answer_that_two_matches_gave_is_linked(cluster, steward, tmp_path, l
     assert nearest_in(cluster, f"{name}-leaks") == [11]
 
 
-def test_a_purge_ends_a_running_match_that_has_its_rows_from_an_export(cluster, steward):
-    people, images, http, jobs = Crowd(cluster), Crowd(cluster), cluster.transport(), []
-    asked = {"collection": images.name, "against_pieces": 2, "top": 1, "exported_from": people.name}
-    for name in people.names[:2]:
-        jobs.append(cluster.client().job(http.call("POST", "/v1/jobs/match", message=asked)["job"]))
-        piece = {"rows": [{"id": name, "vector": [1] * DIM}]}
-        http.call("POST", f"/v1/jobs/{jobs[-1].id}/against", message=piece)
-    people.purge(people.names[:1])
-    steward.until()
-    states = [job.poll().state for job in jobs]
-    for job in jobs:
-        job.cancel()
-    assert (states, people.left_of(people.names[:1])) == (["refused", "running"], set())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only pieces that have come are searched")
-def test_so_it_does_if_the_id_is_in_a_piece_that_is_yet_to_come(cluster, steward):
-    people, images, http = Crowd(cluster, partitions=1), Crowd(cluster, partitions=1), cluster.transport()
-    asked = {"collection": images.name, "against_pieces": 1, "top": 1, "exported_from": people.name}
-    job = cluster.client().job(http.call("POST", "/v1/jobs/match", message=asked)["job"])
-    people.purge(purged := people.names[:1])
-    steward.until()
-    http.call(
-        "POST", f"/v1/jobs/{job.id}/against", message={"rows": [{"id": purged[0], "vector": [1] * DIM}]}
+def begin_match(cluster, images, people, pieces, **more):
+    asked = {"collection": images.name, "against_pieces": pieces, "top": 1, "exported_from": people.name}
+    return cluster.client().job(
+        cluster.transport().call("POST", "/v1/jobs/match", message=asked | more)["job"]
     )
-    with contextlib.suppress(NotFound):
-        assert purged[0] not in job.wait().to_arrow()["nearest"].to_pylist()
+
+
+def upload(cluster, job, name):
+    piece = {"rows": [{"id": name, "vector": [1] * DIM}]}
+    cluster.transport().call("POST", f"/v1/jobs/{job.id}/against", message=piece)
+
+
+def test_a_purge_ends_a_match_that_has_its_rows_from_an_export_and_waits_for_one_that_may(cluster, steward):
+    people, images = Crowd(cluster), Crowd(cluster)
+    jobs = [begin_match(cluster, images, people, 2) for _ in range(2)]
+    for job, name in zip(jobs, people.names, strict=False):
+        upload(cluster, job, name)
+    state = people.purge(purged := people.names[:1])
+    later = begin_match(cluster, images, people, 1)
+    go_as_far_as_possible(steward)
+    assert [job.poll().state for job in jobs] == ["refused", "running"]
+    assert (state()["state"], state()["waits_for_work"]) == ("erasing", [f"job {jobs[1].id}"])
+    assert not holders(cluster, people.written[purged[0]], NODES)
+    jobs[1].cancel()
+    steward.until()
+    assert (later.poll().state, people.left_of(purged)) == ("running", set())
+    later.cancel()
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_so_it_does_if_the_id_is_in_a_piece_that_is_yet_to_come(cluster, steward, is_deleted):
+    people, images = Crowd(cluster, partitions=1), Crowd(cluster, partitions=1)
+    job = begin_match(cluster, images, people, 1, save_as=(saved := f"{images.name}-leaks"))
+    people.purge(purged := people.names[:1])
+    go_as_far_as_possible(steward)
+    upload(cluster, job, purged[0])
+    job.wait()
+    assert nearest_in(cluster, saved) == purged
+    if is_deleted:
+        job.delete()
+    steward.until()
+    with pytest.raises(NotFound):
+        cluster.client().job(job.id).wait()
+    assert (nearest_in(cluster, saved), people.left_of(purged)) == ([], set())
 
 
 def test_a_link_reaches_earlier_results_and_backups_after_a_drop(cluster, steward, tmp_path):

@@ -252,3 +252,10 @@ def as_release_2_wrote_them(cluster, *files):
 def put_back(cluster, node, image):
     cluster.wipe(node)
     shutil.copytree(image, cluster.data_dir(node))
+
+
+def go_as_far_as_possible(steward):
+    """For purges that must wait."""
+    steward.do(*["purge"] * 6)
+    collect_garbage(steward)
+    steward.do("purge")

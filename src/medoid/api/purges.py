@@ -40,6 +40,8 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     """They cannot be searched or changed just now, or have an unfinished import of such entries."""
     waits_for_jobs: list[str] = []
     """Their files cannot be searched just now."""
+    waits_for_work: list[str] = []
+    """Each "job ID" or "export ID" that may yet write the IDs. It searches again once they have ended."""
     waits_for_nodes: list[str] = []
     """They do not answer or cannot delete, and will erase their copies when they can."""
     waits_for_space: list[str] = []
@@ -65,6 +67,7 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
                 self.waits_for_annotations
             ),
             "it waits until these jobs' files can be read, or the jobs are deleted": self.waits_for_jobs,
+            "it waits until these have ended, since they may yet write the IDs": self.waits_for_work,
         }
         told = [] if self.state == "waiting" else [_PURGE_STATES[self.state]]
         return "; ".join(told + [f"{what}: {some_of(names)}" for what, names in waits.items() if names])

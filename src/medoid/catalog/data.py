@@ -151,6 +151,8 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     """Rows that a later row of the same write replaced."""
     body: str
     """The digest of what was sent, or `BEFORE_A_LOSS`."""
+    purge: str | UnsetType = UNSET
+    """The ID of the purge that it began."""
 
 
 class SnapshotRecord(_Splittable, frozen=True, kw_only=True):

@@ -170,7 +170,7 @@ class Collections:
         known = COLLECTIONS.one(outcome.reads[0])
         if known is None:
             raise Conflict(f"this request has created {new.name!r} before, and it has been dropped since")
-        if (known.record.request_id, known.record.owner) != (new.request_id, owner):
+        if _as_asked_for(known.record) != _as_asked_for(new):
             raise Conflict(f"collection {new.name!r} exists already")
         return known.record
 
@@ -226,3 +226,9 @@ class Collections:
                 return
             if pin := PINS.one(outcome.reads[0]):
                 raise in_the_way(pin, repr(name))
+
+
+def _as_asked_for(collection: Collection) -> tuple[object, ...]:
+    """What two copies of one request agree on, however the collection has been written to in between."""
+    schema, parent = collection.schema, collection.annotates and collection.annotates.uid
+    return collection.request_id, collection.owner, schema.dim, schema.id_type, schema.vector_type, parent

@@ -288,7 +288,7 @@ class Snapshots:
             head, known = HEADS.one(reads[0]), SNAPSHOTS.one(reads[1])
             if head is None:
                 raise NotFound(f"collection {collection.name!r} has been dropped")
-            if known and known.record.request_id == request_id and not known.record.deleted:
+            if name and known and known.record.request_id == request_id and not known.record.deleted:
                 return known.record
             if name and (known or reads[2]):
                 state = (

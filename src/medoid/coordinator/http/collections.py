@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 import pyarrow as pa
+from msgspec import UNSET, UnsetType
 from xxhash import xxh3_64_hexdigest
 
 from medoid.api import collections as api
@@ -26,6 +27,7 @@ from medoid.catalog.data import (
     SNAPSHOTS,
     Collection,
     Head,
+    Receipt,
     SnapshotRecord,
 )
 from medoid.catalog.tables import Stored
@@ -36,13 +38,12 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.data.writes.intake import is_handed_over
 from medoid.coordinator.data.writes.write_leader import UNSAID
-from medoid.coordinator.data.writes.yielding import CheckOutdated
 from medoid.coordinator.http.allowance import UNFOLDING
 from medoid.coordinator.http.bodies import UPLOAD_SECONDS
 from medoid.coordinator.http.meaning import collection_to_change, is_untimed
 from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.purge.service import Along, Purges, purge_id
+from medoid.coordinator.purge.service import AS_PURGE, Along, Purges, new_purge_id, purge_begun
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge, Unavailable
 from medoid.net.loops import breathing
 from medoid.net.wire import UNREADABLE
@@ -239,10 +240,10 @@ class _Handlers:
         ids, body = await asyncio.to_thread(_ids_to_delete, call.body.ids, collection.schema)
         digest = xxh3_64_hexdigest(body)
 
-        async def write(digest: str, along: Along | None = None) -> int:
+        async def write(digest: str, along: Along | None = None, purge: str | UnsetType = UNSET) -> int:
             if isinstance(found, Collection):  # which has no rows to delete
-                if not (await self._data.context.etcd.txn(*along or ([], []))).succeeded:
-                    raise CheckOutdated("the purge's checks are out of date")
+                receipt = Receipt(rows=len(ids), repeated=0, body=digest, purge=purge)
+                await self._data.intake.commit_without_rows(found, call.query, receipt, *along or ([], []))
                 return 0
             asked = found, call.query, IdsToDelete(ids), len(body), digest, not call.uid
             return await self._data.intake.write(
@@ -251,7 +252,11 @@ class _Handlers:
                 during=call.body.during,
                 seen=_seen(call),
                 upload=call.request[UPLOAD_SECONDS],
+                purge=purge,
             )
+
+        async def begun() -> str | None:
+            return purge_begun(await self._data.intake.receipt_of(collection, call.query), call.query, digest)
 
         never = call.body.purge and not await purges.is_repeat(collection, ids)
         if call.body.dry_run:
@@ -260,14 +265,12 @@ class _Handlers:
             told = [await self._dry_run(collection, ids)] if len(ids) else []
             return api.Deleted(rows=0, ticket=await self._data.clock.now(), purges=told, never_purged=never)
         if call.body.purge and len(ids):
-            purge = purge_id(call.query, digest)
-            try:  # a late copy of the request must not put the IDs on the disks again
-                info = await purges.get(collection.uid, purge)
-            except NotFound:
-                await purges.start(
-                    collection, purge, ids, partial(write, digest + "-purge"), call.body.list_sizes
-                )
-                info = await purges.get(collection.uid, purge)
+            if not (purge := await begun()):  # a late copy must not put the IDs on the disks again
+                purge = new_purge_id(call.query, digest)
+                delete = partial(write, digest + AS_PURGE, purge=purge)
+                await purges.start(collection, purge, ids, delete, call.body.list_sizes)
+                purge = await begun() or purge  # another copy may have come first
+            info = await purges.get(collection.uid, purge)
             await self._data.rolls.publish(purge)
             now = await self._data.clock.now()
             return api.Deleted(rows=len(ids), ticket=now, purges=[info], never_purged=never)

@@ -75,7 +75,7 @@ class Entries:
     async def step(self, stored: Stored[Purge], so_far: set[str] | None = None) -> tuple[Stored[Purge], bool]:
         """The purge's record as it is afterwards, and whether any annotation may still have such entries.
 
-        Call it once the snapshots with the rows are retired: from then on no job can save an entry of theirs.
+        No job can save an entry of the rows once their snapshots are retired and the earlier jobs have ended.
         Before that, give `so_far`. It gains the annotations that have been searched, and the record does not.
         """
         if not (concerned := await self._concerned(stored.record, stored.created)):

@@ -49,8 +49,6 @@ class Erasure:
         purge = self.stored.record
         if purge.is_uncounted and (told := self.reach.told(purge.info)) != purge.info:
             await self._note(info=told)
-        if self.reach.may_have_saved and purge.followed:
-            await self._note(followed=[])
         await self._retire()
         await self._erase_results()
 
@@ -59,11 +57,14 @@ class Erasure:
         reach, purge, clock = self.reach, self._at_first, self._data.clock
         cramped = sorted(cramped_nodes)[:MOST_NAMED] if reach.in_catalog and not purge.erased else []
         jobs, info = sorted(reach.unsearched_jobs)[:MOST_NAMED], self.stored.record.info
-        if (waiting := replace(info, waits_for_space=cramped, waits_for_jobs=jobs)) != info:
+        work = sorted(reach.awaited)[:MOST_NAMED]
+        if (
+            waiting := replace(info, waits_for_space=cramped, waits_for_jobs=jobs, waits_for_work=work)
+        ) != info:
             await self._note(info=waiting)
         if cleared := reach.clear_backups:
             await self._note(cleared=[*purge.cleared, *cleared])
-        if not (purge.erased or reach.in_catalog or has_mended):
+        if not (purge.erased or reach.in_catalog or reach.awaited or has_mended):
             await erase_reports(self._etcd, self.stored)  # again, for exports that began meanwhile
             await clock.refresh()
             info = replace(self.stored.record.info, state="collecting")

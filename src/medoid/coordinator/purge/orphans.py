@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from medoid.api.jobs import RESULT_KEY
 from medoid.api.results import outline_of, picks_alone
-from medoid.catalog.jobs import ERASED, REQUEST, Outline, Source, job_of_blob
+from medoid.catalog.jobs import ERASED, REQUEST, JobRecord, Outline, Source, job_of_blob
 from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.lineage import Aim, Lineage
@@ -41,7 +41,7 @@ async def add_orphans(
     lineage = await Lineage.read(data.context.etcd)
     aim = lineage.aim_of(purge, asked_at)
     async for stored in breathing(stock.jobs):
-        for source in _sources(stored, aim, lineage):
+        for source in sources_reached(stored, aim, lineage):
             if source.through not in stock.heads and stored.key not in reach.gone:
                 info, gone[stored.key] = stored.record.info, source.through + "/"
                 if info.state == "refused" and info.failure != ERASED:
@@ -66,7 +66,6 @@ async def add_orphans(
                 clean.add(searched)
             elif await asyncio.to_thread(_has_any, table := decode_table(content), part, columns[job], ids):
                 reach.results.append(job)
-                reach.may_have_saved |= NEAREST in columns[job]
                 reach.gone[job] = gone[job]
             elif ID in columns[job] and _has_groups(table):
                 reach.lists.append((blob, await asyncio.to_thread(_without_other_rows, table)))
@@ -74,19 +73,21 @@ async def add_orphans(
                 clean.add(searched)
 
 
-def _sources(stored: Stored[Outline], aim: Aim, lineage: Lineage) -> Iterator[Source]:
+def sources_reached(
+    stored: Stored[Outline] | Stored[JobRecord], aim: Aim, lineage: Lineage
+) -> Iterator[Source]:
     """Those of the job's that are the purge's. Its record lists no annotation, and none before 0.5.0."""
     job = stored.record
-    for each in job.sources:
+    for each in job.sources or ():
         if each.name == aim.name and aim.takes(
             each.name, each.uid or _uid_of(each, job, lineage), each.owner
         ):
             yield each
-    for read in filter(None, (lineage.by_uid.get(each.uid) for each in job.info.reads)):
+    for read in filter(None, (lineage.by_uid.get(each.uid) for each in job.info.reads or ())):
         for column, its in read.relatives.items():  # it may have been linked since
             if column != ID and aim.takes(its.name, its.uid, its.owner):
                 yield Source(its.name, its.owner, column, read.uid, its.uid)
-    unlisted = [(each.collection, each.uid) for each in job.info.reads if each.role == "with"]
+    unlisted = [(each.collection, each.uid) for each in job.info.reads or () if each.role == "with"]
     for name, uid in unlisted + [(job.info.collection, job.collection_uid)] * (not job.sources):
         if name == aim.name:
             life = lineage.at(name, stored.created)
@@ -94,7 +95,7 @@ def _sources(stored: Stored[Outline], aim: Aim, lineage: Lineage) -> Iterator[So
                 yield Source(name, aim.owner, ID, uid)
 
 
-def _uid_of(source: Source, job: Outline, lineage: Lineage) -> str:
+def _uid_of(source: Source, job: Outline | JobRecord, lineage: Lineage) -> str:
     """For a source that release 0.5.0 recorded."""
     if source.column == REPRESENTATIVE and source.name == job.info.collection:
         return job.collection_uid

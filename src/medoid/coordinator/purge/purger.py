@@ -25,6 +25,7 @@ from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.purge.earlier_work import earlier_jobs, stopped_exports
 from medoid.coordinator.purge.entries import Entries
 from medoid.coordinator.purge.erasure import Erasure, Overtaken
 from medoid.coordinator.purge.orphans import add_orphans
@@ -328,6 +329,7 @@ class Purger:
             if known and known.record.uid == purge.uid and purge.is_uncounted:
                 await self._retire_in_reach(stored.key, known.record, error)
             raise
+        jobs = await earlier_jobs(self._etcd, purge, stored.created)
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
         reach = await look.take(self._stocktaker, kept)
         if reach.obstacle:
@@ -337,10 +339,12 @@ class Purger:
             await self._count_formers(reach, purge, wanted, kept)
         stored = await self._check_lists(stored, reach, kept)
         if not (purge.erased or reach.snapshots):
-            stored, reach.in_annotations = await Entries(self._data, wanted, kept).step(stored)
+            so_far = self._clean[stored.key] if jobs else None  # they may yet save entries
+            stored, reach.in_annotations = await Entries(self._data, wanted, kept).step(stored, so_far)
         # Last, since an annotation may be dropped while its entries wait for their turn.
         if purge.is_uncounted or not reach.in_catalog:
             await self._add_orphans(stored, reach)
+        reach.awaited = jobs + await stopped_exports(self._etcd, purge, stored.created)
         await (erasure := Erasure(self._data, stored, wanted, reach)).prepare()
         batch.prepared.append(erasure)
         return stored.record != purge

@@ -81,8 +81,8 @@ class Reach:
     unsearched: list[str] = field(default_factory=list)
     """Other backups that may hold the rows."""
     in_annotations: bool = False
-    may_have_saved: bool = False
-    """Some job that is erased read no snapshot with the rows, so it could save entries until now."""
+    awaited: list[str] = field(default_factory=list)
+    """The work that may yet write the IDs."""
     obstacle: Unavailable | None = None
     """Why some partition could not be searched. The snapshots and jobs are then those that others show."""
     unsearched_jobs: set[str] = field(default_factory=set)
@@ -124,6 +124,7 @@ class Reach:
             "backups": {each.held.backup for each in self.backups if not each.is_clear} | self.formers_in,
             "waits_for_backups": set(self.unsearched),
             "waits_for_jobs": self.unsearched_jobs,
+            "waits_for_work": set(self.awaited),
         }
         return replace(
             info,

@@ -15,7 +15,7 @@ from medoid.api.collections import Write
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog import records
 from medoid.catalog.clock import TIME
-from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, PARTS, Collection, File
+from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, PARTS, Collection, File, Receipt
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
@@ -47,19 +47,32 @@ from medoid.rows.placement import arrange
 from medoid.rows.schema import ID
 
 MAX_UNFINISHED = 100
+AS_PURGE = "-purge"  # ends the digest in its receipt, so that no plain delete is taken for a copy
 _CLAIMED_FOR, _RENEW_EVERY = 20, 2.0  # seconds
 _MOST_CHECKS = 20
 _MOST_FORMERS = 30  # that fit one transaction. The purge waits for the backups of any others
 _REMEMBERED, _FORGOTTEN_AT_ONCE = 4096, 4  # lists of a team
 _STATES = "erasing", "collecting", "waiting", "done"
-_WAITS = "waits_for_nodes", "waits_for_backups", "waits_for_collections"
+_WAITS = "waits_for_nodes", "waits_for_backups", "waits_for_collections", "waits_for_work"
 
 Along = tuple[list[Compare], list[Op]]
 
 
-def purge_id(write: Write, body: str) -> str:
-    """The same for every copy of a request that has an ID. `body` is its digest."""
-    return digest_of(write.ticket, write.request_id or secrets.token_hex(), body)[:16]
+def new_purge_id(write: Write, body: str) -> str:
+    """Never an earlier purge's, though a request's ID may be used again once its receipt has gone."""
+    return secrets.token_hex(8) if write.ticket is None or not write.request_id else _by_request(write, body)
+
+
+def purge_begun(receipt: Receipt | None, write: Write, body: str) -> str | None:
+    """By an earlier copy of the request whose digest is `body`. Only its receipt can tell."""
+    if receipt is None or receipt.body != body + AS_PURGE:
+        return None
+    return receipt.purge or _by_request(write, body)
+
+
+def _by_request(write: Write, body: str) -> str:
+    """How release 0.6.0 names every purge. It neither writes nor reads the name in a receipt."""
+    return digest_of(write.ticket, write.request_id, body)[:16]
 
 
 async def new_purge(

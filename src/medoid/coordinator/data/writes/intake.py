@@ -9,6 +9,7 @@ from functools import partial
 from typing import NamedTuple, TypeGuard
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from xxhash import xxh3_128_hexdigest
 
 from medoid.api.collections import Write
@@ -86,6 +87,7 @@ class _Once(NamedTuple):
     """Of the request's body."""
     upload: float = 0.0
     request_id: str | None = None
+    purge: str | UnsetType = UNSET
     is_admitted: bool = False
     claimed: int = 0
     """The bytes of rows that it counts as."""
@@ -153,6 +155,7 @@ class Intake:
         during: str | None = None,
         seen: int = UNSAID,
         upload: float = 0.0,
+        purge: str | UnsetType = UNSET,
     ) -> int:
         """Make the rows durable, once, and count them. `body` is a digest of the request's `size` bytes.
 
@@ -168,7 +171,7 @@ class Intake:
             along = [*along[0], IMPORTS.unchanged(running)], along[1]
         once = await self._once(stored.record, write, by_name)
         along = along[0], [*along[1], *once.along[1]]
-        once = once._replace(along=along, size=size, upload=upload, request_id=write.request_id)
+        once = once._replace(along=along, size=size, upload=upload, request_id=write.request_id, purge=purge)
         if during and running.record.plan and not once.origin:
             once = once._replace(origin=origin_of_deletes(running.record.number), of_files=running)
         if during and once.table is UNTIMED_RECEIPTS:
@@ -189,6 +192,30 @@ class Intake:
             return await alone(once)
         finally:
             self._small_writes -= Counter([uid])
+
+    async def receipt_of(self, collection: Collection, write: Write) -> Receipt | None:
+        once = await self._once(collection, write, by_name=False)
+        stored = await once.table.get(self._etcd, once.key)
+        return stored.record if stored else None
+
+    async def commit_without_rows(
+        self, collection: Collection, write: Write, receipt: Receipt, when: list[Compare], ops: list[Op]
+    ) -> None:
+        """Once, as for a write, but the collection may have been dropped."""
+        once = await self._once(collection, write, by_name=False)
+        lease = await self._clock.window_lease(self._window) if once.table is UNTIMED_RECEIPTS else 0
+        outcome = await self._etcd.txn(
+            [once.table.absent(once.key), once.guard, *when],
+            [once.table.put(once.key, receipt, lease), *ops],
+            [once.table.read(once.key)],
+        )
+        if outcome.succeeded:
+            return
+        if not (earlier := once.table.one(outcome.reads[0])):
+            await self._check_guard(collection, write)
+            raise CheckOutdated("the write was not made: what it was checked against has changed")
+        if earlier.record.body != receipt.body:
+            raise Conflict(f"request ID {write.request_id!r} was used for another write")
 
     async def _write_together(
         self, stored: Stored[Collection], write: Write, check: Check, body: str, once: _Once
@@ -262,7 +289,7 @@ class Intake:
                     file = packed and await self._replicas.write_batch(
                         uid, packed, stamp, only_deletes=not added
                     )
-                receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=name)
+                receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=name, purge=once.purge)
                 has_waited = False
                 while True:
                     await self._admit_attributes(stored.record, prepared)
