@@ -15,7 +15,7 @@ from medoid.api.collections import Write
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog import records
 from medoid.catalog.clock import TIME
-from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, Collection, File
+from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, Collection, File, Receipt
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import HOLDS, Identity, Label, decode_hold
 from medoid.catalog.layout import digest_of
@@ -39,7 +39,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.writes.yielding import STARTING, CheckOutdated
 from medoid.coordinator.purge.reports import erase_reports
-from medoid.errors import Busy, Conflict, NotFound, Unavailable
+from medoid.errors import Busy, NotFound, Unavailable
 from medoid.net.loops import every
 from medoid.rows.ids import spelled_alike
 from medoid.rows.ipc import encode_table
@@ -47,19 +47,32 @@ from medoid.rows.placement import arrange
 from medoid.rows.schema import ID
 
 MAX_UNFINISHED = 100
+AS_PURGE = "-purge"  # ends the digest in its receipt, so that no plain delete is taken for a copy
 _CLAIMED_FOR, _RENEW_EVERY = 20, 2.0  # seconds
 _MOST_CHECKS = 20
 _MOST_FORMERS = 30  # that fit one transaction. The purge waits for the backups of any others
 _REMEMBERED, _FORGOTTEN_AT_ONCE = 4096, 4  # lists of a team
 _STATES = "erasing", "collecting", "waiting", "done"
-_WAITS = "waits_for_nodes", "waits_for_backups", "waits_for_collections"
+_WAITS = "waits_for_nodes", "waits_for_backups", "waits_for_collections", "waits_for_work"
 
 Along = tuple[list[Compare], list[Op]]
 
 
-def purge_id(write: Write, body: str) -> str:
-    """The same for every copy of a request that has an ID. `body` is its digest."""
-    return digest_of(write.ticket, write.request_id or secrets.token_hex(), body)[:16]
+def new_purge_id(write: Write, body: str) -> str:
+    """Never an earlier purge's, though a request's ID may be used again once its receipt has gone."""
+    return secrets.token_hex(8) if write.ticket is None or not write.request_id else _by_request(write, body)
+
+
+def purge_begun(receipt: Receipt | None, write: Write, body: str) -> str | None:
+    """By an earlier copy of the request whose digest is `body`. Only its receipt can tell."""
+    if receipt is None or receipt.body != body + AS_PURGE:
+        return None
+    return receipt.purge or _by_request(write, body)
+
+
+def _by_request(write: Write, body: str) -> str:
+    """How release 0.6.0 names every purge. It neither writes nor reads the name in a receipt."""
+    return digest_of(write.ticket, write.request_id, body)[:16]
 
 
 async def new_purge(
@@ -114,17 +127,9 @@ class Purges:
         self._quota = data.quota
         self._labels: Cache[Label] = Cache(500_000, lambda label: len(label.epochs) + 100)
 
-    async def check_allowed(self) -> list[Compare]:
-        """Refuses a purge that a restore could undo. Returns what must still hold when it is committed."""
-        if await self._rolls.location():
-            return []
-        if await BLOBS.scan(self._etcd, HOLDS):
-            raise Conflict(
-                "a purge beside kept backups needs a recovery location, or a restore could bring the rows "
-                "back: restart the coordinators with --recovery URL, a folder or bucket off the cluster. Or "
-                "give up the backups with `medoid catalog release`, purge, and make a new one"
-            )
-        return [BLOBS.none_under(HOLDS)]
+    async def check_allowed(self) -> None:
+        """Refuses a purge while the recovery location cannot record it, since a restore could undo it."""
+        await self._rolls.location()
 
     async def start(
         self,
@@ -149,7 +154,7 @@ class Purges:
         self, collection: Collection, purge: str, ids: pa.Array, list_sizes: Sequence[int] = ()
     ) -> AsyncIterator[Along]:
         """What the transaction that commits the delete must also do."""
-        still_allowed = await self.check_allowed()
+        await self.check_allowed()
         key = f"{collection.uid}/{purge}"
         async with contextlib.AsyncExitStack() as stack:
             head = await HEADS.get(self._etcd, collection.uid)
@@ -168,7 +173,7 @@ class Purges:
             await self._quota.reserve(collection.owner, catalog=RECORD_BYTES * len(files))
             self._quota.tally(collection.owner, RECORD_BYTES * len(files))
             async with self._blobs.staged(files) as (in_time, named):
-                yield [*still_allowed, *still_checked, *in_time], [*ops, *named]
+                yield [*still_checked, *in_time], [*ops, *named]
 
     @contextlib.asynccontextmanager
     async def beside_imports(

@@ -88,7 +88,7 @@ class Backups:
         tokens = Tokens(self._etcd)
         await tokens.refresh()
         keep = max([asked.keep, *(each.left for each in await self._holds.held() if not each.automatic)])
-        recovery = await self._data.rolls.whereabouts()
+        recovery = str(await self._data.rolls.location())
         began = time.monotonic()
         await self._data.clock.refresh()
         backup = Backup(
@@ -108,7 +108,7 @@ class Backups:
         needed = await asyncio.gather(*map(self._files_of, backup.collections))
         files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
         entry = HeldBackup(id=backup.id, left=asked.keep, automatic=automatic, attempt=True)
-        if automatic and any(each.record.bases for each in await FALLBACKS.scan(self._etcd)):
+        if await self._is_short_of_copies():
             entry = replace(entry, weak=True)
         try:
             await self._hold(backup, entry, files)
@@ -130,6 +130,12 @@ class Backups:
             with contextlib.suppress(Unavailable):
                 await asyncio.shield(self._holds.withdraw(backup.id))
             raise
+
+    async def _is_short_of_copies(self) -> bool:
+        """In an outage, or until its writes are repaired. Not by count: some file always lacks a copy."""
+        if self._data.context.members.are_too_few():
+            return True
+        return any(each.record.bases for each in await FALLBACKS.scan(self._etcd))
 
     async def _seal(self) -> set[str]:
         """Returns the collections that a lost file keeps from it, by uid. The others are worth a backup."""
@@ -210,8 +216,7 @@ class Backups:
         if folder:
             await recovery.empty(folder)
         await asyncio.sleep(CONFIRMED_FOR)
-        location = context.config.recovery
-        return Abandoned(str(location.under(catalog)) if location and not folder else None)
+        return Abandoned(None if folder else str(context.config.recovery.under(catalog)))
 
     async def _hold(self, backup: Backup, entry: HeldBackup, files: dict[str, set[str]]) -> None:
         """In one commit, since a hold with no entry is taken for a saved backup of release 0.1.0."""
