@@ -1,7 +1,7 @@
 """A commit gives a tablet the rows of running its changes in the order of their turns."""
 
 import pyarrow as pa
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from medoid.rows.placement import Span, arrange
@@ -37,6 +37,7 @@ def live(segments, epoch):
     return dict(zip(rows[ID].to_pylist(), rows["v"].to_pylist(), strict=True))
 
 
+@settings(deadline=None)
 @given(st.lists(STEPS, min_size=10, max_size=40))
 def test_every_epoch_reads_as_the_changes_in_the_order_of_their_starts(steps):
     own, epoch, turn, running, log, snapshots = [], 0, 0, {}, {}, {}

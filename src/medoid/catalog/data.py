@@ -272,6 +272,8 @@ class Reserved(msgspec.Struct, frozen=True):
 
     uid: str
     turn: int
+    team: str
+    """The last to take one, against whose quota they count."""
 
 
 class _FileOfFormat3(File, frozen=True):

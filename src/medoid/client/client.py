@@ -1,5 +1,6 @@
 """The client of a cluster."""
 
+import contextlib
 import logging
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -187,7 +188,9 @@ class Client:
         def target(source: Source) -> Collection:
             return self._target(name, files.found, source.schema, given, source.expected_rows, source.stamp)
 
-        with files.in_turn():
+        with (
+            contextlib.nullcontext() if read_by == "nodes" else files.in_turn()
+        ):  # a transfer can take its own
             if done := self._import_by_nodes(files, paths, given, read_by, progress):
                 return done
             return files.run(paths, given, files.found.schema if files.found else None, target, progress)
@@ -221,7 +224,7 @@ class Client:
             files.found = files.found or self._find(files.name)
             return None
         finally:
-            files.is_turn_used = transfer is not None and transfer.info.state in ("running", "done")
+            files.is_turn_used = bool(transfer and transfer.info.state in ("running", "done"))
 
     def submit_import(
         self,

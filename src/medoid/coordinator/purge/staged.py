@@ -56,7 +56,8 @@ class Staged:
         `clean` gains the stages that are done, by uid.
         """
         purge, eraser = stored.record, self._data.stages
-        await drop_stray_stages(self._etcd)
+        if not purge.part_of:
+            await drop_stray_stages(self._etcd)
         if bar := await BARS.get(self._etcd, stored.key):
             own = await IMPORTS.scan(self._etcd, purge.uid + "/")
             for stage in await self._stages(

@@ -61,7 +61,9 @@ class MissedPurges:
         marks, named = roll.erased_by, NameMarks(roll.erased_by)
         return [
             each.uid
-            for each in (stored.record for stored in await COLLECTIONS.scan(self._etcd))
+            for each in (
+                stored.record for stored in await COLLECTIONS.scan(self._etcd) if not stored.record.stage_of
+            )
             if each.uid in unfinished
             or max(erased_by(marks, each.uid), named.of(each.name, each.uid, each.owner)) >= int(gap.after[0])
         ]

@@ -13,6 +13,7 @@ from medoid.catalog.data import (
     IMPORTS,
     PARTS,
     REPEATS,
+    RESERVED,
     RETIRED,
     SCHEMAS,
     Collection,
@@ -141,6 +142,7 @@ class Accountant:
     async def publish(self, stock: Stock, free_disk: int | None) -> None:
         collections = [stored.record for stored in await COLLECTIONS.scan(self._etcd)]
         count = _Count(stock, collections)
+        count.owners |= {each.record.uid: each.record.team for each in await RESERVED.scan(self._etcd)}
         await count.add_snapshots()
         await count.add_jobs_and_blobs(
             {each.key: each.record.team for each in await self._transfers.refresh()}

@@ -24,8 +24,6 @@ from medoid.rows.digest import MODULUS, Tally
 from medoid.storage.recounting import united
 from medoid.storage.segment import STAGED
 
-_KEY_BYTES = 64  # about those of a version's keys
-
 
 class Sealed(NamedTuple):
     head: Head
@@ -55,13 +53,11 @@ class Graft(NamedTuple):
         moved = {
             _shifted(old.file, self.shift): _shifted(new.file, self.shift) for (old, _), (new, _) in pairs
         }
-        layout = own.layout if own.head.layout else self.added.emptied()
-        if self.before and (layout := self.before.apply(layout)) is None:  # type: ignore[assignment]
-            return None
-        layout = _joined(layout, self.added.with_files(moved), self.epoch)
-        if self.after and (layout := self.after.apply(layout)) is None:  # type: ignore[assignment]
-            return None
-        return Sealed(self._head(own, layout), layout)
+        start = own.layout if own.head.layout else self.added.emptied()
+        doubled = self.before.apply(start) if self.before else start
+        joined = doubled and _joined(doubled, self.added.with_files(moved), self.epoch)
+        layout = self.after.apply(joined) if joined and self.after else joined
+        return Sealed(self._head(own, layout), layout) if layout else None
 
     def _head(self, own: Sealed, layout: Layout) -> Head:
         stage, weights = self.staged.head, self.staged.head.weights or Weights(0)
@@ -130,8 +126,8 @@ class Grafter:
                     targets=targets,
                 )
 
-            # At worst all of the tablet is later than the import, and is copied.
-            size = _KEY_BYTES * versions + min(old.size, new.size)
+            # At worst all of its rows give way, and as many of the tablet's are copied.
+            size = new.size
             file, built = await builds.run(old, PATCH, order, size)
             patches.append(built)
             if built.versions:

@@ -20,9 +20,10 @@ from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.errors import NotFound, TooLarge
 
 MAX_IMPORTS = 999_999
+MAX_TURNS = 1_000  # that are open at once, since every seal reads them
 
 
-def new_import(number: int, now: int) -> Import:
+def _new_import(number: int, now: int) -> Import:
     tag = secrets.token_hex(3)
     return Import(
         number=number, fingerprint="", source="", started=time.time(), tag=tag, is_staged=True, used=now
@@ -64,27 +65,32 @@ class Turns:
                 if stored:
                     if not stored.record.turn and await abandon_earlier(self._etcd, stored.record):
                         continue
-                    next_one = Reserved(stored.record.uid, stored.record.imports + 1)
+                    next_one = Reserved(stored.record.uid, stored.record.imports + 1, team)
                     when = [COLLECTIONS.unchanged(stored)]
                     count = COLLECTIONS.put(name, stored.record.in_turn(next_one.turn))
                 else:
-                    last = reserved.record if reserved else Reserved(secrets.token_hex(8), 0)
-                    next_one = replace(last, turn=last.turn + 1)
+                    last = reserved.record if reserved else Reserved(secrets.token_hex(8), 0, team)
+                    next_one = Reserved(last.uid, last.turn + 1, team)
                     as_read = RESERVED.unchanged(reserved) if reserved else RESERVED.absent(name)
                     when = [COLLECTIONS.absent(name), as_read, await no_restore(self._etcd)]
                     count, draft = (
                         RESERVED.put(name, next_one),
                         annotation and replace(annotation, uid=last.uid),
                     )
-                if next_one.turn > MAX_IMPORTS:
-                    raise TooLarge(f"{name!r} has had {MAX_IMPORTS:,} imports: copy it to a new one")
-                new = replace(new_import(next_one.turn, await self._clock.now()), draft=draft or UNSET)
+                await self._check_room(name, next_one)
+                new = replace(_new_import(next_one.turn, await self._clock.now()), draft=draft or UNSET)
                 turn = Turn(import_id_of(next_one.uid, new))
                 key = f"{next_one.uid}/{turn.import_id}"
                 ops = [count, IMPORTS.put(key, new), *concluding(turn)]
                 outcome = await self._etcd.txn(when, ops, [IMPORTS.read(key)])
                 if outcome.succeeded or outcome.reads[0]:
                     return turn
+
+    async def _check_room(self, name: str, next_one: Reserved) -> None:
+        if next_one.turn > MAX_IMPORTS:
+            raise TooLarge(f"{name!r} has had {MAX_IMPORTS:,} imports: copy it to a new one")
+        if next_one.turn > MAX_TURNS and len(await IMPORTS.scan(self._etcd, next_one.uid + "/")) >= MAX_TURNS:
+            raise TooLarge(f"{MAX_TURNS:,} imports into {name!r} are under way: wait for some")
 
     async def give_back(self, name: str, import_id: str) -> None:
         """Unless its import has begun to write."""

@@ -226,7 +226,7 @@ class Intake:
         if outcome.succeeded:
             return
         if not (earlier := once.table.one(outcome.reads[0])):
-            await self._check_guard(collection, write)
+            await self._check_guard(write, once)
             raise CheckOutdated("the write was not made: what it was checked against has changed")
         if earlier.record.body != receipt.body:
             raise Conflict(f"request ID {write.request_id!r} was used for another write")
