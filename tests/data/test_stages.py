@@ -1,0 +1,251 @@
+"""An import's rows wait out of sight. Whatever befalls its collection meanwhile, it keeps its turn."""
+
+from functools import partial
+from unittest import mock
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import medoid
+from tests.data.helpers import Tracked, copies
+from tests.support.backups import back_up
+from tests.support.importing import before, column, left_unfinished
+from tests.support.losses import accept, check, has_bytes, lose, lose_layout, start_purge
+from tests.support.purging import collect_garbage, holders, lose_catalog_without
+from tests.support.stores import write_points
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=3, coordinators=1)
+
+
+class Staged:
+    """An import over HTTP. Its rows enter the collection's model when it finishes."""
+
+    def __init__(self, tracked, fingerprint="files"):
+        self.tracked, self.rows, self._parts = tracked, {}, 0
+        self.id = tracked.call("POST", "/imports", {"fingerprint": fingerprint})["import_id"]
+
+    def send(self, ids, **attributes):
+        ids, vectors = list(ids), self.tracked.vectors(len(ids))
+        self.tracked.send(ids, vectors, attributes, import_id=self.id, part=self._parts)
+        self.rows |= zip(ids, map(bytes, vectors), strict=True)
+        self._parts += 1
+        return self
+
+    def finish(self, but=()):
+        done = self.tracked.call("POST", f"/imports/{self.id}/finish")
+        self.tracked.rows |= {one: vector for one, vector in self.rows.items() if one not in but}
+        return done
+
+
+@pytest.fixture
+def tracked(cluster, steward):
+    (tracked := Tracked(cluster, partitions=2)).insert(range(6000))
+    tracked.snapshot("first")
+    yield tracked
+    tracked.call("DELETE")
+    steward.do("expire")
+
+
+def rounds(steward, count=6):
+    left = iter(range(count, -1, -1))
+    with mock.patch("medoid.coordinator.upkeep.compaction._QUIET_AFTER", -1):
+        steward.run_until(lambda: not next(left, 0))
+
+
+def contested(tracked):
+    """A finished import, which replaced 1,000 rows, added 5,000, and gave way to an insert and a delete."""
+    staged = Staged(tracked).send(range(5000, 11_000))
+    tracked.insert([5000, 10_000])
+    tracked.delete([5001, 10_001])
+    assert staged.finish(but=[5000, 5001, 10_000, 10_001])["gave_way"] == 4
+    return staged
+
+
+def test_its_commit_gives_the_digest_of_plain_inserts_and_leaves_earlier_snapshots(tracked, steward):
+    contested(tracked)
+    check(tracked)
+    rounds(steward)
+    check(tracked)
+
+
+def test_merges_keep_the_deletes_that_it_must_give_way_to(tracked, steward):
+    staged = Staged(tracked)
+    tracked.call("DELETE", "/snapshots/first")
+    del tracked.snapshots["first"]
+    tracked.delete([*range(5000), 7000])
+    rounds(steward, 12)
+    staged.send([0, 4999, 5000, 7000, 7001]).finish(but=[0, 4999, 7000])
+    check(tracked)
+
+
+def test_its_collection_may_split_before_it_commits(cluster, steward):
+    tracked = Tracked(cluster, partitions=1, split_at=500)
+    staged = Staged(tracked).send(range(0, 3000, 2))
+    rounds(steward)
+    tracked.insert(range(2000, 5000))
+    rounds(steward)
+    assert tracked.call("GET")["partitions"] > 1
+    staged.send(range(1, 3000, 2)).finish(but=range(2000, 3000))
+    tracked.check()
+    rounds(steward)
+    tracked.check()
+
+
+def test_its_attributes_appear_with_its_rows_beside_those_of_later_writes(cluster, tracked):
+    staged = Staged(tracked).send([1, 2], staged=pa.array([7, 8]))
+    tracked.insert([2], {"later": pa.array(["x"])})
+    points = cluster.client().collection(tracked.name)
+    assert list(points.snapshot().schema.attributes) == ["later"]
+    staged.finish(but=[2])
+    found = [column(points, name) for name in ("staged", "later")]
+    assert [(each[1], each[2]) for each in found] == [(7, None), (None, "x")]
+
+
+def test_an_attribute_that_has_got_another_type_refuses_the_commit(tracked):
+    staged = Staged(tracked).send([1], size=pa.array([7]))
+    tracked.insert([2], {"size": pa.array(["large"])})
+    with pytest.raises(medoid.BadRequest, match="size"):
+        staged.finish()
+    tracked.check()
+
+
+@pytest.mark.parametrize("ending", ["abandoned", "dropped"])
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_its_files_go_with_it(cluster, steward, ending, is_sealed):
+    staged = Staged(tracked := Tracked(cluster)).send(range(100))
+    rounds(steward, 4 * is_sealed)
+    assert has_bytes(cluster, staged.rows[0])
+    tracked.call("DELETE", f"/imports/{staged.id}" * (ending == "abandoned"))
+    steward.run_until(lambda: not has_bytes(cluster, staged.rows[0]), 240, "the room")
+
+
+@pytest.mark.parametrize(
+    "ending", ["still open", "finished at once", "abandoned at once", "abandoned before"]
+)
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_a_purge_leaves_no_byte_of_a_staged_row(cluster, steward, ending, is_sealed):
+    tracked = Tracked(cluster, id_type="string", seed=[*ending.encode(), is_sealed])
+    staged = Staged(tracked).send([secret := f"secret-of-{tracked.name}", "other"])
+    abandon = partial(tracked.call, "DELETE", f"/imports/{staged.id}")
+    rounds(steward, 4 * is_sealed)
+    if ending == "abandoned before":
+        abandon()
+    start_purge(tracked, [secret])
+    if ending == "finished at once":
+        staged.finish(but=[secret])
+    elif ending == "abandoned at once":
+        abandon()
+    steward.until()
+    assert not holders(cluster, [secret.encode(), staged.rows[secret]], "data/node-*/")
+    if ending == "still open":
+        staged.send([secret]).finish(but=[secret])
+        assert not holders(cluster, [secret.encode(), staged.rows[secret]], "data/node-*/")
+    tracked.check()
+
+
+@pytest.mark.parametrize("keep_spare", [False, True])
+def test_a_lost_layout_is_worked_out_with_its_epochs(tracked, keep_spare):
+    contested(tracked)
+    tracked.snapshot("second")
+    tracked.insert([5002, 10_002])
+    tracked.snapshot("third")
+    Staged(tracked, "unfinished").send(range(20_000, 20_100))
+    lose_layout(tracked, keep_spare=keep_spare)
+    accept(tracked)
+    check(tracked)
+
+
+def test_no_row_that_gave_way_is_served_once_the_patch_is_lost(tracked):
+    staged = contested(tracked)
+    lose(
+        tracked,
+        *{each.segments[-1].file for each in tracked.layout().tablets if each.segments[-1].file.shift == 0},
+    )
+    accept(tracked)
+    table = tracked.export(tracked.call("POST", "/snapshots", {})["name"])
+    found = dict(zip(table["$id"].to_pylist(), np.stack(table["$vector"].to_numpy()), strict=True))
+    assert all(tracked.rows.get(one) == bytes(vector) for one, vector in found.items())
+    assert staged.rows.keys() - found.keys() <= {5000, 5001, 10_000, 10_001}
+
+
+def test_no_row_that_it_replaced_is_served_once_its_segments_are_lost(tracked):
+    contested(tracked)
+    lose(tracked, *{each.file for each, _ in tracked.layout().stored() if each.file.shift})
+    assert accept(tracked).snapshots == []
+    tracked.rows = {one: row for one, row in tracked.rows.items() if one <= 5000 or one == 10_000}
+    check(tracked)
+
+
+def test_the_loss_of_its_stage_takes_no_row_of_the_collection(cluster, tracked, steward):
+    earlier = set(copies(cluster))
+    staged = Staged(tracked).send(range(5000, 7000))
+    for path in set(copies(cluster, "batch")) - earlier:
+        path.unlink()
+    with pytest.raises((medoid.Conflict, medoid.Unavailable)):
+        tracked.call("POST", f"/imports/{staged.id}/finish", patience=3)
+    tracked.insert([1])
+    tracked.call("DELETE", f"/imports/{staged.id}")
+    check(tracked)
+
+
+def test_after_a_restore_it_sends_everything_again_in_its_old_turn(cluster, steward, client, name, tmp_path):
+    write_points(file := tmp_path / "a.parquet", range(5), v=[1] * 5)
+    with left_unfinished():
+        client.import_files(name, file)
+    client.collection(name).delete([0])
+    client.collection(name).insert([1], np.ones((1, 8), "f4"), v=[2])
+    for number in range(2):
+        back_up(cluster, backup := tmp_path / f"{number}.json")
+        lose_catalog_without(cluster)
+        cluster.run("catalog", "restore", backup)
+        rounds(steward)
+    points = client.collection(name)
+    assert column(points) == {1: 2}
+    with pytest.raises(medoid.Conflict, match="again"):
+        points.finish_import(points.imports()[0].import_id)
+    assert client.import_files(name, file).resumed == 0
+    assert column(points) == {1: 2, 2: 1, 3: 1, 4: 1}
+
+
+def test_a_backup_holds_what_it_committed(cluster, tracked, steward, tmp_path):
+    contested(tracked)
+    back_up(cluster, backup := tmp_path / "backup.json")
+    rounds(steward)
+    collect_garbage(steward)
+    lose_catalog_without(cluster)
+    cluster.run("catalog", "restore", backup)
+    check(tracked)
+
+
+def test_it_keeps_its_turn_in_a_collection_that_is_created_while_it_examines_its_files(
+    client, name, tmp_path, monkeypatch
+):
+    def write_first(*arguments, **options):
+        monkeypatch.undo()
+        (points := client.create_collection(name, 8)).insert([1], np.ones((1, 8), "f4"), v=[2])
+        points.delete([0])
+        points.snapshot()
+        return real(*arguments, **options)
+
+    write_points(file := tmp_path / "a.parquet", range(3), v=[1] * 3)
+    real = medoid.client.file_import.plan_import
+    monkeypatch.setattr("medoid.client.file_import.plan_import", write_first)
+    client.import_files(name, file)
+    assert column(client.collection(name)) == {1: 2, 2: 1}
+
+
+@pytest.mark.parametrize("step", ["begin_import", "send_rows", "finish_import"])
+def test_it_never_lands_in_a_later_collection_of_the_same_name(client, name, tmp_path, monkeypatch, step):
+    def make_again():
+        client.drop_collection(name)
+        client.create_collection(name, 8)
+
+    write_points(file := tmp_path / "a.parquet", range(3))
+    before(monkeypatch, step, make_again)
+    with pytest.raises(medoid.BadRequest):
+        client.import_files(name, file)
+    assert (column(client.collection(name)), client.collection(name).imports()) == ({}, [])
