@@ -2,6 +2,7 @@
 
 import os
 import zipfile
+from contextlib import nullcontext
 from functools import partial
 from unittest import mock
 
@@ -178,10 +179,17 @@ def test_an_importer_gives_way_once_another_has_taken_its_ids(load, holds, monke
 
 
 @pytest.mark.parametrize("step", ["begin_import", "send_rows", "finish_import"])
-def test_a_slow_importer_adds_no_row_past_the_end_of_a_later_file(load, holds, monkeypatch, step):
-    before(monkeypatch, step, lambda: load("fast", {"a": -X[:9]}, replace=True))
-    load("slow", {"a": X[:500]}, replace=True)
-    assert holds({"a": -X[:9]})
+@pytest.mark.parametrize("case", ["new", "imported before", "of the whole prefix"])
+def test_a_slow_importer_adds_no_row_past_the_end_of_a_later_file(load, holds, monkeypatch, step, case):
+    later = {"a0": -X[:9], "a1": -X[9:20]}
+    if case == "imported before":
+        load("fast", later)
+    elif case == "of the whole prefix":
+        monkeypatch.setattr(source, "MAX_CLAIMS", 1)
+    before(monkeypatch, step, lambda: load("fast", later, replace=True))
+    with pytest.raises(Conflict, match="a later import") if step == "begin_import" else nullcontext():
+        load("slow", {"a0": X[:500], "a1": X[500:505]}, replace=True)
+    assert holds(later)
 
 
 def test_an_abandoned_replacement_leaves_the_ids_with_their_file(client, name, load, holds):

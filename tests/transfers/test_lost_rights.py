@@ -9,7 +9,6 @@ import threading
 from unittest import mock
 
 import pytest
-from medoid.coordinator.transfers.twins import ImportRequest
 
 import medoid
 from medoid.api.jobs import Submit
@@ -23,6 +22,7 @@ from medoid.coordinator.jobs import run as job_run
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
 from medoid.coordinator.transfers import service
+from medoid.coordinator.transfers.importing import ImportRequest
 from medoid.net.loops import running
 from medoid.protocol.release import LEAST_BESIDE
 from medoid.rows.selection import Selection

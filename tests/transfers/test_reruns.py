@@ -10,7 +10,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from medoid.coordinator.transfers.twins import ImportRequest
 from msgspec.structs import replace
 
 import medoid
@@ -19,6 +18,7 @@ from medoid.api.transfers import ImportFiles
 from medoid.catalog.data import FINISHED_IMPORTS
 from medoid.catalog.transfers import DRIVERS, TRANSFERS
 from medoid.coordinator.transfers import pace
+from medoid.coordinator.transfers.importing import ImportRequest
 from medoid.coordinator.transfers.service import Transfers
 from medoid.errors import Busy
 from medoid.readers import guessed_types
@@ -77,27 +77,15 @@ def test_so_does_that_of_an_annotation(client, name, tmp_path):
 
 
 @by_either
-@pytest.mark.parametrize("has_plan", [True, False], ids=["now", "0.5.0"])
-def test_it_keeps_the_size_of_parts_that_it_began_with(client, name, shared, read_by, has_plan):
+def test_it_keeps_the_size_of_parts_that_it_began_with(client, name, shared, read_by):
     """The nodes choose that by the least memory of any box."""
     for number in range(5):
         write_points(shared / f"{number}.parquet", range(10 * number, 10 * number + 10), seed=number)
     changes = {"fingerprint": lambda begin: in_parts(begin.fingerprint, 1000)}
-    with begun_with(**changes, plan=lambda begin: begin.plan if has_plan else None), left_unfinished():
+    with begun_with(**changes), left_unfinished():
         client.import_files(name, shared, read_by="client")
     write_later(collection := client.collection(name))
     assert client.import_files(name, shared, read_by=read_by).resumed == 50
-    assert column(collection) == LATER
-
-
-@by_either
-def test_one_of_0_5_0_does_not_start_over_unasked(client, name, shared, read_by):
-    with_an_empty_column(shared)
-    with begun_with(plan=lambda _: None), left_unfinished():
-        client.import_files(name, shared, read_by="client")
-    write_later(collection := client.collection(name))
-    with pytest.raises(medoid.Conflict, match=r"cannot be resumed.*purged since"):
-        client.import_files(name, shared, read_by=read_by)
     assert column(collection) == LATER
 
 

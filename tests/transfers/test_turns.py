@@ -16,7 +16,7 @@ from tests.support.annotating import begin_purge
 from tests.support.importing import READERS, column, left_unfinished, values_in
 from tests.support.stores import write_points
 
-FILES, IDS_A_FILE = 3, 12
+FILES, IDS_A_FILE = 3, 240
 IDS = range(FILES * IDS_A_FILE)
 
 
@@ -51,31 +51,33 @@ class History:
 
     def __init__(self, client, name, folder, steward, rng):
         self.client, self.folder, self.steward, self.rng = client, folder, steward, rng
-        self.collection = client.create_collection(name, 8, partitions=2, split_at=6)
+        self.collection = client.create_collection(name, 8, partitions=2, split_at=100)
         self.rule, self.stopped, self.snapshots, self.has_purged = Rule(), {}, {}, False
 
     def _load(self, turn, read_by):
         return self.client.import_files(self.collection.name, self.folder / str(turn), read_by=read_by)
 
     def insert(self):
-        turn = self.rule.start(ids := self.rng.sample(IDS, 4))
-        self.collection.insert(ids, np.ones((4, 8), "f4"), v=[turn] * 4)
+        turn = self.rule.start(ids := self.rng.sample(IDS, 80))
+        self.collection.insert(ids, np.ones((80, 8), "f4"), v=[turn] * 80)
 
     def delete(self):
-        self.rule.start(ids := self.rng.sample(IDS, 5), deletes=True)
+        self.rule.start(ids := self.rng.sample(IDS, 100), deletes=True)
         self.collection.delete(ids, find_snapshots=False)
 
     def purge(self):
-        self.rule.start(ids := self.rng.sample(IDS, 3), deletes=True)
+        self.rule.start(ids := self.rng.sample(IDS, 60), deletes=True)
         begin_purge(self.collection, ids)
         self.snapshots, self.has_purged = {}, True
 
     def start_import(self):
         spans = (IDS[file * IDS_A_FILE :][:IDS_A_FILE] for file in range(FILES))
-        files = [self.rng.sample(span, 7) for span in spans]
+        files = [self.rng.sample(span, 140) for span in spans]
         self.rule.unfinished.add(turn := self.rule.start(itertools.chain(*files)))
         for file, ids in enumerate(files):
-            write_points(self.folder / f"{turn}/{file}.parquet", ids, seed=FILES * turn + file, v=[turn] * 7)
+            write_points(
+                self.folder / f"{turn}/{file}.parquet", ids, seed=FILES * turn + file, v=[turn] * 140
+            )
         self._send_some(turn)
         (self.stopped[turn],) = {each.import_id for each in self.collection.imports()} - {
             *self.stopped.values()
