@@ -1,4 +1,4 @@
-"""A cluster with a recovery location backs its catalog up by itself."""
+"""A cluster backs its catalog up by itself."""
 
 import asyncio
 import shutil
@@ -113,20 +113,26 @@ def test_one_that_cannot_be_stored_is_shown_and_keeps_no_files(cluster):
     assert listed(cluster) == stored(cluster) and listed(cluster)[0] == good[1]
 
 
-def test_those_of_an_outage_spare_the_last_that_the_absent_disk_can_restore(cluster):
+@pytest.mark.parametrize("automatic", [True, False])
+def test_those_of_an_outage_release_none_that_the_absent_disk_can_restore(cluster, tmp_path, automatic):
+    def make(count):
+        for _ in range(count):
+            assert let_pass(cluster, HOUR) == "" if automatic else back_up(cluster, tmp_path / "backup.json")
+        return listed(cluster, automatic)
+
     (rows := cluster.client().collection("rows")).snapshot()
     await_copies(cluster, steward := Stepper(cluster))
     eventually(lambda: steward.do("mend") or not scan(cluster, FALLBACKS))
-    let_pass(cluster, HOUR)
-    (strong,) = listed(cluster)
+    strong = make(2)
     await_copies(cluster, steward)
     cluster.kill("node-2")
     rows.insert([1], [[3, 4]])
-    assert let_pass(cluster, HOUR, HOUR, HOUR) == ""
-    assert listed(cluster) == stored(cluster) and listed(cluster)[:-2] == [strong]
+    kept = make(3)
+    assert (kept[:-2], len(strong), stored(cluster)) == (strong, 2, kept * automatic)
     cluster.wipe("node-0", "node-1")
     lose_catalog(cluster)
-    cluster.run("catalog", "restore", "--id", strong)
+    choice = ["--id", strong[1]] if automatic else [tmp_path / f"backup.json.{strong[1]}"]
+    cluster.run("catalog", "restore", *choice)
     assert cluster.client().collection("rows").snapshot().rows == 1
 
 
@@ -148,9 +154,8 @@ def test_a_live_steward_makes_them(start_cluster):
     eventually(lambda: stored(cluster))
 
 
-@pytest.mark.parametrize("has_new", [True, False])
 async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_all_and_a_release(
-    cluster, tmp_path, has_new
+    cluster, tmp_path
 ):
     async def look(recovery):
         async with coordinator(cluster, recovery=recovery) as data, lease_held(data):
@@ -163,9 +168,8 @@ async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_
                 return problems, "refused"
 
     new = Location.at(str(tmp_path / "new"))
-    for recovery, said in (None, "test has no --recovery"), (new, f"test does not find it in {new}"):
-        problems, found = await look(recovery)
-        assert (said in problems, found) == (True, "refused")
+    problems, found = await look(new)
+    assert (f"test does not find it in {new}" in problems, found) == (True, "refused")
     back_up(cluster, tmp_path / "backup.json")
     cluster.kill("coordinator")
     shutil.rmtree(cluster.home.recovery)
@@ -175,7 +179,7 @@ async def test_a_coordinator_with_another_location_is_shown_and_a_new_one_needs_
         await Holds(data.context.etcd).release(None)
         assert await look(new) == ("", "refused"), "that no backup is kept is not the operator's word"
         await RecoveryWatch(data.context, data.clock).let_go()
-    assert await look(new if has_new else None) == ("", has_new)
-    async with coordinator(cluster, recovery=new if has_new else None) as data:
+    assert await look(new) == ("", True)
+    async with coordinator(cluster, recovery=new) as data:
         await Backups(data).make(MakeBackup())
-    assert any(tmp_path.glob("new/*/rolls/*")) == has_new
+    assert any(tmp_path.glob("new/*/rolls/*"))
