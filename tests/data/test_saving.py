@@ -13,7 +13,7 @@ from medoid.catalog.data import COLLECTIONS, IMPORTS
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
 from medoid.net.loops import running
-from tests.data.helpers import coordinator
+from tests.data.helpers import coordinator, copies
 from tests.support.cluster import team_client
 from tests.support.leases import lease_held
 from tests.support.purging import Crowd
@@ -53,7 +53,8 @@ async def test_no_part_is_saved_after_a_purge_has_searched_the_annotation(cluste
     with pytest.raises(medoid.NotFound, match="erased by a purge"):
         client.job(info.job).wait()
     assert "raced" not in [each.name for each in client.collections()]
-    assert not crowd.left_of([purged])
+    staged = copies(cluster, "batch") + copies(cluster, "segment")
+    assert not [path for path in staged if purged.encode() in path.read_bytes()]
 
     (pick,) = crowd.points.select(1, save_as="raced").ids
     assert [each["representative"] for each in entries(client, "raced")] == [pick] * (len(crowd.names) - 1)

@@ -84,6 +84,8 @@ async def taken_by(
 
 def _take(key: str, claims: Claims, made: MadeIds, source: str, unfinished: Sequence[Import]) -> Taking:
     """`claims` are those of the prefix, oldest first, and `key` would be the new one's."""
+    # An earlier import may give its claim up, or may yet make one and must then see this one's.
+    is_first = not any(f"{each.number:06}" < key[-6:] for each in unfinished)
     unsettled = {each.claim for each in unfinished}
     # An unfinished import of the same path on the same machine is of the files before their mending.
     mended = {each.claim for each in unfinished if is_same_input(each.source, source)}
@@ -109,11 +111,8 @@ def _take(key: str, claims: Claims, made: MadeIds, source: str, unfinished: Sequ
                 "prefix, or add --replace if that is meant"
             )
         if any(each.key > key for each in rivals):  # whose deletes could not know of this file's rows
-            raise Conflict(
-                f"a later import has made the IDs {made.prefix[:200]}/{name[:200] or '*'}/* from another "
-                "file meanwhile: run this again if it is to replace that one"
-            )
-        is_settled = own and not rivals and own.key not in unsettled  # which may give it up
+            raise _overtaken()
+        is_settled = own and not rivals and is_first and own.key not in unsettled
         text = f"{content} {made.rows[name]}" if name in made.rows else content
         if not is_settled:
             taking.key, taking.new[digest] = key, text
@@ -124,6 +123,27 @@ def _take(key: str, claims: Claims, made: MadeIds, source: str, unfinished: Sequ
             is_known = name != EVERY_FILE and None not in counts
             taking.outdated[name] = max(count or 0 for count in counts) if is_known else None
     return taking
+
+
+async def committing(store: Etcd, key: str) -> Op:
+    """Writes a claim again, since its revision tells which snapshots have the rows.
+
+    A later import that replaces uncounted files searches for their rows, and finds no staged ones.
+    """
+    claims = {each.key: each.record for each in await ID_CLAIMS.scan(store, key.rpartition("/")[0] + "/")}
+    own = claims.get(key, {})
+    for later in (files for other, files in claims.items() if other > key and files != own):
+        uncounted = (name for name in own.keys() & later.keys() if _parsed(own[name]).rows is None)
+        if _EVERY in own or _EVERY in later or any(own[name] != later[name] for name in uncounted):
+            raise _overtaken()
+    return ID_CLAIMS.put(key, own)
+
+
+def _overtaken() -> Conflict:
+    return Conflict(
+        "a later import has made the same IDs from other files meanwhile: if these are to replace those, "
+        "run this again with --replace"
+    )
 
 
 def unclaimed(claims: Claims, made: MadeIds) -> list[str]:

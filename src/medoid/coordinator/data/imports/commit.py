@@ -20,7 +20,6 @@ from medoid.catalog.data import (
     COLLECTIONS,
     FINISHED_IMPORTS,
     HEADS,
-    ID_CLAIMS,
     IMPORT_DELETES,
     IMPORTS,
     PARTS,
@@ -34,7 +33,7 @@ from medoid.catalog.purges import BARS, PURGES, ids_name
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.imports import stages
+from medoid.coordinator.data.imports import claims, stages
 from medoid.coordinator.data.imports.erasing import StageEraser
 from medoid.coordinator.data.imports.grafting import Graft, Grafter, Sealed
 from medoid.coordinator.data.imports.stages import Open
@@ -202,7 +201,9 @@ class Commits:
         when, ops = stages.ending(running, staging)
         own, same, writing = await self._collection(collection, now)
         when += [same, HEADS.unchanged(staged), await no_restore(self._etcd)]
-        ops += [*writing, *await self._claiming(running.record), *await self._superseding(running)]
+        ops += [*writing, *await self._superseding(running)]
+        if running.record.claim:  # a later one is made with the collection's record, which is compared
+            ops.append(await claims.committing(self._etcd, running.record.claim))
         if graft:
             before = await self._layouts.load(uid, old.record)
             grafted = graft.onto(
@@ -250,11 +251,6 @@ class Commits:
         if stored:
             return new, COLLECTIONS.unchanged(stored), [put] * (new != old)
         return new, COLLECTIONS.absent(new.name), [put, OLD_SEGMENTS.put(new.uid, [])]
-
-    async def _claiming(self, running: Import) -> list[Op]:
-        """Its revision then tells which snapshots have the rows."""
-        claim = running.claim and await ID_CLAIMS.get(self._etcd, running.claim)
-        return [ID_CLAIMS.put(claim.key, claim.record)] if claim else []
 
     async def _superseding(self, running: Stored[Import]) -> list[Op]:
         """Runs on the same paths before their files were mended. They stay open, as one may only be slow."""

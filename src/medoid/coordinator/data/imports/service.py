@@ -110,7 +110,7 @@ class Imports:
         if not known and (finished := await self._finished_beside(collection, request, own, turn)):
             await self.turns.give_back(collection.name, turn)
             return info_of(collection, finished)
-        number, others = stages.import_number(collection, turn), [each.record for each in begun]
+        number, others = stages.import_number(collection, turn), [each.record for each in unfinished]
         taking = await claims.taken_by(self._etcd, collection.uid, number, request, with_rows, others)
         # Each beginning writes the collection's record again, so that of two at once, one sees the other.
         when, ops = [COLLECTIONS.unchanged(stored)], [COLLECTIONS.put(collection.name, collection)]

@@ -29,7 +29,6 @@ from medoid.coordinator.data.writes.epochs import Epochs
 from medoid.errors import Error, Unavailable
 from medoid.protocol.copies import COPIES
 from medoid.storage.disk import is_for_room
-from medoid.storage.part_origins import as_part
 
 log = logging.getLogger(__name__)
 
@@ -192,8 +191,8 @@ class Sealer:
             # A purge's delete starts an epoch, so that epochs tell the rows before it from those after.
             waiting = [waiting[0], *takewhile(lambda batch: batch.created not in purges, waiting[1:])]
             if is_purge := waiting[0].created in purges:
-                # It erases that epoch's tombstones, and an earlier release's parts need theirs.
-                waiting = list(takewhile(lambda batch: not as_part(batch.record.origin), waiting))
+                # It erases that epoch's tombstones, and one with a turn must stay to keep imports out.
+                waiting = list(takewhile(lambda batch: not batch.record.origin, waiting))
             if (
                 latest
                 and latest.record.uid == uid
