@@ -56,12 +56,12 @@ class Catalogs:
             app = make_app(load_security(home.credentials, tls=False))
             serve(app, STANCE, stance)
             async with running(self._lead(member) if slot in seats else self._stand_by(member)):
-                await run_until_signalled(app, self._network.listen(keeper_address(slot.address).port))
+                await run_until_signalled(app, keeper_address(slot.address).listen())
 
         member = _Member(process, slot, seats, self._catalog_of(home, seats) if slot in seats else None)
         if member.catalog:
             (home.data_dir(slot) / "catalog").write_text(member.catalog)
-            member.log = (home.data_dir(slot) / "log").open("ab", buffering=0)
+            member.log = (home.data_dir(slot) / "writes.wal").open("ab", buffering=0)
             self._members[slot.port] = member
             process.at_exit[lambda: self._members.pop(slot.port).log.close()] = None
         asyncio.run(keep())
@@ -153,6 +153,7 @@ class Catalogs:
 
     def _answer(self, member, path, body):
         store = self._stores[member.catalog]
+        self._scheduler.look_from(member.process)  # another's disk may be full
         if path == "watch":
             events = store.events(body["create_request"])
             return {"result": {"canceled": True} if events is None else {"events": events}}

@@ -1,12 +1,13 @@
 """What each simulated process has to itself, though they all share one interpreter.
 
-That is its environment, its standard streams and its logging. And what a test patches in a module or a class
-stays in the test's own process, as it does beside a real cluster.
+That is its environment, its standard streams, its logging and its limit on a file's size. And what a test
+patches in a module or a class stays in the test's own process, as it does beside a real cluster.
 """
 
 import contextlib
 import logging
 import os
+import resource
 import sys
 import types
 from unittest import mock
@@ -15,6 +16,7 @@ import click.globals
 import pytest
 from _pytest.compat import NOTSET
 
+_FILE_LIMITS = resource.getrlimit(resource.RLIMIT_FSIZE)
 _OWN = (
     (os, "environ"),
     (sys, "stdout"),
@@ -28,17 +30,23 @@ _OWN = (
 class View:
     def __init__(self, environ=None, stdout=None, stderr=None):
         self._values = [environ, stdout, stderr, [], logging.WARNING, types.SimpleNamespace()]
+        self.largest_file = resource.RLIM_INFINITY
 
     def enter(self):
         for (owner, name), value in zip(_OWN, self._values, strict=True):
             setattr(owner, name, value)
+        if self.largest_file != resource.RLIM_INFINITY:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (self.largest_file, _FILE_LIMITS[1]))
 
     def leave(self):
+        if self.largest_file != resource.RLIM_INFINITY:
+            resource.setrlimit(resource.RLIMIT_FSIZE, _FILE_LIMITS)
         self._values = [getattr(owner, name) for owner, name in _OWN]
 
 
 class ViewOfTheTest(View):
     def __init__(self, patches):
+        super().__init__()
         self._patched = []  # who patched, the owner, the name, and what that had before
         self._hidden = []
         self._is_shared = False

@@ -43,8 +43,10 @@ def install(patches, scheduler, network, catalogs):
         return [process.pid] if process and process.is_alive else []
 
     def listen(address):
-        scheduler.process.port = address.port
-        return network.listen(address.port)
+        """A server that was started as a command shows only now where it is."""
+        if scheduler.process is not scheduler.test:
+            scheduler.process.port = scheduler.process.port or address.port
+        return real_listen(address)
 
     patches.function(lifecycle, "start", start)
     patches.function(lifecycle, "find_etcd", lambda: None)
@@ -52,7 +54,7 @@ def install(patches, scheduler, network, catalogs):
     patches.function(planning, "choosing_ports", lambda _: contextlib.nullcontext(ports))
     patches.function(Home, "pids_of", pids_of)
     patches.function(pids, "is_paused", lambda pid: scheduler.processes[pid].is_paused)
-    patches.function(Address, "listen", listen)
+    real_listen = patches.function(Address, "listen", listen)
 
 
 class _Ports:

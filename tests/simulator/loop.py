@@ -4,6 +4,7 @@ TLS is left out: both ends ask for it, and neither gets it.
 """
 
 import asyncio
+import socket
 import weakref
 
 import uvloop
@@ -80,7 +81,7 @@ class Loop(asyncio.BaseEventLoop):
         return transport, protocol
 
     async def create_server(self, protocol_factory, host=None, port=0, *, sock=None, **_):
-        listener = sock or self._network.listen(port)
+        listener = sock or socket.create_server(("127.0.0.1", port or 0))
         listener.accept_with(lambda end: self.soon(lambda: _Transport(self, end, protocol_factory())))
         return _Server(listener)
 

@@ -1,8 +1,9 @@
 """Connections in memory, which behave as TCP's do: in order, with a window, and held up by a cut."""
 
 import errno
-import socket
 from collections import deque
+
+from tests.simulator.scheduler import Waiters
 
 PORTS = range(2000, 10_000)  # below those of real local clusters
 WINDOW = 2 << 20  # bytes that may be unread before a sender must wait
@@ -79,28 +80,24 @@ def refusal():
 
 
 class Listener:
-    family = socket.AF_INET
-
     def __init__(self, process, port, release):
         self.process, self.port, self._release = process, port, release
-        self._backlog, self._accept = [], None
+        self.backlog, self.called, self._accept = [], Waiters(), None
         process.at_exit[self.close] = None
-
-    def getsockname(self):
-        return "127.0.0.1", self.port
 
     def accept_with(self, accept):
         self._accept = accept
-        while self._backlog:
-            accept(self._backlog.pop(0))
+        while self.backlog:
+            accept(self.backlog.pop(0))
 
     def take(self, end):
-        (self._accept or self._backlog.append)(end)
+        (self._accept or self.backlog.append)(end)
+        self.called.wake()
 
     def close(self):
         if self.process.at_exit.pop(self.close, True) is None:
             self._release()
-            for end in self._backlog:
+            for end in self.backlog:
                 end.close()
 
 

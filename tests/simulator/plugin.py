@@ -1,6 +1,7 @@
 """Runs each test that is marked `simulated` in a `World` of its own, with all of its fixtures."""
 
 import os
+import signal
 
 import pytest
 
@@ -33,8 +34,22 @@ def pytest_runtest_setup(item):
         from tests.simulator.world import World  # it imports the whole product
 
         seed = f"{item.config.getoption('simulation_seed')} {item.path.name} {item.originalname}"
-        item.stash[_WORLD] = World(seed).__enter__()
+        item.stash[_WORLD] = world = World(seed).__enter__()
+        _pass_on_timeout(world.scheduler)
     return (yield)
+
+
+def _pass_on_timeout(scheduler):
+    """pytest's limit in real time is all that ends a server's wait for something real."""
+
+    def alarm(*arguments):
+        try:
+            time_out(*arguments)
+        except pytest.fail.Exception as error:
+            scheduler.fail_the_test(error)
+
+    if callable(time_out := signal.getsignal(signal.SIGALRM)):
+        signal.signal(signal.SIGALRM, alarm)
 
 
 @pytest.hookimpl(wrapper=True, trylast=True)

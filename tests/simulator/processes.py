@@ -1,12 +1,15 @@
 """Starting and signalling simulated processes. The `medoid` commands are such processes too."""
 
+import contextlib
 import io
 import os
+import resource
 import signal
 import subprocess
 import sys
 import threading
 import traceback
+from functools import partial
 
 from medoid.cli import main
 from tests.simulator.isolation import View
@@ -32,6 +35,11 @@ def install(patches, scheduler):
         elif number:
             process.exit(-number)
 
+    def limit(pid, kind, limits):
+        assert kind == resource.RLIMIT_FSIZE, "no other limit is simulated"
+        scheduler.processes[pid].view.largest_file = limits[0]
+
+    patches.function(resource, "prlimit", limit)
     real_kill = patches.function(os, "kill", kill)
     patches.value(subprocess, "Popen", _Popen)
     patches.function(forked, "can_run", lambda *_: False)
@@ -53,9 +61,14 @@ def start(name, work, env, stdout, stderr):
     scheduler = running()
     process = Process(scheduler, name)
     process.view = View(dict(env), stdout, stderr)
-    process.at_exit |= dict.fromkeys([stdout.flush, stderr.flush])
+    process.at_exit |= {partial(_flush, stream): None for stream in (stdout, stderr)}
     scheduler.spawn(process, run, threading.Thread(name=name))
     return process
+
+
+def _flush(stream):
+    with contextlib.suppress(OSError):
+        stream.flush()
 
 
 class _Popen(_RealPopen):

@@ -198,6 +198,13 @@ class Scheduler:
     def wake(self, fiber):
         self.after(0, self._resume, fiber, fiber.turn)
 
+    def fail_the_test(self, error):
+        """From any fiber, whose own code might swallow the error."""
+        if greenlet.getcurrent() in (self._first.glet, self._hub):
+            raise error
+        self._first.glet.throw(error)
+        raise Ended
+
     def unwind(self):
         """End every other fiber, those of dead processes too, or their memory could never be freed."""
 
@@ -241,7 +248,10 @@ class Scheduler:
 
     def _give_turn_to(self, fiber):
         self.fiber = fiber
-        if (process := fiber.process) is not self._seen_by:
+        self.look_from(fiber.process)
+
+    def look_from(self, process):
+        if process is not self._seen_by:
             self._seen_by.view.leave()
             process.view.enter()
             self._seen_by = process

@@ -104,7 +104,7 @@ class Store:
             self._leases[record["lease"]].keys.add(key)
         versions.append((self.revision + 1, record))
         self._has_written = True
-        self._note(key, record and b64decode(record["value"]))
+        self._note(key, record and b64decode(record.get("value", "")))
 
     def _range(self, query):
         self._check_revision(query)
@@ -121,7 +121,7 @@ class Store:
             "create_revision": old["create_revision"],
             "mod_revision": now,
             "version": str(int(old["version"]) + 1),
-            "value": put["value"],
+            **({"value": put["value"]} if put.get("value") else {}),
         }
         self._write(key, record | ({"lease": str(put["lease"])} if int(put.get("lease", 0)) else {}))
         return {"header": self._header()}
@@ -161,7 +161,9 @@ class Store:
     def _holds(self, compare):
         field = _FIELDS[compare["target"]]
         read = b64decode if field == "value" else int
-        found = [read(record.get(field, 0)) for _, record in self._records_in(compare)]
+        found = [
+            read(record.get(field, "" if field == "value" else 0)) for _, record in self._records_in(compare)
+        ]
         if not found and field == "value":
             return False
         return all(_TESTS[compare["result"]](each, read(compare[field])) for each in found or [0])

@@ -114,7 +114,7 @@ class Requests:
 
     def _put(self):
         lease = self._lease() if self._random.random() < 0.2 else "0"
-        return {"key": text(self._key()), "value": text(self._random.choice("xyz")), "lease": lease}
+        return {"key": text(self._key()), "value": text(self._random.choice([*"xyz", ""])), "lease": lease}
 
     def _compare(self):
         choose = self._random.choice

@@ -7,7 +7,7 @@ import importlib
 from medoid.cli import main
 from medoid.cli.launcher import box
 from medoid.cli.launcher.ports import span
-from tests.simulator import launcher, loop, machine, processes, sockets, threads
+from tests.simulator import launcher, loop, machine, processes, reading, sockets, threads
 from tests.simulator.catalog import Catalogs
 from tests.simulator.history import History
 from tests.simulator.isolation import ViewOfTheTest
@@ -40,6 +40,7 @@ class World:
             loop.install(patches, scheduler, network)
             sockets.install(patches, network)
             processes.install(patches, scheduler)
+            reading.install(patches)
             launcher.install(patches, scheduler, network, Catalogs(patches, scheduler, network, self.history))
             scheduler.test.view = ViewOfTheTest(patches)
             patches.enter_context(scheduler)
