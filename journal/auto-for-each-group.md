@@ -57,3 +57,16 @@ Measuring and picking are bounded by the 2,048 groups. Only scoring is repeated 
 
 Release 0.4.0 refuses a request with a field that it does not know, and its coordinators read results during an upgrade. So the numbers are stored under a key of their own, and
 the stored request keeps `auto`. An old reader then cannot take one number for all groups, and a purge drops the groups' names with that key.
+
+## Groups that are too small to measure
+
+Two rows cannot tell a threshold, and no rule on their distances closed [the last cases](bugs/auto-small-targets.md). But a threshold that is too low leaves picks idle, and their places were filled arbitrarily.
+So we stopped mending the number, and let `cosine` break the ties (`jobs/select/groups/ties.py`). The value cannot fall, and one call serves all small groups.
+
+| option | scenes with no pick, in the 17 tests on scenes |
+|---|---|
+| Fill only the idle picks' places | one each in two tests. The picks that did gain were two of one scene, each of which reached a little of another |
+| **Take all of the group's picks by `cosine` if they cover as much, and else fill the idle places** | none |
+
+This holds for a threshold that the user gives too, since a job must give the same picks when it is repeated with the numbers that `auto` found.
+Under `rbf` no pick is idle, and a group with two sampled rows still keeps the job's gamma.

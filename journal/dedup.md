@@ -137,3 +137,23 @@ A few very large regions would not do for more rows. On 200,000 x 24 at 0.69, tw
 
 That task [no longer holds the rows](bugs/dedup-one-region-refused.md), and takes more of them. On 500,000 rows of the corpus and of boilerplate, at 0.8 and 0.95, the counts and the times are unchanged.
 **Larger inputs still miss 1.2,** and the last line shows that the miss grows with the rows. `test_such_a_threshold_keeps_nearly_as_few_as_greedy` is still expected to fail.
+
+## One greedy on the regions' edges
+
+A prototype let the visitors of a region meet each other too, and sent each row's eight best edges in each region to one greedy. The table has rows kept against exact greedy, from one run each, with √n regions.
+
+| Data, threshold | Greedy keeps | Today | With edges, 4 visits | 6 visits |
+|---|---|---|---|---|
+| 600,000 phrases by MiniLM, 0.68 | 39% | 1.21 | 1.06 | 1.03 |
+| the same, 0.58 | 13% | 1.67 | 1.19 | 1.10 |
+| 70,000 images by DINOv2, 0.9 | 14% | 1.24 | 1.01 | 1.01 |
+| 100,000 synthetic documents, 0.55 | 27% | 1.58 | 1.25 | 1.14 |
+| noise x 64, 0.43 | 9% | 4.40 | 2.02 | 1.46 |
+
+So 1.15 on real embeddings takes both the edges and six visits. It is not in the product, because these parts are missing:
+
+- That greedy took 0.3 to 1.1 s for a million rows in memory. At 2B rows its edges must be spilled and streamed, and no task has scratch files yet.
+- Its picks must go back to the regions for exact cosines, and the offers then to `choose` and `settle`. That is a round more than today, unless each edge carries its exact cosine.
+- `borders.cost_too_much` would have to run at every size, so that jobs at high thresholds do not pay for the further visits.
+
+Noise cannot be cured in this way. If each random row goes to r cells that each hold a share m of the rows, at most r m^((1 - c) / (1 + c)) of the pairs with cosine c meet. A row may be dropped only for a pair that was seen.

@@ -15,8 +15,7 @@
   So Chernoff's bound drops a candidate that lags, and wrongly with a chance under exp(-45) for each piece of rows. On 100,000 rows in twelve topics, under a twentieth of the pairs were compared.
   Small jobs go through the same function, and so no longer count a barred row, or a candidate of a spent group.
 - **Its cost.** A large list that k ended has its last task read the rows once or more. If no candidate gains enough, that task may take five minutes of a core.
-- **Open.** The bound alone still decides if the snapshot has over 2^29 numbers, or the check would take longer than that. Where many rows nearly gain enough, it takes [all pairs](min-gain-list-short-of-greedy.md).
-  `test_nor_is_it_taken_for_cut` is expected to fail.
+- **Closed.** The bound alone still decided past 2^29 numbers or five minutes of a core. It is gone: [the flag needs a row that was seen](../half-or-refused.md#cut_short).
 - **Test.** `tests/client/test_cut_short.py`.
 - **A lead that did not show.** A plain `coverage` job with a least gain of 40 and k = 31 was thought to have a wrong `cut_short`. Its rows were not kept. We compared 1,155 random jobs of up to 12,000 rows with every row's exact gain.
   All 783 lists of k picks were marked rightly, and no list was marked without cause. In 27 shorter lists the least gain came first, though some other row would still have passed. They had at least 0.995 of greedy's value.

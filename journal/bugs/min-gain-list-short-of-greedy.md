@@ -52,3 +52,4 @@
   faster than all pairs is known for long vectors. One would refute the strong exponential time hypothesis (Williams, 2005). All pairs of 2B rows of 64 take 22 years of a core.
 - **So the limit is this.** Where no row stands out, and the least gain lets only the luckiest thousandth of the rows pass, a job that is too large for all pairs (over 740,000 rows of 64 numbers, or 210,000 of 768) finds only those that the mergers saw.
   The sixth job is of that kind: its best row gains 213 and the least is 190. It lists 19 picks for greedy's 21, or 0.88, if it may not compare all pairs (measured before the fifth fix).
+- **Closed.** Planted hubs showed that the limit also struck rows that do stand out. A list is now [completed by a race, or refused](../half-or-refused.md).

@@ -13,6 +13,7 @@ import medoid
 from bench.corpus import Corpus
 from bench.planted import plant
 from medoid.jobs import plan, sweep
+from medoid.jobs.options import completing
 from medoid.jobs.select.groups import census
 from medoid.tree import apportion, costs, flat, relisting
 from tests.client.helpers import assert_only_weak_picks_went, cli, cli_json, refusal, write_parquet
@@ -254,6 +255,7 @@ def assert_just_the_weak_picks_go(monkeypatch, whole, least, select_again):
     """If no list is picked anew, the others stay in their order."""
     with monkeypatch.context() as patch:
         patch.setattr(relisting, "_length", lambda *_: 0)
+        patch.setattr(completing, "_in_doubt", lambda job, picks, ends, base: np.zeros(len(ends), bool))
         assert (
             select_again(min_gain=least).ids == np.array(whole.ids)[np.array(whole.gains) >= least].tolist()
         )

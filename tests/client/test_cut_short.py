@@ -8,8 +8,8 @@ import urllib3
 
 import medoid
 from medoid.api.results import reissued
-from medoid.jobs.options import spare_gain
-from medoid.tree import relisting
+from medoid.jobs.options import cut_short, spare_gain
+from medoid.jobs.shares import rereading
 from tests.client.helpers import cli, clusters
 
 DISTINCT = np.random.default_rng(0).standard_normal((400, 64), "f4")
@@ -126,19 +126,30 @@ def test_a_row_that_gains_just_enough_is_not_dropped_early():
 
 
 def test_candidates_that_lag_far_behind_meet_few_rows(monkeypatch):
-    monkeypatch.setattr(relisting, "most_pairs", lambda *_: 100_000**2 / 20)
-    assert not is_cut(topics(100_000).select(12, min_gain=2000))
+    monkeypatch.setattr(cut_short, "_MOST_WORK", 100_000**2 / 20 * 64 * 6)
+    result = topics(100_000).select(12, min_gain=2000)
+    assert not is_cut(result) and not result.cut_unchecked
 
 
 def test_a_list_that_is_too_dear_to_check_does_not_pass_for_whole(monkeypatch):
-    monkeypatch.setattr(relisting, "_EXACT_WORK", 0)
+    monkeypatch.setattr(cut_short, "_MOST_WORK", 0)
     assert is_cut(topics(12_000).select(11, min_gain=250))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/cut-short-across-groups.md")
-def test_nor_is_it_taken_for_cut(monkeypatch):
-    monkeypatch.setattr(relisting, "_EXACT_WORK", 0)
-    assert not is_cut(topics(12_000).select(12, min_gain=250))
+@pytest.mark.parametrize("limit", [(cut_short, "_MOST_WORK"), (rereading, "_MOST_NUMBERS")])
+def test_nor_is_it_taken_for_cut(limit, monkeypatch):
+    monkeypatch.setattr(*limit, 0)
+    result = topics(12_000).select(12, min_gain=250)
+    assert not is_cut(result) and result.cut_unchecked
+    assert ["too large to tell" in warning for warning in result.warnings] == [True]
+
+
+@pytest.mark.parametrize("options", [{}, {"balance": "side"}, {"candidates": "true"}, {"weight": "w"}])
+def test_a_few_rows_of_a_snapshot_that_is_too_large_to_read_are_checked(options, monkeypatch):
+    monkeypatch.setattr(rereading, "_MOST_NUMBERS", 10_000 * 256)
+    points, options = topics(48_000), options | {"where": "id < 2400", "min_gain": 50}
+    short, whole = (points.select(k, **options) for k in (11, 12))
+    assert (len(whole.ids), is_cut(short), is_cut(whole), whole.warnings) == (12, True, False, [])
 
 
 @pytest.mark.parametrize("k", [12, 100])

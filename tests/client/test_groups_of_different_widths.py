@@ -275,10 +275,37 @@ def test_a_wide_group_with_a_few_rows_in_the_target_gets_its_number(shape, candi
         assert for_a_small_target(*shape, noise, candidates=candidates, **objective) == (set(), wide)
 
 
-_NO_GAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/auto-small-targets.md")
-
-
-@pytest.mark.parametrize("noise", [0.1, pytest.param(0.7, marks=_NO_GAP)])
+@pytest.mark.parametrize("noise", [0.1, 0.7])
 @pytest.mark.parametrize("shape", [(4, 2, 2), (3, 1, 6)])
-def test_a_threshold_that_joins_a_small_targets_scenes_is_raised(shape, noise):
+def test_a_threshold_that_joins_a_small_targets_scenes_costs_none_its_pick(shape, noise):
     assert not for_a_small_target(*shape, noise, candidates="@rest", **COVERAGE)[0]
+
+
+def narrow_and_wide(rows):
+    """100 groups of four scenes, each with so many rows. One threshold covers each of the first 15 whole."""
+    rng, scene = np.random.default_rng(5), np.arange(400).repeat(rows)
+    width = np.where(scene < 60, 0.02, 1)[:, None]
+    aside = rng.normal(size=(400, 64))[scene] + 0.1 * rng.normal(size=(len(scene), 64))
+    vectors = rng.normal(size=(100, 64))[scene // 4] * (width < 1) + width * aside
+    attributes = {"g": scene // 4, "w": 1.0 + scene % 3}
+    return medoid.Points(vectors.astype(np.float32), attributes=attributes, partitions=3), scene
+
+
+@pytest.mark.parametrize("rows", [5, 300])
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"weight": "w"}, {"candidates": "true"}, {"avoid": "id = 0", "avoid_threshold": 1.0}],
+    ids=str,
+)
+def test_a_group_with_two_rows_in_the_sample_has_a_pick_in_each_scene(rows, options, monkeypatch):
+    monkeypatch.setattr(group_spacing, "sample_size", lambda job: 200)
+    points, scene = narrow_and_wide(rows)
+    result = points.select(400, balance="g", **COVERAGE, **options)
+    assert result.gains.count(0) > 0 and len(set(scene[result.ids])) == 400
+
+
+def test_idle_picks_go_to_scenes_that_have_no_given_point():
+    points, scene = narrow_and_wide(5)
+    given = np.arange(0, 2000, 20)
+    result = points.select(300, balance="g", objective="coverage", threshold=0.9, given=given)
+    assert result.value == 2000 and len(set(scene[[*given, *result.ids]])) == 400

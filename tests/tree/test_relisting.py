@@ -118,7 +118,6 @@ def test_the_one_row_that_gains_enough_is_found(options):
     assert rows.select(100, min_gain=np.sort(sums)[-2:].mean(), **options).ids == [sums.argmax()]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/min-gain-list-short-of-greedy.md")
 def test_so_it_is_in_a_job_that_cannot_compare_all_pairs(monkeypatch):
     monkeypatch.setattr(relisting, "_MOST_NUMBERS", 64 * 300)
     monkeypatch.setattr(relisting, "_EXACT_WORK", 0)

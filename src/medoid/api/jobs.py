@@ -180,7 +180,9 @@ class Result(msgspec.Struct, kw_only=True):
     crowded: bool = False
     """Most picks are near copies of another pick, while some points are far from all."""
     cut_short: bool = False
-    """With a least gain: k ended the list, or a group's part of it, while more picks might gain enough."""
+    """With a least gain: k ended the list, or a group's part of it, and a row was seen to gain enough."""
+    cut_unchecked: bool = False
+    """k ended it, and the job was too large to tell whether another row would gain enough."""
     near_copies: int | None = None
     """With a target: the picks that have a cosine of 0.95 or more to one of its rows."""
     rounds: int

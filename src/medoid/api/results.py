@@ -173,6 +173,11 @@ def _warnings(result: Result) -> Iterator[str]:
         return
     if result.cut_short:
         yield _cut_short(result)
+    if result.cut_unchecked:
+        yield (
+            f"the last of the picks that k = {request.k:,} allows still gains enough, and the job is too "
+            "large to tell whether another row would. A larger k shows that"
+        )
     if result.groups_left_out:
         yield (
             f"{result.groups_left_out:,} of the groups of {allotted_by(request)!r} got no pick: "

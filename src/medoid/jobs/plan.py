@@ -5,7 +5,7 @@ from medoid.jobs.kinds import kind_named
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import TASK_MEMORY
 
-ALGORITHM_VERSION = 6
+ALGORITHM_VERSION = 7
 """Raised by any change to some task's order or output. A job's tasks go only to nodes of its version."""
 
 

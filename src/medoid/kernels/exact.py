@@ -89,11 +89,12 @@ def gains_above(
     weights: np.ndarray | None,
     threads: int = 1,
     groups: Groups | None = None,
+    in_turn: bool = False,
 ) -> np.ndarray:
-    """The same, from the `closeness` of such a cover."""
+    """The same, from the `closeness` of such a cover. `in_turn`, each also comes after those before it."""
     floor = np.nextafter(objective.threshold, -np.inf) if isinstance(objective, Coverage) else -np.inf
     closeness = np.maximum(closeness, floor)  # so that only pairs that gain are measured exactly
-    return _pass(objective, points, candidates, weights, closeness, False, threads, groups).gains
+    return _pass(objective, points, candidates, weights, closeness, in_turn, threads, groups).gains
 
 
 def has_neighbour(points: np.ndarray, others: np.ndarray, cosine: float, threads: int = 1) -> np.ndarray:

@@ -62,6 +62,22 @@ class Groups:
     candidates: np.ndarray
     k: np.ndarray
 
+    @staticmethod
+    def of(
+        problem: Problem,
+        vectors: np.ndarray,
+        weight: np.ndarray,
+        loss: np.ndarray,
+        number: np.ndarray,
+        allowed: np.ndarray,
+        k: np.ndarray,
+    ) -> "Groups":
+        """Those that have rows and picks. `number` is each row's group, and `k` has each group's picks."""
+        order = problem.shuffled(len(number))
+        order = order[sort_by_cell((2 * number + ~allowed)[order], 2 * len(k))]
+        sizes, candidates = (np.bincount(each, minlength=len(k)) for each in (number, number[allowed]))
+        return Groups(vectors, weight, loss, order, sizes, candidates, k).only((sizes > 0) & (k > 0))
+
     def only(self, marks: np.ndarray) -> "Groups":
         order = self.order[marks.repeat(self.sizes)]
         counts = self.sizes[marks], self.candidates[marks], self.k[marks]

@@ -32,7 +32,7 @@ _ROWS_PER_STAY = 200  # they tell a gain within 7%
 _NEARLY_ALL = 0.8  # of k: so long a list is as good as one that was made for its length
 _CHEAP_PAIRS = 1 << 32  # of picks and rows: a second of a core, for each time that they are read
 _ROWS_PER_GUESS = 32  # for each pick. They tell about how many stay
-_MOST_LOST = 0.04  # of the gain, which a list may lack of greedy's
+MOST_LOST = 0.04  # of the gain, which a list may lack of greedy's
 _MOST_WEAK = 0.7  # of k. With more, the length of what stays can be a tenth off greedy's
 _SAME_VALUE, _SAME_LENGTH = 0.02, 0.05
 _FEW = 8  # picks
@@ -194,7 +194,7 @@ def _is_nearly_whole(problem: Problem, gains: np.ndarray) -> bool:
     """Whether few picks would go, and others that just gained enough in their places would add little."""
     stays = gains[gains >= problem.least_gain]
     lost = (len(gains) - len(stays)) * problem.least_gain
-    return len(stays) >= _NEARLY_ALL * len(gains) and lost <= _MOST_LOST * total(stays)
+    return len(stays) >= _NEARLY_ALL * len(gains) and lost <= MOST_LOST * total(stays)
 
 
 def _length_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int) -> int:
@@ -207,9 +207,7 @@ def _length_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int)
         if (seen := seen + len(piece)) >= _ROWS_PER_GUESS * len(picks) and is_dear and problem.is_even:
             # No shorter list is worth more than all the picks, so a new one could gain little.
             is_weak = gains * (size / seen) < problem.least_gain
-            if is_weak.sum() <= _MOST_WEAK * len(picks) and total(gains[is_weak]) <= _MOST_LOST * total(
-                gains
-            ):
+            if is_weak.sum() <= _MOST_WEAK * len(picks) and total(gains[is_weak]) <= MOST_LOST * total(gains):
                 return 0
             if (gains * (size / seen) >= problem.least_gain).sum() * 2 * _ROWS_PER_STAY <= seen:
                 return _length(problem, gains * (size / seen))
@@ -255,9 +253,9 @@ def _grown(
     return head, gains, tried
 
 
-def most_pairs(objective: Objective, dim: int, picks: int) -> float:
-    """Of a candidate and a row, for which one task sums exact gains after so many picks."""
-    return _EXACT_WORK / (max(dim, 64) * (1 + objective.smooth * _DEAR_PAIR / (picks + 1)))
+def pair_work(objective: Objective, dim: int, picks: int) -> float:
+    """For one candidate's exact gain from one row, after so many picks."""
+    return max(dim, 64) * (1 + objective.smooth * _DEAR_PAIR / (picks + 1))
 
 
 def _affordable(
@@ -265,7 +263,7 @@ def _affordable(
 ) -> _Whole:
     """With only the likeliest candidates, if all pairs are too many to compare."""
     picked = len(head) + (0 if problem.given is None else len(problem.given))
-    pairs = most_pairs(problem.objective, head.vectors.shape[1], picked)
+    pairs = _EXACT_WORK / pair_work(problem.objective, head.vectors.shape[1], picked)
     (count, rows), leads = whole.sizes, first if whole.leads is None else joined(first, whole.leads)
     if (most := int(pairs / max(rows, 1))) >= count:
         return whole

@@ -52,9 +52,6 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
 
     def with_rows(task: Task) -> Task:
         reads_rows = stage.name == "root" and (job.request.objective == "coverage" or job.request.min_gain)
-        if stage.name.endswith("score.end"):  # for `spare_gain`, which checks few
-            memory = task.memory + share_bytes(job, count) + cover_bytes(0, count, dim)
-            return replace(task, pulls=(*task.pulls, ON_DEMAND), memory=memory)
         if task.partition is None and not reads_rows:
             return task
         if task.partition is None and not allotted_by(job.request):
@@ -71,6 +68,15 @@ def supplied(job: Job, reports: Reports, stage: Stage) -> Stage:
         )
 
     return replace(stage, tasks=tuple(map(with_rows, stage.tasks)))
+
+
+def on_demand(job: Job, reports: Reports, task: Task) -> Task:
+    """For a task that may `check` a few rows."""
+    if not job.request.avoid:
+        return task
+    count = _count(reports)
+    memory = task.memory + share_bytes(job, count) + cover_bytes(0, count, job.schema.dim)
+    return replace(task, pulls=(*task.pulls, ON_DEMAND), memory=memory)
 
 
 def screen(job: Job, inputs: Inputs, keep: np.ndarray) -> Screen:
@@ -100,9 +106,9 @@ def unlisted(job: Job, inputs: Inputs, keep: np.ndarray) -> np.ndarray:
     return marks
 
 
-def check(job: Job, inputs: Inputs, near: float | None = None) -> Callable[[np.ndarray], np.ndarray]:
-    """Marks those of some vectors that are near no row to avoid: by that cosine, or else the request's."""
-    cosine = job.request.avoid_threshold if near is None else near
+def check(job: Job, inputs: Inputs) -> Callable[[np.ndarray], np.ndarray]:
+    """Marks those of some vectors that are near no row to avoid."""
+    cosine = job.request.avoid_threshold
     avoided = cache(lambda: to_matrix(inputs.table(OUTPUT.name)[VECTOR]))
 
     def passes(vectors: np.ndarray) -> np.ndarray:

@@ -123,7 +123,7 @@ def _gammas(job: Job) -> list[float]:
 def _places_of_picks(job: Job, inputs: Inputs, result: pa.Table) -> np.ndarray:
     if job.request.group_parameters:
         parts = (part for table in inputs.tables("finalists") for part in unpack(table).values())
-        picks = pa.concat_tables(strata.columns(part, ID) for part in parts)
+        picks = pa.concat_tables(strata.columns(part, ID) for part in parts if ID in part.column_names)
         result = picks.take(lookup.positions(result.column(0), picks))
     return group_objectives.places(job.request, result)
 

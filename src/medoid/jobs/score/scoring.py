@@ -15,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.jobs.auto import parameter
-from medoid.jobs.options import cut_short, least_gain, rescaling, spare_gain
+from medoid.jobs.options import avoid, completing, cut_short, least_gain, rescaling, spare_gain
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.request import (
     ID_LISTS,
@@ -31,6 +31,7 @@ from medoid.jobs.score import estimates, examples, groups, totals
 from medoid.jobs.score.projection import draw_map
 from medoid.jobs.score.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.shares import eligible, group_objectives, lookup, strata
+from medoid.jobs.shares.rereading import Source
 from medoid.jobs.sweep import FAN_IN, Reducer, Sweep, concatenate, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import Cover, cover_bytes, cover_seconds, has_neighbour, sums_of
@@ -57,12 +58,15 @@ class Round(msgspec.Struct, frozen=True):
     """Rows that count, if the job has a target."""
     left_out: int = 0
     """Groups with neither a pick nor a given point."""
-    groups: int = 0
     passed_over: int = 0
     """Groups with candidates, and no pick."""
 
     def counted(self, job: Job) -> int:
         return self.points if has_target(job.request) else self.candidates
+
+    def source(self, job: Job) -> Source:
+        rows = self.candidates + self.points * has_target(job.request) + job.attachments.get("given", 0)
+        return Source(job, min(rows, sum(job.rows)))
 
 
 class _Verdict(msgspec.Struct, frozen=True):
@@ -75,22 +79,38 @@ def next_stage(job: Job, reports: Reports, round: Round, pulls: tuple[Pull, ...]
     if stage := _next_stage(SWEEP, job, reports, round, pulls):
         return stage
     if job.request.min_gain and (again := msgspec.msgpack.decode(reports[SWEEP.end][0], type=_Verdict).again):
-        thinned = Pull(SWEEP.end, (0, 1), name="finalists")
-        pulls = tuple(thinned if pull.name == thinned.name else pull for pull in pulls)
-        return _next_stage(AGAIN, job, reports, again, pulls)
+        return _next_stage(
+            AGAIN, job, reports, again, _with(pulls, Pull(SWEEP.end, (0, 1), name="finalists"))
+        )
     return None
+
+
+def complete(job: Job, task: Task, inputs: Inputs) -> Output:
+    return completing.run(
+        msgspec.msgpack.decode(task.params, type=Round).source(job), inputs, *_subsets(inputs)
+    )
+
+
+def _with(pulls: tuple[Pull, ...], new: Pull) -> tuple[Pull, ...]:
+    return tuple(new if pull.name == new.name else pull for pull in pulls)
 
 
 def _next_stage(
     sweep: Sweep, job: Job, reports: Reports, round: Round, pulls: tuple[Pull, ...]
 ) -> Stage | None:
+    if round.thinned:
+        if completing.NAME not in reports:
+            params = msgspec.msgpack.encode(round)
+            return completing.stage(round.source(job), reports, round.number, pulls, params)
+        length = msgspec.msgpack.decode(reports[completing.NAME][0], type=int)
+        round = msgspec.structs.replace(round, picks=length) if round.is_second else round
+        pulls = _with(pulls, completing.OUTPUT)
     params = msgspec.msgpack.encode(round)
     centres = round.picks + job.attachments.get("given", 0)
     others = round.picks * (round.finalists - 1)
     sample = estimates.sample_size(round.picks) + len(job.rows)
     sample += parameter.sample_size(job) * _tries_default(job, round)
     sample += round.finalists * round.picks * bool(job.request.min_gain)  # the rows that were missed
-    sample += round.candidates * _sends_candidates(job, round)
 
     share_counted = min((round.counted(job) + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
     dim, lists = job.schema.dim, eligible.id_lists(job)
@@ -114,17 +134,15 @@ def _next_stage(
             filtered=filtered,
         )
 
-    left = 128 * min(sum(job.rows), FAN_IN * round.groups) * bool(job.request.min_gain)  # for `cut_short`
     last_task = Task(
         index=0,
         pulls=pulls,
         params=params,
-        memory=_memory(job, sample, centres, others) + FAN_IN * 40 * centres * round.finalists + left,
+        memory=_memory(job, sample, centres, others) + FAN_IN * 40 * centres * round.finalists,
         seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
     )
-    if job.request.min_gain and not _is_small(round) and spare_gain.can_read(job):
-        memory = last_task.memory + spare_gain.memory(job, centres)
-        last_task = msgspec.structs.replace(last_task, borrows=True, attachments=lists, memory=memory)
+    if job.request.min_gain:  # for `cut_short`
+        last_task = avoid.on_demand(job, reports, spare_gain.racing(round.source(job), last_task, centres))
     return sweep.next_stage(job, reports, round.number, scan_task, last_task)
 
 
@@ -182,15 +200,6 @@ def _tries_default(job: Job, round: Round) -> bool:
     return is_picking(job.request) and parameter.is_default(job.request) and not round.is_second
 
 
-def _sends_candidates(job: Job, round: Round) -> bool:
-    """For `cut_short`. Without a target they are the rows of the sample."""
-    return bool(job.request.min_gain) and has_target(job.request) and _is_small(round)
-
-
-def _is_small(round: Round) -> bool:
-    return max(round.points, round.candidates) <= 2 * estimates.PROBES
-
-
 def _scans_together(job: Job, task: Task) -> bool:
     """The other parts of a reply are drawn from each partition by itself."""
     round = msgspec.msgpack.decode(task.params, type=Round)
@@ -203,7 +212,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     keep = eligible.counted(job, inputs)
     points, weights = eligible.points(share, keep), eligible.weights(job, share, keep)
     given, finalists = inputs.once("subsets", lambda: _subsets(inputs))
-    spent = (finalists := dict(finalists)).pop(cut_short.SPENT, None)
+    finalists = {name: picks for name, picks in finalists.items() if name != least_gain.ENDS}
     owners = partition_of(points[HASH].to_numpy(), len(job.rows) if task.count > 1 else 1)
     reply = estimates.sample_share(
         points, owners, weights, eligible.given(inputs)[keep], round.picks, round.counted(job)
@@ -211,8 +220,6 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     if not estimates.is_plain(job.request):
         candidates = eligible.allowed(job, inputs) & ~eligible.given(inputs)
         reply["random"] = estimates.random_picks(share, candidates, round.picks, round.candidates)
-        if _sends_candidates(job, round):
-            reply["candidates"] = strata.columns(share, VECTOR).filter(candidates)
     reply["sums.$lists"] = pa.table({name: [eligible.listed(inputs, name).sum()] for name in ID_LISTS[1:]})
     columns = attribute_columns(job.request, job.schema)
 
@@ -222,10 +229,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
         reply[f"sums.{name}"] = _sums(whole, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
         if job.request.min_gain:
-            unearned = cut_short.to_earn(job, points, weights, whole)
-            left = cut_short.of_share(job, inputs, picks, unearned, spent, round.passed_over)
-            reply[f"most_left.{name}"] = pa.table({"row": [float(unearned.max(initial=0))]})
-            reply[f"left.{name}"] = cut_short.rounded(job, left)
+            reply[f"left.{name}"] = cut_short.of_share(job, inputs, points, weights, whole.closeness, picks)
         if job.request.min_gain and not round.thinned:
             reply[f"missed.{name}"] = least_gain.missed(job, points, weights, whole)
         if job.request.represent:
@@ -269,7 +273,7 @@ def _sums(result: Cover, given: int) -> pa.Table:
 def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     request, round = job.request, msgspec.msgpack.decode(task.params, type=Round)
     given, finalists = _subsets(inputs)
-    finalists.pop(cut_short.SPENT, None)
+    ends = finalists.pop(least_gain.ENDS, None)
     drawn = estimates.Sample.of(replies)
     if is_picking(job.request):
         rescaling.check_range(job, drawn.vectors)
@@ -292,14 +296,17 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     values = {name: math.fsum(each.tolist()) for name, each in gains.items()}
     winner = relisting.winner({name: each[1:] for name, each in gains.items()}, request.min_gain or 0)
     picks, sums = finalists[winner], replies[f"sums.{winner}"]
+    value, given_value = values[winner], float(gains[winner][0])
+    weight = drawn.given_weight + drawn.open_weight
     if not round.thinned and not (enough := gains[winner][1:] >= (request.min_gain or 0)).all():
-        spent = cut_short.spent(job, picks, enough)
-        picks = least_gain.refilled(job, picks.filter(enough), replies[f"missed.{winner}"], inputs.threads)
+        stay = picks.append_column(least_gain.GAIN, [gains[winner][1:]]).filter(enough)
+        stay = least_gain.refilled(job, stay, replies[f"missed.{winner}"], inputs.threads)
+        left = least_gain.left_of(weight, math.fsum([given_value, *stay[least_gain.GAIN].to_pylist()]))
+        ends = least_gain.end(job, picks, enough | (len(stay) == request.k), given_value, left)
         again = msgspec.structs.replace(
-            round, picks=len(picks), finalists=1, number=round.number + 1, thinned=True, is_second=True
+            round, finalists=1, number=round.number + 1, thinned=True, is_second=True
         )
-        parts = {winner: picks, cut_short.SPENT: spent[: int(len(picks) < request.k)]}
-        return Output(pack(parts), msgspec.msgpack.encode(_Verdict(again)))
+        return Output(pack({winner: stay, least_gain.ENDS: ends}), msgspec.msgpack.encode(_Verdict(again)))
 
     added = least_gain.reported(job, gains[winner][1:])
     table = pa.table([picks[ID], added, sums["represents"][1:]], names=list(RESULT_COLUMNS))
@@ -312,7 +319,6 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     (matched,) = replies["sums.$lists"].to_pylist()
     eligible.check_exclude_matched(job, excluded := matched.pop("exclude"), picks[ID])
     given_vectors, pick_vectors = to_matrix(given[VECTOR]), to_matrix(picks[VECTOR])
-    value, given_value = values[winner], float(gains[winner][0])
     share = estimates.certified_share(request, drawn, value, given_vectors, pick_vectors, inputs.threads)
     random_value = estimates.random_value(
         request, drawn, replies, given, given_value, len(picks), inputs.threads
@@ -322,7 +328,12 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     labels = {c: table[c] if c in request.columns else picks[strata.GROUP] for c in _grouped(job)}
     shown = replies[f"examples.{winner}"]
     copies = replies.get(f"sums.$copies.{winner}")
-    is_cut = bool(request.min_gain) and _is_cut(job, inputs, replies, drawn, winner, _after(given, picks))
+    is_cut: bool | None = False
+    if request.min_gain:
+        left = least_gain.left_of(weight, value)
+        ends = least_gain.end(job, picks, np.ones(1, bool), given_value, left) if ends is None else ends
+        rest = _after(given, picks), ends, left, bool(round.passed_over)
+        is_cut = cut_short.is_cut(round.source(job), inputs, replies[f"left.{winner}"], *rest)
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
@@ -330,7 +341,8 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         matched={name: rows for name, rows in matched.items() if name in job.attachments},
         groups_left_out=round.left_out,
         crowded=parameter.is_crowded(request, pick_vectors, examples.worst_closeness(shown)),
-        cut_short=is_cut,
+        cut_short=bool(is_cut),
+        cut_unchecked=is_cut is None,
         near_copies=None if copies is None else int(np.count_nonzero(copies["shares"])),
         value=value,
         given_value=given_value,
@@ -349,29 +361,10 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     return Output(table.combine_chunks(), msgspec.msgpack.encode(summary))
 
 
-def _is_cut(
-    job: Job, inputs: Inputs, replies: Parts, drawn: estimates.Sample, winner: str, chosen: pa.Table
-) -> bool:
-    if cut_short.is_sure(sums := replies[f"left.{winner}"]):
-        return True
-    if not len(still_open := cut_short.open_groups(job, sums)):
-        return False
-    candidates = replies.get("candidates" if has_target(job.request) else "sample")
-    if candidates is not None and len(drawn.vectors) == drawn.candidates <= 2 * estimates.PROBES:
-        pool = spare_gain.Pool.held(candidates, replies["sample"])
-    elif inputs.shares:
-        pool = spare_gain.Pool.stored(job, inputs, still_open)
-    else:
-        return True
-    most_left = float(replies[f"most_left.{winner}"]["row"].to_numpy().max())
-    return spare_gain.may_be_enough(job, inputs, pool, chosen, still_open, most_left)
-
-
 _REDUCERS: dict[str, Reducer] = {
     "sums.": totals.added,
     "examples.": lambda tables: examples.thinned(pa.concat_tables(tables)),
     "groups.": lambda tables: groups.merged(pa.concat_tables(tables)),
-    "left.": lambda tables: cut_short.merged(pa.concat_tables(tables)),
 }
 SWEEP = Sweep("score", _scan, _finish, reducers=_REDUCERS, together=_scans_together)
 AGAIN = replace(SWEEP, name="rescore")

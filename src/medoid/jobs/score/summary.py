@@ -47,6 +47,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     groups_left_out: int = 0
     crowded: bool = False
     cut_short: bool = False
+    cut_unchecked: bool = False
     near_copies: int | None = None
     value: float
     given_value: float = 0.0

@@ -1,10 +1,11 @@
 """The kind "select", whose stages are:
 
     [find ... find.end,] [avoid ... avoid.end,] [trial,] leaf, [merge,] root, score ... scoring.end
-    [, rescore ... rescore.end]
+    [, complete, rescore ... rescore.end]
 
 With a target or groups, the stages up to root are those of `for_target` or `by_group`. `rescaling` may add
-range ... range.end at the start, and [draw,] frame before the leaves.
+range ... range.end at the start, and [draw,] frame before the leaves. A least gain may add sift after the
+root, and if that root has thinned the list, complete comes before the only scoring.
 """
 
 from collections.abc import Iterator
@@ -13,18 +14,19 @@ from types import ModuleType
 
 from medoid.jobs import needs
 from medoid.jobs.kind import Kind
-from medoid.jobs.options import avoid, rescaling
+from medoid.jobs.options import avoid, completing, rescaling
 from medoid.jobs.regions import framing
 from medoid.jobs.request import allotted_by, for_picking
 from medoid.jobs.score import scoring
 from medoid.jobs.score.estimates import is_plain
 from medoid.jobs.select import common, route
 from medoid.jobs.select.groups import by_group, census
-from medoid.jobs.shares import eligible, lookup, strata
+from medoid.jobs.shares import eligible, lookup, rereading, strata
 from medoid.jobs.sweep import sweep_of
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 
 _SWEEPS = (scoring.AGAIN, census.AGAIN, *(each.SWEEP for each in (rescaling, lookup, avoid, scoring, census)))
+_TASKS = {rereading.SIFT: rereading.sift, completing.NAME: scoring.complete}
 
 
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -48,14 +50,16 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
         eligible.check_matched(job, round.candidates)
     if job.request.avoid and not round.picks:
         raise avoid.nothing_left(job)
-    stage = scoring.next_stage(job, reports, round, (finalists, *given))
-    is_checking = job.request.avoid and job.request.min_gain  # for `cut_short`
-    return avoid.supplied(job, reports, stage) if stage and is_checking else stage
+    if job.request.min_gain and (source := round.source(job)).is_sifted and rereading.SIFT not in reports:
+        return source.stage(round.number)
+    return scoring.next_stage(job, reports, round, (finalists, *given))
 
 
 def _run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    runner = sweep_of(stage_name, _SWEEPS) or _picker(job)
-    return runner.run_task(job, stage_name, task, strata.labelled(job.request, inputs))
+    inputs = strata.labelled(job.request, inputs)
+    if stage_name in _TASKS:
+        return _TASKS[stage_name](job, task, inputs)
+    return (sweep_of(stage_name, _SWEEPS) or _picker(job)).run_task(job, stage_name, task, inputs)
 
 
 def _picker(job: Job) -> ModuleType:

@@ -55,15 +55,27 @@ def cover(
 
 
 def gains_over(
-    request: Request, closeness: np.ndarray, points: pa.Table, candidates: pa.Table, threads: int
+    request: Request,
+    closeness: np.ndarray,
+    points: pa.Table,
+    candidates: pa.Table,
+    threads: int,
+    in_turn: bool = False,
 ) -> np.ndarray:
-    """What each candidate, alone, would add to a `cover` with that closeness. The points have a "weight"."""
+    """As `exact.gains_above`, for points that have a "weight"."""
     vectors, offered = to_matrix(points[VECTOR]), to_matrix(candidates[VECTOR])
     gains, weight = np.zeros(len(candidates)), points["weight"].to_numpy()
     for objective, rows, own, groups in _by_objective(request, listed(request), points, candidates):
         if len(own):
             gains[own] = exact.gains_above(
-                objective, closeness[rows], vectors[rows], offered[own], weight[rows], threads, groups
+                objective,
+                closeness[rows],
+                vectors[rows],
+                offered[own],
+                weight[rows],
+                threads,
+                groups,
+                in_turn,
             )
     return gains
 
@@ -95,6 +107,19 @@ def scores(request: Request, points: pa.Table, found: Cover) -> np.ndarray:
             if isinstance(objective, Coverage)
             else objective.score(-closeness)
         )
+    return each
+
+
+def losses(request: Request, points: pa.Table, closeness: np.ndarray) -> np.ndarray:
+    """One less the points' scores, from the closeness of their cover. It keeps the smallest losses."""
+    objectives, each = listed(request), np.empty(len(points))
+    for objective, rows in zip(
+        objectives, strata.members(places(request, points), len(objectives)), strict=True
+    ):
+        if isinstance(objective, Coverage):
+            each[rows] = closeness[rows] < objective.threshold
+        else:
+            each[rows] = objective.loss(2 - 2 * closeness[rows] if objective.unit else -closeness[rows])
     return each
 
 

@@ -37,7 +37,7 @@ from medoid.jobs.select.common import (
     scans,
 )
 from medoid.jobs.select.for_target import as_table
-from medoid.jobs.select.groups import census, target_in_groups
+from medoid.jobs.select.groups import census, target_in_groups, ties
 from medoid.jobs.select.groups.census import Group
 from medoid.jobs.select.leaves import TRIAL, heavy_rows, is_uneven, lies_in_few
 from medoid.jobs.shares import eligible, group_objectives, lookup, strata
@@ -45,7 +45,6 @@ from medoid.jobs.shares.strata import GROUP, RANK
 from medoid.jobs.sweep import piece_rows, pieces
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import cover
-from medoid.kernels.search import sort_by_cell
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID, VECTOR
 from medoid.tree import all_rows, few, idle, kept, relisting, root, target, unsent, wire
@@ -80,7 +79,6 @@ def finalists(job: Job, reports: Reports) -> tuple[Round, Pull]:
         thinned=thins,
         points=found.points,
         left_out=found.left_out,
-        groups=found.groups,
         passed_over=found.passed_over,
     )
     return round, Pull("root", (0, len(found.seconds)), name="finalists")
@@ -339,7 +337,10 @@ def _picks(
             raise Error(f"a group got {len(picks):,} picks where its allotment is {group.picks:,}")
         tables.append(picks.to_table())
         numbers.append(np.full(len(picks), place))
-    return pa.concat_tables(tables), np.concatenate(numbers)
+    table = pa.concat_tables(tables).append_column("number", [np.concatenate(numbers)])
+    if idle_picks.needs_rows(job) and not job.request.min_gain:
+        table = ties.broken(job, inputs, problem_of(job, inputs), whole, table)
+    return table.drop_columns("number"), table["number"].to_numpy()
 
 
 def _of_large(
@@ -387,13 +388,10 @@ def _in_one_call(
         related = number, _given_numbers(job, inputs, groups)
         closeness = cover(problem.objective, vectors, problem.given, None, problem.threads, related).closeness
         loss[:] = problem.objective.loss(2 - 2 * closeness if problem.objective.unit else -closeness)
-    order = problem.shuffled(len(number))
-    order = order[sort_by_cell((2 * number + ~allowed)[order], 2 * len(groups))]
-    sizes, candidates = (np.bincount(each, minlength=len(groups)) for each in (number, number[allowed]))
-    if ((sizes > 0) & (candidates < groups["picks"].to_numpy())).any():
+    some = few.Groups.of(problem, vectors, weight, loss, number, allowed, groups["picks"].to_numpy())
+    if (some.candidates < some.k).any():
         raise Error("a group has fewer candidates than the census took it to have")
-    counts = (each[sizes > 0] for each in (sizes, candidates, groups["picks"].to_numpy()))
-    found = few.picks(problem, few.Groups(vectors, weight, loss, order, *counts), has_target(job.request))
+    found = few.picks(problem, some, has_target(job.request))
     # The one call has one objective.
     is_usual = group_objectives.places(job.request, groups) == len(job.request.group_parameters or ())
     return (found := found[found >= 0])[is_usual[number[found]]]
