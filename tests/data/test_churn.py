@@ -1,6 +1,8 @@
-"""Repair and rebalancing while machines come and go. The steward runs only when it is stepped."""
+"""Repair and rebalancing while machines come and go."""
 
 import asyncio
+import time
+from collections import Counter
 from unittest import mock
 
 import pytest
@@ -9,8 +11,10 @@ from medoid.catalog.data import HEADS
 from medoid.coordinator.upkeep import repair
 from medoid.coordinator.upkeep.repair import Repair
 from medoid.protocol.files import COPY
-from tests.data.helpers import Tracked
+from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.backups import back_up
+
+pytestmark = pytest.mark.simulated
 
 SPARE = "node-6"
 
@@ -148,3 +152,39 @@ def test_neither_repair_nor_rebalancing_waits_for_the_other(cluster, steward, is
             task.cancel()
 
     run(steward, scene)
+
+
+def remove(cluster, *nodes):
+    async def forget():
+        async with coordinator(cluster) as data:
+            for name in nodes:
+                await data.context.members.refresh()
+                assert await data.context.members.remove(name, data.context.etcd.revision)
+
+    asyncio.run(forget())
+
+
+def copies_on(cluster, nodes):
+    return Counter(path.stem for path in copies(cluster, "segment", nodes))
+
+
+@pytest.mark.parametrize("is_removed, seconds", [(True, 15), (False, 80)], ids=["removed", "left"])
+def test_no_row_is_lost_as_every_machine_is_replaced_in_turn(start_cluster, is_removed, seconds):
+    """In the end, most of the machines that were ever members are dead."""
+    cluster, names = start_cluster(nodes=10, coordinators=1), [f"node-{number}" for number in range(10)]
+    alive, waiting = names[:4], names[4:]
+    cluster.wipe(*waiting)
+    remove(cluster, *waiting)
+    collections = small_collections(cluster, 6)
+    segments = set(copies_on(cluster, alive))
+    for new in waiting:
+        cluster.wipe(dead := alive.pop(0))
+        cluster.start(new)
+        alive.append(new)
+        if is_removed:
+            remove(cluster, dead)
+        time.sleep(seconds)
+        held = copies_on(cluster, alive)
+        assert min(held[name] for name in segments) >= 3, f"after {dead} died"
+    for points in collections:
+        points.check("v1")
