@@ -14,3 +14,6 @@
 - **Open.** A target whose picks reach too little for any such sample is still refused late. One leaf's candidates reach less of a target than all do, so a trial would refuse sound jobs.
   Nor can its result be scaled up by the number of leaves: one hub in any other leaf makes the job sound, and only that leaf's search shows it.
   A group within a leaf's noise of the limit may also still be refused late.
+- **Small boxes.** With `--memory 400M`, a job of k = 100 on 1.8M rows of 256 in 96 partitions was refused after 30 s, which is the time of its leaves. Its frame needs 324 MiB and its leaves 177, both within the 360 that are allowed.
+  The leaves then sent 70,111 picks and 196,704 sampled rows, so the plan chose one root, of 611 MiB. That is not certain at submission. The rows decide how many are sampled, and whether nine mergers take them in place of one root.
+  A refusal by the leaves' budget would be a guess, and the plan may not look at the boxes to choose a smaller route. So this stays, and whatever is certain is already refused at submission.

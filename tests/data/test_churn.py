@@ -124,7 +124,7 @@ def test_neither_repair_nor_rebalancing_waits_for_the_other(cluster, steward, is
     async def scene(data, acting):
         await data.context.members.set_draining([SPARE], True)
         listing = await acting._survey.take()
-        lacking = {each.file.name for each in listing.files if "node-0" in each.file.holders}
+        lacking = set(await acting._survey.short(listing))
         to_drain = {e.file.name for e in listing.files if e.homes and SPARE in e.file.holders} - lacking
         to_repair = {each.file.name for each in listing.files if each.homes} & lacking
         awaited, copy, done = to_drain if is_repair_stuck else to_repair, Repair._copy, asyncio.Event()
@@ -188,3 +188,19 @@ def test_no_row_is_lost_as_every_machine_is_replaced_in_turn(start_cluster, is_r
         assert min(held[name] for name in segments) >= 3, f"after {dead} died"
     for points in collections:
         points.check("v1")
+
+
+def test_a_removal_ends_the_stewards_rest(start_cluster, world, monkeypatch):
+    with world.everywhere():
+        monkeypatch.setattr("medoid.coordinator.steward._rest_since", lambda *_: 20)
+    cluster = start_cluster(nodes=6, coordinators=1)
+    (points,) = small_collections(cluster, 1)
+    time.sleep(25)
+    alive = {slot.name for slot in cluster.slots("node")}
+    for _ in range(3):  # at least one of these comes early in a rest
+        (segment,) = [each.file for each, _ in points.layout().stored()]
+        cluster.wipe(dead := segment.holders[0])
+        alive.remove(dead)
+        remove(cluster, dead)
+        time.sleep(6)
+        assert copies_on(cluster, alive)[segment.name] == 3

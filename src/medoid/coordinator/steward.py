@@ -205,8 +205,9 @@ class Steward:
         except Unavailable:
             await asyncio.sleep(1)
             raise
-        if not busy:
-            await asyncio.sleep(rest)
+        while not busy and rest > 0 and not self._survey.has_lost_a_disk():
+            await asyncio.sleep(min(rest, 1))
+            rest -= 1
 
     async def _act_on(self, listing: Listing) -> bool:
         """True if repair got anything done."""

@@ -1,6 +1,7 @@
-"""Repair gives files the copies that they lack. Rebalancing moves copies to a triple, and a segment's home.
+"""Repair gives every file three copies, and rebalancing puts them on a triple, or at a segment's homes.
 
-Each works in waves of its own, side by side, so neither waits for the other. A file is in one or the other.
+Rebalancing also adds the fourth and fifth copies of layouts and the like. The two work side by side, in waves
+of their own, so neither waits for the other. A file is in one or the other.
 """
 
 import asyncio
@@ -91,11 +92,9 @@ class Repair:
     async def run(self, listing: Listing) -> bool:
         """One wave of repair, with one of rebalancing beside it. True if either is getting anything done."""
         await self._prepare(listing)
-        lacking, others = list[Listed](), list[Listed]()
-        async for listed in breathing(listing.files):
-            (lacking if self._lacks_copies(listed.file) else others).append(listed)
-        for listed in listing.exposed:
-            (lacking if self._survey.copies(listed.file) < COPIES else others).append(listed)
+        short, lacking, others = await self._survey.short(listing), list[Listed](), list[Listed]()
+        async for listed in breathing(chain(listing.files, listing.exposed)):
+            (lacking if listed.file.name in short else others).append(listed)
         harmed = {each.record.uid for each in lacking if isinstance(each.record, Collection)}
         homes = await self._new_homes([each for each in listing.layouts if each[0].uid in harmed], _DEALING)
         repairs = await self._plan(lacking, homes, self._survey.copies)
@@ -129,15 +128,21 @@ class Repair:
         return await self._rehoming.plan(self._placement, layouts if self._may_rehome else [], seconds)
 
     async def _rebalance(self, listing: Listing, files: list[Listed], in_repair: set[str]) -> bool:
-        """Drains go first."""
         leaving = {name for name, node in self._survey.nodes.items() if node.draining}
+
+        def rank(file: File) -> int:
+            """Drains go first, and then further copies."""
+            if leaving.isdisjoint(file.holders):
+                return int(self._survey.copies(file) >= self._wanted(file))
+            return -len(leaving.intersection(file.holders))
+
         homes = await self._new_homes(listing.layouts, math.inf)
         unsettled = [
             listed
             async for listed in breathing(files)
             if not (leaving.isdisjoint(listed.file.holders) and self._is_in_place(homes.of(listed)))
         ]
-        moves = await self._plan(unsettled, homes, lambda file: -len(leaving.intersection(file.holders)))
+        moves = await self._plan(unsettled, homes, rank)
         unmoved = homes.deals.keys() - _collections_in(moves) - in_repair
         collections = [listing.collections[uid] for uid in sorted(unmoved)]
         return await self._wave(moves, homes, collections, gives_way=lambda: self.is_needed)
@@ -210,15 +215,12 @@ class Repair:
     def _wanted(self, file: File) -> int:
         return max(COPIES, min(copies_of(file.name), self._machines))
 
-    def _lacks_copies(self, file: File) -> bool:
-        return (copies := self._survey.copies(file)) < COPIES or copies < self._wanted(file)
-
     def _is_in_place(self, listed: Listed) -> bool:
-        """Of a file that has enough copies."""
+        """Of a file that has three copies or more."""
         file, homes = listed.file, listed.homes
         if homes:
             return len(file.holders) == COPIES and set(homes) == set(file.holders)
-        return len(file.holders) == self._wanted(file) and self._may_stay(listed)
+        return len(file.holders) == self._survey.copies(file) == self._wanted(file) and self._may_stay(listed)
 
     def _may_stay(self, listed: Listed) -> bool:
         """A batch will be sealed before it is worth moving."""

@@ -228,6 +228,13 @@ class Survey:
         new = (node.url for node in silent if node.url and node.name not in known)
         return any(await all_of(map(self._context.peers.probe, islice(new, _ASKED_AT_ONCE))))
 
+    def has_lost_a_disk(self) -> bool:
+        """Whether a node has been removed since the last survey, or has come back with another disk."""
+        now = self._context.members.nodes
+        return now is not self.nodes and any(
+            name not in now or now[name].disk != node.disk for name, node in self.nodes.items()
+        )
+
     @property
     def hears_enough(self) -> bool:
         """Half of the nodes, or every machine but one, however many nodes that has.
