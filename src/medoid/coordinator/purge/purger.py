@@ -110,10 +110,11 @@ class Purger:
             self._checked = time.monotonic()
         else:
             await self._data.rolls.publish_changes()
-        if not purges:
-            return False
         erased = any(stored.record.info.state != "erasing" for stored in purges)
         listing = await self._survey.take() if erased else None
+        self._remnants.note(purges, listing)
+        if not purges:
+            return False
         # A restore by release 0.3.0 may have left this catalog's rows under another name, and no word of it.
         is_restored = await RESTORE.get(self._etcd, "") is not None
         others = await self._survey.other_catalogs(listing) if listing and is_restored else []

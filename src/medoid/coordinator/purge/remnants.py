@@ -72,6 +72,28 @@ class Remnants:
         self._watches: dict[str, _Watch] = {}
         self._disks: tuple[object, str] = None, ""
         """The last survey's nodes, and their digest."""
+        self._erased_by: dict[int, int] = {}
+        """By the revision that created a purge, that of the first listing since it has erased the rows."""
+        self._listed: tuple[set[str], int] = set(), 0
+        """The last listing's files, and its revision."""
+        self._replaced: dict[str, int] = {}
+        """For each file that has left the catalog since but not the disks, the last revision that had it."""
+
+    def note(self, purges: Sequence[Stored[Purge]], listing: Listing | None) -> None:
+        """Call it in each round. A file that is listed once the rows are erased does not have them.
+
+        So a purge need not wait for what other writes replace meanwhile.
+        """
+        if listing is None:
+            self._erased_by, self._listed, self._replaced = {}, (set(), 0), {}
+            return
+        erased = (each.created for each in purges if each.record.info.state != "erasing")
+        self._erased_by = {each: self._erased_by.get(each, listing.revision) for each in erased}
+        (before, then), names = self._listed, {item.file.name for item in listing.files}
+        replaced = self._replaced | dict.fromkeys(before - names, then)
+        sought = set(replaced)
+        on_disks = set[str]().union(*(sought & held.names for held in self._survey.holdings.values()))
+        self._listed, self._replaced = (names, listing.revision), {name: replaced[name] for name in on_disks}
 
     async def step(
         self,
@@ -95,6 +117,8 @@ class Remnants:
         doubtful = {(each.backup, each.uid) for each in unsearched}
         known = [each for each in holds if (each.backup, each.uid) not in doubtful]
         innocent = {item.file.name for item in listing.files}.union(*(each.files for each in known))
+        since = self._erased_by.get(stored.created, math.inf)
+        innocent.update(name for name, at in self._replaced.items() if at >= since)
         suspects, away = self._suspects(stored, listing, innocent - {ids_file}, await self._dropped(stored))
         # Even with none of its files in sight: a disk may yet bring them back.
         keeping = [each for each in unsearched if each.uid != UNKNOWN or each.files & suspects]

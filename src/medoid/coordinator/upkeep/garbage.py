@@ -135,7 +135,8 @@ class Garbage:
         holds = await self._held.read()
         mended = max((each.mend_blob.revision for each in holds if each.mend_blob), default=0)
         if roll := await PUBLISHED.get(store := self._context.etcd, ""):
-            if roll.record.revision < mended:
+            # A mend's record also changes when repair moves a copy, and that calls for no new roll.
+            if roll.record.revision < mended and not await self._rolls.is_published():
                 return None
             # A restore would hold a released backup again, and purges would wait for its deleted files.
             if (ledger := await LEDGER.get(store, "")) and roll.record.revision < ledger.revision:

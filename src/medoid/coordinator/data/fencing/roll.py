@@ -124,8 +124,13 @@ class Rolls:
 
     async def publish_changes(self) -> None:
         """The same, on the catalog's word for what the location has."""
-        if (draft := await self._draft()) and not (draft.published and _is_out(draft, draft.published)):
+        if not await self.is_published():
             await self._publish("")
+
+    async def is_published(self) -> bool:
+        """Whether the last roll says all that a new one would."""
+        draft = await self._draft()
+        return draft is None or bool(draft.published and _is_out(draft, draft.published))
 
     async def publish_first(self) -> None:
         """With the first collection, so that `abandon` knows the machines. The steward tries again."""
