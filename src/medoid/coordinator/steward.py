@@ -83,8 +83,8 @@ class Steward:
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
         self._stocktaker = Stocktaker(context.etcd, blobs, snapshots.mirror)
-        survey = Survey(context, clock, layouts, blobs, held=None)
-        self.purger = Purger(data, survey, held, self._stocktaker, self._repair.copying.late)
+        self._purge_survey = Survey(context, clock, layouts, blobs, held=None)
+        self.purger = Purger(data, self._purge_survey, held, self._stocktaker, self._repair.copying.late)
         self._losses = LossWatch(data, self._survey)
         self._precautions = Precautions(data)
         self._health_losses = LossWatch(data, self._health_survey)
@@ -192,8 +192,7 @@ class Steward:
         start = time.monotonic()
         try:
             listing = await self._survey.take()
-            least = min(max(1, len(self._survey.nodes) / _NODES_A_SECOND), _MOST_FOR_NODES)
-            rest = _rest_since(start + self._survey.asked_for, least)
+            rest = _rest_after(self._survey, start)
             if await self._survey.has_misjudged():
                 listing = await self._survey.take()
             now = await self._clock.now()
@@ -270,7 +269,7 @@ class Steward:
     async def _purge(self) -> None:
         start = time.monotonic()
         if await self._is_on_duty() and not await self.purger.run():
-            await asyncio.sleep(_rest_since(start, 1))
+            await asyncio.sleep(_rest_after(self._purge_survey, start))
 
     async def _forget_dropped(self) -> None:
         """Every coordinator does this, since any may have served a collection that another has dropped."""
@@ -280,6 +279,14 @@ class Steward:
         overtaking.forget(written - uids)
         self._layouts.forget_all_but(uids)
         self._data.collections.forget_all_but(uids)
+
+
+def _rest_after(survey: Survey, start: float) -> float:
+    """Waiting for a silent node keeps no coordinator busy, so it earns no rest."""
+    if survey.asked_at < start:
+        return _rest_since(start, 1)
+    least = min(max(1, len(survey.nodes) / _NODES_A_SECOND), _MOST_FOR_NODES)
+    return _rest_since(start + survey.asked_for, least)
 
 
 def _rest_since(start: float, least: float) -> float:
