@@ -10,6 +10,8 @@ import medoid
 from medoid.api.collections import BeginImport
 from medoid.rows.schema import from_matrix
 
+pytestmark = pytest.mark.simulated
+
 
 def table(values):
     ids = list(values)

@@ -2,10 +2,14 @@
 
 import asyncio
 
+import pytest
+
 from medoid.api.collections import TakeTurn, Turn
 from medoid.catalog.data import COLLECTIONS, IMPORTS, RESERVED
 from medoid.coordinator.upkeep.idle_imports import expire_imports
 from tests.data.helpers import Tracked, coordinator
+
+pytestmark = pytest.mark.simulated
 
 DAY = 86_400
 

@@ -13,6 +13,8 @@ from tests.data.helpers import Tracked, coordinator
 from tests.support.importing import column
 from tests.support.purging import Crowd
 
+pytestmark = pytest.mark.simulated
+
 
 def begin(points):
     return points.call("POST", "/imports", {"fingerprint": "three parts"})["import_id"]

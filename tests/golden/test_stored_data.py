@@ -84,7 +84,8 @@ def test_a_result_from_before_filters_followed_duckdb_answers_no_new_job(opened,
 
 def test_an_unfinished_import_is_abandoned_keeps_its_rows_and_can_be_run_again(opened):
     def arrived():
-        return {key: row["vector"] for key, row in rows(opened, "arriving").items()}
+        fresh = opened.client().collection("arriving").snapshot()
+        return {key: row["vector"] for key, row in rows(opened, "arriving", fresh.name).items()}
 
     http, path = opened.transport(), "/v1/collections/arriving"
     again = http.call("POST", f"{path}/imports", message={"fingerprint": "two parts"})
