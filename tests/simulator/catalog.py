@@ -182,5 +182,8 @@ class _Response:
     def __init__(self, body):
         self._body, self.content = body, self
 
+    async def json(self):
+        return msgspec.json.decode(self._body)
+
     async def iter_any(self):
         yield self._body

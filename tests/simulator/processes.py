@@ -10,6 +10,7 @@ import sys
 import threading
 import traceback
 from functools import partial
+from pathlib import Path
 
 from medoid.cli import main
 from tests.simulator.isolation import View
@@ -18,6 +19,7 @@ from tests.support import forked
 from tests.support.cluster import MEDOID
 
 _RealPopen = subprocess.Popen
+_TESTS = Path(__file__).parents[1]
 
 
 def install(patches, scheduler):
@@ -42,10 +44,11 @@ def install(patches, scheduler):
     patches.function(resource, "prlimit", limit)
     real_kill = patches.function(os, "kill", kill)
     patches.value(subprocess, "Popen", _Popen)
+    patches.function(main, "keep_pandas_out", lambda: None)  # it would stay out of later tests
     patches.function(forked, "can_run", lambda *_: False)
 
 
-def start(name, work, env, stdout, stderr):
+def start(name, work, env, stdout, stderr, argv=()):
     """It exits with what `work` returns. It owns the two streams."""
 
     def run():
@@ -60,7 +63,7 @@ def start(name, work, env, stdout, stderr):
 
     scheduler = running()
     process = Process(scheduler, name)
-    process.view = View(dict(env), stdout, stderr)
+    process.view = View(list(argv), dict(env), stdout, stderr)
     process.at_exit |= {partial(_flush, stream): None for stream in (stdout, stderr)}
     scheduler.spawn(process, run, threading.Thread(name=name))
     return process
@@ -71,25 +74,36 @@ def _flush(stream):
         stream.flush()
 
 
+def _program(args):
+    """What to run and its `sys.argv`, if it is `medoid` or a script among the tests."""
+    words = list(map(str, args)) if isinstance(args, list | tuple) else []
+    if words[: len(MEDOID)] == MEDOID:
+        return main.main, words[len(MEDOID) - 1 :]
+    if words[:2] == [sys.executable, "-P"] and (script := Path(words[2])).is_relative_to(_TESTS):
+        return partial(exec, compile(script.read_text(), script, "exec"), {"__name__": "__main__"}), words[2:]
+    return None
+
+
 class _Popen(_RealPopen):
     def __new__(cls, args, *others, **options):
-        if running() and isinstance(args, list | tuple) and list(args[: len(MEDOID)]) == MEDOID:
-            return _Command(args, *others, **options)
+        if running() and (program := _program(args)):
+            return _Command(args, *program, *others, **options)
         return super().__new__(cls)
 
 
 class _Command:
     """As `subprocess.Popen`. What it writes to a pipe can be read once it has ended."""
 
-    def __init__(self, args, env=None, stdout=None, stderr=None, text=False, start_new_session=False):
+    def __init__(
+        self, args, work, argv, env=None, stdout=None, stderr=None, text=False, start_new_session=False
+    ):
         self.args, self._is_text = args, text
         out = _stream(stdout, sys.stdout)
         err = out if stderr == subprocess.STDOUT else _stream(stderr, sys.stderr)
         self._pipes = [
             own.buffer if to == subprocess.PIPE else None for own, to in ((out, stdout), (err, stderr))
         ]
-        words = list(map(str, args[len(MEDOID) :]))
-        self._process = start("medoid", lambda: main.run(words), os.environ if env is None else env, out, err)
+        self._process = start("medoid", work, os.environ if env is None else env, out, err, argv)
         self.pid = self._process.pid
 
     def __enter__(self):

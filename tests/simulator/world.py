@@ -7,10 +7,9 @@ import importlib
 from medoid.cli import main
 from medoid.cli.launcher import box
 from medoid.cli.launcher.ports import span
-from tests.simulator import launcher, loop, machine, processes, reading, sockets, threads
+from tests.simulator import isolation, launcher, loop, machine, processes, reading, sockets, threads
 from tests.simulator.catalog import Catalogs
 from tests.simulator.history import History
-from tests.simulator.isolation import ViewOfTheTest
 from tests.simulator.network import Network
 from tests.simulator.patches import Patches
 from tests.simulator.scheduler import Scheduler
@@ -42,7 +41,7 @@ class World:
             processes.install(patches, scheduler)
             reading.install(patches)
             launcher.install(patches, scheduler, network, Catalogs(patches, scheduler, network, self.history))
-            scheduler.test.view = ViewOfTheTest(patches)
+            isolation.install(patches, scheduler)
             patches.enter_context(scheduler)
             patches.callback(scheduler.unwind)
             self._undo = patches.pop_all()

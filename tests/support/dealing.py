@@ -64,6 +64,8 @@ def pytest_collection_modifyitems(config, items):
     recorded = json.loads(_DURATIONS.read_text())
 
     def seconds(item):
+        if is_simulated(item):
+            return recorded.get(item.nodeid, _WORTH_RECORDING)
         guess = max((_GUESSES.get(name, _QUICK) for name in item.fixturenames), default=_QUICK)
         return recorded.get(item.nodeid, guess)
 
