@@ -1,7 +1,7 @@
 """What each simulated process has to itself, though they all share one interpreter.
 
 That is its arguments, its environment, its standard streams, its logging and its limit on a file's size. And
-what it patches in a module or a class stays in that process, so a test's patches do not reach the servers.
+an attribute that it patches stays in that process, so a test's patches do not reach the servers.
 """
 
 import contextlib
@@ -63,7 +63,7 @@ class View:
         self._is_shared = False
 
     def note(self, patcher, owner, name, real):
-        if isinstance(owner, type | types.ModuleType) and not self._is_shared:
+        if name in getattr(owner, "__dict__", ()) and not self._is_shared:
             self._patched.append((patcher, owner, name, real))
 
     def forget(self, patcher):
