@@ -9,6 +9,8 @@ from tests.data.helpers import Tracked
 from tests.support.cluster import eventually
 from tests.support.stepping import Stepper, tick
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -1,9 +1,13 @@
 """For one request window after a restore, requests that may be from before the loss are refused."""
 
+import pytest
+
 from medoid.api import headers
 from tests.golden import folder, purged
 from tests.support.backups import back_up, end_the_window, lose_catalog
 from tests.support.bare_http import CHANGES, plain
+
+pytestmark = pytest.mark.simulated
 
 
 def test_a_late_request_for_a_collection_that_no_backup_had_is_refused(start_cluster, tmp_path):

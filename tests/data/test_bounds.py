@@ -15,6 +15,8 @@ from medoid.protocol.copies import COPIES
 from tests.data.helpers import Tracked, copies
 from tests.support.purging import collect_garbage
 
+pytestmark = pytest.mark.simulated
+
 LONGEST_WINDOW = 9_000_000_000
 
 

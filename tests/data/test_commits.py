@@ -40,6 +40,8 @@ from tests.data.helpers import coordinator
 from tests.support.backups import back_up, lose_catalog
 from tests.support.bare_http import answered
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def points(client, name):

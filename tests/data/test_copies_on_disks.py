@@ -9,6 +9,8 @@ from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.leases import lease_held
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 NODES = [f"node-{number}" for number in range(6)]
 
 

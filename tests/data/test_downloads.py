@@ -12,6 +12,8 @@ from medoid.api.jobs import ARROW
 from tests.support.lifetimes import stored_snapshots
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 ROWS = 48_000  # with their long IDs, one partition is more than the sockets' buffers take
 
 

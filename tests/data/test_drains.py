@@ -21,6 +21,8 @@ from tests.support.backups import back_up
 from tests.support.purging import lose_catalog_without
 from tests.support.stepping import left_on, tick
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def cluster(start_cluster):

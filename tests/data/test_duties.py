@@ -20,6 +20,8 @@ from tests.support.backups import back_up
 from tests.support.purging import Crowd, file_under, lose_everywhere, problems, scan
 from tests.support.stepping import tick
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -4,6 +4,8 @@ import os
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
+import pytest
+
 from medoid.api.purges import PurgeInfo
 from medoid.catalog.data import BLOBS
 from medoid.catalog.purges import Purge
@@ -13,6 +15,8 @@ from medoid.coordinator.upkeep.survey import Holdings, Listing
 from tests.data.helpers import Tracked, copies
 from tests.support.cluster import eventually
 from tests.support.stepping import Stepper
+
+pytestmark = pytest.mark.simulated
 
 
 async def test_a_purge_names_a_node_that_cannot_delete():
@@ -28,6 +32,7 @@ async def test_a_purge_names_a_node_that_cannot_delete():
     assert (info.state, info.waits_for_nodes) == ("waiting", ["read-only"])
 
 
+@pytest.mark.real  # a real hang would stop the whole simulation
 def test_status_names_a_node_on_which_opening_a_file_hangs(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1)
     points = Tracked(cluster, partitions=1)

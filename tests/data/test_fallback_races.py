@@ -18,6 +18,8 @@ from tests.support.losses import accept, check, forget, scan, start_purge, waiti
 from tests.support.outages import files_of, let_pass, listed, lose_disks, on_disk, stepped
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 
 def test_what_is_saved_in_the_middle_of_the_stewards_round_is_not_collected(start_cluster):
     cluster, steward = stepped(start_cluster, 3)

@@ -31,6 +31,8 @@ from tests.support.losses import (
 )
 from tests.support.outages import files_of, let_pass, listed, lose_disks, on_disk, stepped
 
+pytestmark = pytest.mark.simulated
+
 
 def test_what_was_merged_sealed_or_split_during_an_outage_is_made_again(start_cluster):
     cluster, steward = stepped(start_cluster, 3)

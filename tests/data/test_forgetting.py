@@ -2,8 +2,12 @@
 
 import asyncio
 
+import pytest
+
 from medoid.coordinator.steward import Steward
 from tests.data.helpers import Tracked, coordinator
+
+pytestmark = pytest.mark.simulated
 
 
 def test_a_dropped_collection_is_forgotten_and_a_live_one_keeps_its_write_leader(cluster):

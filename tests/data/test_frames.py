@@ -18,6 +18,8 @@ from medoid.rows.placement import DEFAULT_PLACEMENT_KEY, hash_ids
 from tests.data.helpers import coordinator
 from tests.support.snapshot import Snapshot
 
+pytestmark = pytest.mark.simulated
+
 ROWS, DIM, PARTITIONS = 100_000, 8, 5
 
 

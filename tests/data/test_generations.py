@@ -33,6 +33,8 @@ from medoid.protocol.nodes import NodeInfo
 from medoid.storage.location import Location
 from tests.data.helpers import coordinator, copies
 
+pytestmark = pytest.mark.simulated
+
 FOUNDING = contextvars.ContextVar("founding", default="original")
 WRITES = ("POST", "/v1/collections/rows/rows"), ("POST", "/v1/collections/rows/deletes")
 CHANGES = ("POST", "/v1/tokens"), ("DELETE", "/v1/tokens/1"), ("DELETE", "/v1/collections/rows")

@@ -17,6 +17,8 @@ from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import Tracked, coordinator
 from tests.support.held_commits import HeldCommits
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

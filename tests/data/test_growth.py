@@ -3,11 +3,15 @@
 import asyncio
 import time
 
+import pytest
+
 from medoid.catalog import etcd
 from medoid.catalog.data import BLOBS, PINS
 from medoid.catalog.layout import FRAMES
 from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.stepping import Stepper
+
+pytestmark = pytest.mark.simulated
 
 
 def test_files_level_off_and_only_what_a_snapshot_needs_is_kept(start_cluster):

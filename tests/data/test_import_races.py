@@ -6,6 +6,8 @@ from medoid.api.collections import BeginImport
 from medoid.catalog.data import PARTS
 from tests.data.helpers import coordinator
 
+pytestmark = pytest.mark.simulated
+
 
 async def test_an_import_that_ends_while_it_is_resumed_is_begun_anew(cluster):
     request = BeginImport(fingerprint="the same files", source="files")

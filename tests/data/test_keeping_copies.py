@@ -3,6 +3,7 @@
 import asyncio
 import resource
 
+import pytest
 from msgspec.structs import replace
 
 from medoid.catalog.etcd import put
@@ -13,6 +14,8 @@ from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually
 from tests.support.losses import blobs, waiting
 from tests.support.outages import files_of, let_pass, stepped
+
+pytestmark = pytest.mark.simulated
 
 
 def test_the_count_of_an_older_collection_moves_during_an_outage(start_cluster):

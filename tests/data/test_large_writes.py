@@ -8,6 +8,8 @@ import medoid
 from medoid.api.jobs import ARROW
 from medoid.rows.ipc import encode_table
 
+pytestmark = pytest.mark.simulated
+
 ROWS, DIM = 12_000, 64
 VECTORS = np.random.default_rng(0).normal(size=(ROWS, DIM)).astype("f4")
 

@@ -17,6 +17,8 @@ from tests.support.held_commits import HeldCommits
 from tests.support.leases import lease_held
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

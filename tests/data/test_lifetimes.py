@@ -13,6 +13,8 @@ from tests.data.helpers import coordinator
 from tests.support.lifetimes import assignments, filled, overwrite, stored_snapshots
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 
 def test_an_expired_or_deleted_snapshot_stays_until_its_last_result_goes(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1, snapshot_ttl=1)

@@ -2,10 +2,14 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from medoid.api.collections import CreateCollection
 from medoid.catalog.jobs import read_kept
 from medoid.coordinator.http.collections import collection_routes
 from tests.data.helpers import Tracked, coordinator
+
+pytestmark = pytest.mark.simulated
 
 MANY = 30
 

@@ -14,6 +14,8 @@ from medoid.catalog import records
 from medoid.catalog.answers import Answer
 from tests.support.backups import BACKUPS, backups_held
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

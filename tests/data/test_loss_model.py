@@ -28,6 +28,8 @@ from tests.support.losses import (
     start_purge,
 )
 
+pytestmark = pytest.mark.simulated
+
 ROWS = 60_000
 LARGE = 14_000  # rows, too many for the tail
 

@@ -35,6 +35,8 @@ from tests.support.losses import (
 from tests.support.purging import collect_garbage
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 LARGE = 6000  # rows of two partitions, whose segments no small seal folds into its own
 
 

@@ -15,6 +15,8 @@ from medoid.errors import NotFound, Stale, TooLarge
 from tests.data.helpers import Tracked, coordinator
 from tests.support.bare_http import CHANGES, plain
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.mark.parametrize("fenced", [False, True])
 def test_a_late_change_never_reaches_a_later_collection_of_the_name(cluster, fenced):

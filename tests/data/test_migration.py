@@ -11,6 +11,8 @@ from medoid.coordinator.migration import MIGRATED, migrate
 from medoid.errors import Unavailable
 from tests.data.helpers import coordinator
 
+pytestmark = pytest.mark.simulated
+
 SOURCE = "https://user:secret@example.org/rows.npy"
 
 

@@ -32,6 +32,8 @@ from tests.data.helpers import coordinator
 from tests.support.bare_http import answered
 from tests.support.leases import lease_held
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def points(client, name):

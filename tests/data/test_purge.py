@@ -12,6 +12,8 @@ from tests.support.cluster import eventually, team_client
 from tests.support.purging import People, holders
 from tests.support.stored import FOR_EVER, reopen, rows
 
+pytestmark = pytest.mark.simulated
+
 
 def test_a_purge_reaches_every_file_result_backup_and_absent_node(start_cluster, tmp_path):
     cluster = start_cluster(nodes=4, coordinators=2)

@@ -10,6 +10,8 @@ import pytest
 from tests.support.annotating import begin_purge
 from tests.support.importing import column, left_unfinished, sending_no_part
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -10,6 +10,8 @@ from tests.support.backups import back_up
 from tests.support.cluster import team_client
 from tests.support.purging import NODES, Crowd, holders, lose_catalog_without, refusal
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -19,6 +19,8 @@ from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import Tracked, coordinator
 from tests.support.cluster import eventually
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.mark.parametrize("ending", ["the part lands", "abandoned"])
 def test_rows_that_a_missing_part_could_bring_back_are_not_purged_yet(cluster, ending):

@@ -24,6 +24,8 @@ from tests.support.cluster import team_client
 from tests.support.purging import NODES, Crowd, collect_garbage, holders
 from tests.support.quoting import fail, on_coordinator, quotes, running
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -21,6 +21,8 @@ from tests.support.purging import (
     stop_without,
 )
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def cluster(start_cluster):

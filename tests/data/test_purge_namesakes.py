@@ -3,6 +3,7 @@
 import asyncio
 
 import pyarrow as pa
+import pytest
 
 from medoid.api.collections import Write
 from medoid.coordinator.purge import service as purges
@@ -10,6 +11,8 @@ from medoid.coordinator.purge.service import Purges
 from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import coordinator
 from tests.support.backups import BACKUPS, ask_for_backup
+
+pytestmark = pytest.mark.simulated
 
 
 def test_it_waits_for_the_oldest_backups_and_ends_once_those_are_released(cluster, steward, monkeypatch):

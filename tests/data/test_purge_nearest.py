@@ -11,6 +11,8 @@ from tests.support.backups import back_up
 from tests.support.cluster import team_client
 from tests.support.purging import DIM, NODES, Crowd, go_as_far_as_possible, holders
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -30,6 +30,8 @@ from tests.data.helpers import coordinator, copies
 from tests.support.backups import back_up
 from tests.support.purging import NODES, Crowd, holders
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -17,6 +17,8 @@ from tests.data.helpers import coordinator, copies
 from tests.support.backups import BACKUPS, ask_for_backup, back_up
 from tests.support.purging import Crowd, collect_garbage, file_under, lose_everywhere, stop_without
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -16,6 +16,8 @@ from tests.support.backups import back_up
 from tests.support.cluster import team_client
 from tests.support.purging import Crowd, People, forget_the_names, lose_catalog_without
 
+pytestmark = pytest.mark.simulated
+
 ROWS = 48_000  # with their long IDs, one partition is more than the sockets' buffers take
 
 

@@ -17,6 +17,8 @@ from tests.support.annotating import annotated
 from tests.support.backups import back_up
 from tests.support.purging import Crowd, scan
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

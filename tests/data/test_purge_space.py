@@ -2,8 +2,12 @@
 
 import resource
 
+import pytest
+
 from tests.data.helpers import Tracked
 from tests.support.cluster import eventually
+
+pytestmark = pytest.mark.simulated
 
 
 def test_a_purge_says_that_it_waits_for_disk_space(start_cluster):

@@ -10,6 +10,8 @@ from tests.support.backups import BACKUPS, back_up
 from tests.support.purging import Crowd
 from tests.support.quoting import fail, on_coordinator, quotes, running
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -19,6 +19,8 @@ from tests.support.annotating import annotated, entries
 from tests.support.backups import back_up
 from tests.support.purging import Crowd, holders, scan, stop_without
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def cluster(start_cluster):

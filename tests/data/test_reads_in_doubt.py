@@ -2,9 +2,13 @@
 
 import shutil
 
+import pytest
+
 from medoid.errors import Unavailable
 from tests.support.cluster import eventually
 from tests.support.stores import write_points
+
+pytestmark = pytest.mark.simulated
 
 
 def test_only_what_is_true_of_any_catalog_is_served(start_cluster, tmp_path):

@@ -3,8 +3,12 @@
 import asyncio
 from collections import Counter
 
+import pytest
+
 from tests.data.helpers import Tracked, coordinator
 from tests.support.cluster import eventually
+
+pytestmark = pytest.mark.simulated
 
 
 def is_at_home_on(points, nodes):

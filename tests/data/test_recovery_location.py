@@ -12,6 +12,8 @@ from tests.support.cluster import clean_env, run_medoid
 from tests.support.purging import lose_catalog_without
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 
 async def folder_at(cluster, path, catalog):
     async with coordinator(cluster, recovery=Location.at(str(path))) as data:

@@ -13,6 +13,8 @@ from medoid.protocol.files import DROP_LOT, GATHER, READ_LOT, SEAL, BulkBatch, F
 from medoid.rows.placement import Span
 from tests.data.helpers import Tracked, coordinator
 
+pytestmark = pytest.mark.simulated
+
 NODES = 6
 
 

@@ -13,6 +13,8 @@ from tests.data.helpers import Tracked, copies, flip
 from tests.support.cluster import eventually
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -14,6 +14,8 @@ from tests.support.purging import Crowd, await_copies, come_back, lose_catalog_w
 from tests.support.relocatable import Relocatable
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def cluster(tmp_path_factory):

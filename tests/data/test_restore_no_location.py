@@ -38,6 +38,8 @@ from tests.support.purging import (
 )
 from tests.support.relocatable import Relocatable
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def cluster(tmp_path_factory):

@@ -8,6 +8,8 @@ from medoid.cli.launcher.planning import Wishes, plan
 from tests.support.backups import back_up
 from tests.support.purging import Crowd, as_release_2_wrote_them, lose_catalog_without, nodes
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def cluster(start_cluster):

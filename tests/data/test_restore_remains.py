@@ -19,6 +19,8 @@ from tests.support.purging import (
 )
 from tests.support.stepping import left_on, tick
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def cluster(start_cluster):

@@ -15,6 +15,8 @@ from tests.support.backups import back_up
 from tests.support.purging import lose_catalog_without, refusal
 from tests.support.relocatable import Relocatable
 
+pytestmark = pytest.mark.simulated
+
 
 def new_token(cluster):
     return cluster.transport().call("POST", "/v1/tokens", message={"team": "a", "role": "read"})["token"]

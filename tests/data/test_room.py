@@ -16,6 +16,8 @@ from medoid.storage import writes
 from medoid.storage.part_origins import origin_of
 from tests.data.helpers import Tracked, coordinator
 
+pytestmark = pytest.mark.simulated
+
 
 def stored(rows):
     return sum(segment.file.size for segment, _ in rows.layout().stored())

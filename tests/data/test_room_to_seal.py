@@ -15,6 +15,8 @@ from medoid.storage import disk
 from tests.data.helpers import Tracked, coordinator
 from tests.support.leases import lease_held
 
+pytestmark = pytest.mark.simulated
+
 MB = 1 << 20
 
 

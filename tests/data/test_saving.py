@@ -21,6 +21,8 @@ from tests.support.cluster import team_client
 from tests.support.leases import lease_held
 from tests.support.purging import Crowd
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

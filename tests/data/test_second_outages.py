@@ -9,6 +9,8 @@ from tests.data.helpers import Tracked
 from tests.support.losses import accept, forget, losses, start_purge, waiting
 from tests.support.outages import files_of, listed, lose_disks, stepped
 
+pytestmark = pytest.mark.simulated
+
 LARGE = range(2000)  # rows of a segment that no small seal folds
 
 

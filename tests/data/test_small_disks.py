@@ -12,6 +12,8 @@ from tests.data.helpers import Tracked, copies, shares_files
 from tests.support.cluster import eventually
 from tests.support.outages import let_pass, stepped
 
+pytestmark = pytest.mark.simulated
+
 MB, NODES = 1 << 20, ("node-0", "node-1", "node-2")
 
 

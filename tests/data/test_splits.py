@@ -16,6 +16,8 @@ from tests.support.held_commits import HeldCommits
 from tests.support.leases import lease_held
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 REQUEST = {"k": 20, "seed": 3}
 
 

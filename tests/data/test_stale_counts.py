@@ -9,6 +9,8 @@ from medoid.coordinator.data import quota
 from medoid.errors import Busy, TooLarge
 from tests.data.helpers import Tracked, coordinator
 
+pytestmark = pytest.mark.simulated
+
 ROOM = 1 << 30
 
 

@@ -16,6 +16,8 @@ from tests.support.backups import lose_catalog
 from tests.support.leases import lease_held
 from tests.support.losses import accept, check, forget, has_bytes, lose, lose_layout, start_purge
 
+pytestmark = pytest.mark.simulated
+
 NODES, ROWS = 10, 4000
 
 

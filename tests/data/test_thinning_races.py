@@ -15,6 +15,8 @@ from tests.data.helpers import Tracked, copies
 from tests.support.losses import has_bytes, seal, start_purge
 from tests.support.outages import stepped
 
+pytestmark = pytest.mark.simulated
+
 ROWS = 2000
 
 

@@ -22,6 +22,8 @@ from medoid.coordinator.data.writes.write_leader import (
     WriteLeader,
 )
 
+pytestmark = pytest.mark.simulated
+
 
 class Leaping(selectors.DefaultSelector):
     now = 0.0

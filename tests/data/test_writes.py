@@ -12,6 +12,8 @@ from medoid.errors import BadRequest, Conflict, Forbidden, NotFound
 from medoid.rows.schema import from_matrix
 from tests.data.helpers import Tracked
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.mark.parametrize("id_type", ["int64", "string"])
 def test_every_snapshot_keeps_its_rows_through_inserts_replacements_and_deletes(cluster, id_type):

@@ -3,10 +3,14 @@
 import time
 from unittest import mock
 
+import pytest
+
 from medoid.catalog.jobs import JOBS
 from medoid.coordinator.jobs.run import age
 from medoid.coordinator.steward import Steward
 from tests.data.helpers import Tracked, coordinator
+
+pytestmark = pytest.mark.simulated
 
 DAY = 86_400
 

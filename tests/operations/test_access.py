@@ -13,6 +13,8 @@ from medoid.protocol.files import INVENTORY, READ
 from medoid.protocol.nodes import JOIN
 from tests.operations.load import DIM, answer, fill, under_load
 
+pytestmark = pytest.mark.simulated
+
 ROLES = ["read", "write", "admin"]
 # A reader lets go of an automatic snapshot that its team took, and may send a filter in a body.
 FOR_READERS = ("delete", "{snapshot}"), ("post", "{snapshot}/rows")

@@ -24,6 +24,8 @@ from medoid.errors import Busy, Conflict
 from tests.data.helpers import Tracked, coordinator
 from tests.operations.load import fill
 
+pytestmark = pytest.mark.simulated
+
 FITTING = 20  # collections in a team's quota, which is a quarter of the room
 
 

@@ -23,6 +23,8 @@ from tests.support.leases import lease_held
 from tests.support.purging import await_copies, scan
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 HOUR = 3600
 
 

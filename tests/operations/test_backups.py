@@ -23,6 +23,8 @@ from tests.support.backups import (
 from tests.support.cluster import eventually
 from tests.support.post import intercepting
 
+pytestmark = pytest.mark.simulated
+
 
 def files(cluster):
     """The names of the files on any node."""

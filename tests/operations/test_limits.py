@@ -17,6 +17,8 @@ from medoid.catalog.jobs import MAX_JOBS_OF_TEAM
 from tests.operations.load import DIM, fill, under_load
 from tests.support.cluster import MEDOID, eventually
 
+pytestmark = pytest.mark.simulated
+
 DOCS = Path(__file__).parents[2] / "docs"
 
 
@@ -25,6 +27,7 @@ def post(cluster, path, message, token=None):
     return urllib3.request("POST", f"{cluster.urls[0]}/v1/{path}", json=message, headers=headers, timeout=60)
 
 
+@pytest.mark.real  # the refusals must not slow the others' work
 def test_each_limit_is_refused_by_name_while_others_work(cluster):
     job, new, row = {"collection": "fixed", "k": 1}, {"name": "new", "dim": 2}, {"id": 1, "vector": [1] * DIM}
     with under_load(cluster.client()):
@@ -86,6 +89,7 @@ def test_a_team_whose_exports_stall_is_refused_more_and_others_are_not(cluster):
         eventually(lambda: export(busy) == 200)
 
 
+@pytest.mark.real  # curl is another program
 @pytest.mark.skipif(not shutil.which("curl"), reason="needs curl")
 def test_the_curl_example_works(cluster):
     script = re.search(r"```sh\n(.*?)```", (DOCS / "http.md").read_text(), re.DOTALL)[1]

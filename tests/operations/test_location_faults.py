@@ -9,6 +9,8 @@ from medoid.errors import Unavailable
 from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually, until
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def cluster(start_cluster):

@@ -2,9 +2,13 @@
 
 import asyncio
 
+import pytest
+
 from medoid.catalog.data import BLOBS, File
 from medoid.coordinator.upkeep.health import MANY_BLOBS
 from tests.support.cluster import eventually
+
+pytestmark = pytest.mark.simulated
 
 
 def test_status_reports_the_stewards_count_while_there_are_many_blobs(start_cluster):

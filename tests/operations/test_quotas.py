@@ -15,6 +15,8 @@ from tests.data.helpers import coordinator
 from tests.support.cluster import eventually, team_client
 from tests.support.quotas import DIM, filled, held, write
 
+pytestmark = pytest.mark.simulated
+
 CATALOG_ROOM, DISK_ROOM = 4 << 20, 200 << 20
 
 

@@ -16,6 +16,8 @@ from medoid.coordinator.http.routes import Router
 from medoid.net.server import make_app
 from tests.data.helpers import Tracked, coordinator
 
+pytestmark = pytest.mark.simulated
+
 CHANGES = {
     "insert": ("POST", "/rows", {"rows": [{"id": 99, "vector": [1.0] * 8}]}),
     "delete": ("POST", "/deletes", {"ids": [1]}),

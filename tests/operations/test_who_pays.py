@@ -11,6 +11,8 @@ from medoid.rows.ipc import encode_table
 from tests.support.cluster import eventually, team_client
 from tests.support.quotas import filled, held, write
 
+pytestmark = pytest.mark.simulated
+
 SIZE = 3 * 1000 * 256 * 4
 
 
