@@ -18,6 +18,8 @@ from medoid.errors import Conflict, Unavailable
 from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import coordinator
 
+pytestmark = pytest.mark.simulated
+
 SOURCE = "https://user:secret@example.org/rows.npy"
 
 

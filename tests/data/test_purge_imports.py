@@ -15,6 +15,8 @@ from tests.support.purging import Crowd
 
 pytestmark = pytest.mark.simulated
 
+pytestmark = pytest.mark.simulated
+
 
 def begin(points):
     return points.call("POST", "/imports", {"fingerprint": "three parts"})["import_id"]
