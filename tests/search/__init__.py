@@ -1,0 +1,1 @@
+"""Seeded histories on a simulated cluster, held to a model of the promises."""

@@ -1,0 +1,64 @@
+"""One history, all of which follows from its seed."""
+
+import random
+import time
+
+from pytest import MonkeyPatch
+
+from tests.search.model import vectors
+from tests.search.operators import Operator
+from tests.search.planted import BUGS
+from tests.search.users import User
+from tests.simulator.world import World
+from tests.support.cluster import Cluster, eventually
+from tests.support.purging import holders
+
+_USERS = {
+    "insert": 6,
+    "delete": 3,
+    "begin_import": 3,
+    "send_part": 4,
+    "finish_import": 3,
+    "abandon_import": 1,
+    "purge": 2,
+    "take_snapshot": 2,
+    "delete_snapshot": 1,
+    "read": 4,
+    "read_snapshot": 2,
+    "select": 1,
+}
+_OPERATORS = {"strike": 3, "wait": 3, "add_node": 0.5, "replace_node": 0.7, "back_up": 1.5, "restore": 0.7}
+_LATE_FILES = 70  # seconds, within which a file that a late request has written is deleted
+
+
+def play(seed, folder, steps=60, tell=lambda _: None, bug=None):
+    """Raises if a promise is broken. `tell` gets each step, and `bug` names one to plant."""
+    draw = random.Random(seed)
+    with World(seed, 200 * steps) as world, MonkeyPatch.context() as patch, Cluster(folder) as cluster:
+        if bug:
+            with world.everywhere():
+                BUGS[bug](patch)
+        cluster.up(nodes=draw.randint(4, 5), coordinators=draw.randint(2, 3))
+        users = [User(cluster, name, draw, 10**6 * (at + 1)) for at, name in enumerate(("busy", "quiet"))]
+        operator = Operator(world, cluster, draw, users)
+        # Each history favours some steps and lacks others, which finds more than one fixed mix does.
+        weights = {name: usual * draw.choice([0, 1, 1, 3]) for name, usual in (_USERS | _OPERATORS).items()}
+        weights["insert"] += 1
+        for name in draw.choices(list(weights), list(weights.values()), k=steps):
+            actor = draw.choices(users, [4, 1])[0] if name in _USERS else operator
+            tell(f"{time.monotonic():9.3f} {getattr(actor, 'name', 'operator')}: {name}")
+            getattr(actor, name)()
+        tell(f"{time.monotonic():9.3f} the last checks")
+        operator.heal()
+        _check_the_end(cluster, users)
+
+
+def _check_the_end(cluster, users):
+    cluster.wait_healthy(600)
+    eventually(lambda: "purge" not in str(cluster.status()["notes"]), 600, "the restored purges' end")
+    for user in users:
+        user.check_everything()
+    if purged := [row.tobytes() for user in users for row in vectors(sorted(user.purged_versions))]:
+        eventually(lambda: not holders(cluster, purged), _LATE_FILES, "purged vectors to leave the disks")
+    for line in cluster.log("node", "coordinator"):
+        assert "Traceback" not in str(line), line

@@ -1,0 +1,78 @@
+"""Faults, changes of members, backups and restores. One machine fails at a time."""
+
+import copy
+import threading
+import time
+
+from tests.search.users import patiently
+from tests.support.backups import back_up
+from tests.support.cluster import eventually
+
+_MOST_NODES = 8
+
+
+class Operator:
+    def __init__(self, world, cluster, draw, users):
+        self._world, self._cluster, self._draw, self._users = world, cluster, draw, users
+        self._fault = None
+        self._backups = []
+
+    def strike(self):
+        """It comes a moment later, in the middle of the next call or of what that sets off."""
+        if self._fault:
+            return self.heal()
+        cluster = self._cluster
+        cluster.wait_healthy(600)
+        slot = self._draw.choice(cluster.slots("node", "coordinator"))
+        faults = [cluster.kill, cluster.restart, cluster.pause, lambda it: self._world.cut(cluster.slots(it))]
+        fault, target = self._draw.choice(faults), self._draw.choice([slot.name, slot.machine])
+        if slot.role == "node" and self._draw.random() < 0.3:
+            fault, target = cluster.wipe, slot.name
+        self._fault = threading.Timer(10 ** self._draw.uniform(-3, 0.5), fault, [target])
+        self._fault.start()
+
+    def heal(self):
+        if self._fault:
+            self._fault.join()
+            self._fault = None
+            self._world.heal()
+            self._cluster.resume("node", "coordinator", "etcd")
+            self._cluster.start("node", "coordinator", "etcd")
+
+    def wait(self):
+        time.sleep(self._draw.choice([1, 5, 20, 70]))
+
+    def add_node(self):
+        if (count := len(self._cluster.slots("node"))) < _MOST_NODES:
+            self.heal()
+            self._cluster.up(nodes=count + 1)
+
+    def replace_node(self):
+        """An empty one takes its place. It was drained first, or else died."""
+        self.heal()
+        self._cluster.wait_healthy(600)
+        name = self._draw.choice(nodes := self._cluster.slots("node")).name
+        if self._draw.random() < 0.5:
+            self._cluster.run("nodes", "drain", name, "--timeout", 600)
+        self._cluster.wipe(name)
+        self._cluster.run("nodes", "remove", name)
+        self._cluster.up(nodes=len(nodes))
+
+    def back_up(self):
+        file = self._cluster.dir / f"backup-{time.monotonic()}.json"
+        eventually(lambda: patiently(lambda: back_up(self._cluster, file)), 300, "a backup")
+        self._backups = [*self._backups[-1:], file]  # it keeps two
+        for user in self._users:
+            user.saved[file] = copy.deepcopy(user.model)
+
+    def restore(self):
+        if self._backups:
+            self.heal()
+            cluster, file, self._backups = self._cluster, self._draw.choice(self._backups), []
+            cluster.wait_healthy(600)
+            cluster.kill("node", "coordinator")
+            cluster.wipe("etcd")
+            cluster.up()
+            cluster.run("catalog", "restore", file)
+            for user in self._users:
+                user.restored(file)
