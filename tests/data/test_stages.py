@@ -15,6 +15,8 @@ from tests.support.losses import accept, check, has_bytes, lose, lose_layout, st
 from tests.support.purging import collect_garbage, holders, lose_catalog_without
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

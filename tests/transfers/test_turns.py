@@ -16,6 +16,8 @@ from tests.support.annotating import begin_purge
 from tests.support.importing import READERS, column, left_unfinished, values_in
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 FILES, IDS_A_FILE = 3, 240
 IDS = range(FILES * IDS_A_FILE)
 
