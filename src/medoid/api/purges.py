@@ -37,7 +37,7 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     annotations: list[str] = []
     """They lose the entries that name the rows."""
     waits_for_annotations: list[str] = []
-    """They cannot be searched or changed just now, or have an unfinished import of such entries."""
+    """They cannot be searched or changed just now."""
     waits_for_jobs: list[str] = []
     """Their files cannot be searched just now."""
     waits_for_work: list[str] = []
