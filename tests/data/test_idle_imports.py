@@ -8,6 +8,7 @@ from medoid.api.collections import TakeTurn, Turn
 from medoid.catalog.data import COLLECTIONS, IMPORTS, RESERVED
 from medoid.coordinator.upkeep.idle_imports import expire_imports
 from tests.data.helpers import Tracked, coordinator
+from tests.support.leases import lease_held
 
 pytestmark = pytest.mark.simulated
 
@@ -18,7 +19,7 @@ def left_after(cluster, days):
     """The counts of imports, stages and reserved names, had the steward's clock moved on so far."""
 
     async def expire():
-        async with coordinator(cluster) as data:
+        async with coordinator(cluster) as data, lease_held(data):
             store = data.context.etcd
             for each in await COLLECTIONS.scan(store):
                 await data.sealer.seal(each.record)

@@ -16,6 +16,7 @@ from medoid.errors import Conflict, Forbidden, NotFound, Unavailable, from_statu
 from tests.data.helpers import Tracked, coordinator, copies, shares_files
 from tests.support.backups import lose_catalog
 from tests.support.cluster import eventually
+from tests.support.leases import lease_held
 from tests.support.losses import (
     accept,
     alike,
@@ -338,7 +339,7 @@ def staged_files(tracked, sealed=False):
     """The batches of its one unfinished import, or the segments that they are sealed into."""
 
     async def read():
-        async with coordinator(tracked.cluster) as data:
+        async with coordinator(tracked.cluster) as data, lease_held(data):
             store = data.context.etcd
             (running,) = await IMPORTS.scan(store, tracked.info["uid"])
             stage = (await stage_of(store, running.record)).record

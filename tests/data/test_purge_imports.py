@@ -1,6 +1,7 @@
 """No unfinished import undoes a purge, and none holds it up."""
 
 import asyncio
+import contextlib
 
 import pyarrow as pa
 import pytest
@@ -11,6 +12,7 @@ from medoid.errors import Conflict
 from medoid.storage.preparing import IdsToDelete
 from tests.data.helpers import Tracked, coordinator
 from tests.support.importing import column
+from tests.support.leases import lease_held
 from tests.support.purging import Crowd
 
 pytestmark = pytest.mark.simulated
@@ -78,7 +80,8 @@ async def test_a_purge_that_comes_in_the_middle_of_a_commit_leaves_no_byte(clust
     rows = pa.table({"id": [kept, purged], "vector": [[1.0] * 16] * 2})
     crowd.points.send_rows(rows, {"import_id": import_id, "part": 0})
     crowd.written[purged], states = [], []
-    async with coordinator(cluster) as data:  # which has no lease, and so holds off no seal
+    async with coordinator(cluster) as data, lease_held(data):
+        data.sealer.holding_off = lambda _: contextlib.nullcontext()  # as if its lease had ended
 
         async def apply(when, ops, _):
             if not states:
