@@ -28,7 +28,7 @@ def test_a_restore_neither_frees_a_prefix_nor_lets_an_import_end_without_its_row
         cluster.run("catalog", "restore", backup)
 
     np.save(file, SECOND)
-    with monkeypatch.context() as patch, pytest.raises(medoid.Unavailable, match="only 0 of the 100 rows"):
+    with monkeypatch.context() as patch, pytest.raises(medoid.Unavailable, match="run the import again"):
         patch.setattr(medoid.Collection, "send_rows", send_and_lose)
         client.import_files("shares", file, id_from_path="q")
     client.import_files("shares", file, id_from_path="q")
@@ -62,7 +62,7 @@ def test_a_replacement_does_not_end_well_once_a_restore_has_undone_its_deletes(
         return finish(*arguments)
 
     np.save(file, SECOND[:10])
-    with monkeypatch.context() as patch, pytest.raises(medoid.Unavailable, match="was restored"):
+    with monkeypatch.context() as patch, pytest.raises(medoid.Unavailable, match="run the import again"):
         patch.setattr(medoid.Collection, "delete_during", deleting)
         patch.setattr(medoid.Collection, "finish_import", finishing)
         client.import_files("c", file, id_from_path="p", replace=True)

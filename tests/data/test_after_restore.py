@@ -1,5 +1,7 @@
 """For one request window after a restore, requests that may be from before the loss are refused."""
 
+import re
+
 import pytest
 
 from medoid.api import headers
@@ -51,22 +53,19 @@ def test_a_retry_is_not_made_again_after_the_restore_of_a_backup_by_release_3(st
     assert send("deletes") == 200
 
 
-def test_an_import_whose_receipts_an_old_backup_lacks_is_not_resumed(start_cluster, tmp_path):
+def test_the_unfinished_import_of_an_old_backup_is_named_and_not_resumed(start_cluster):
     def post(to, message=None):
         return plain(cluster, "POST", f"collections/arriving/{to}", message)
 
-    stored, begin = purged.FOLDER.with_name("format-1"), {"fingerprint": "two parts"}
-    cluster, part = start_cluster(nodes=folder.NODES, coordinators=1), {"rows": [{"id": 1, "vector": [1, 0]}]}
+    stored, part = purged.FOLDER.with_name("format-1"), {"rows": [{"id": 2, "vector": [1, 0]}]}
+    cluster = start_cluster(nodes=folder.NODES, coordinators=1)
     folder.load_files(cluster, stored)
     cluster.up().run("catalog", "restore", stored / "backup.json")
-    for is_first in True, False:
-        (old,) = cluster.client().collection("arriving").imports()
-        for reply in post("imports", begin), post(f"rows?import_id={old.import_id}&part=1", part):
-            assert reply.status == 409
-            assert f"medoid imports abandon arriving {old.import_id}" in reply.data.decode()
-        if is_first:  # a new backup knows no more
-            back_up(cluster, file := tmp_path / "backup.json")
-            lose_catalog(cluster)
-            cluster.run("catalog", "restore", file)
-    cluster.client().collection("arriving").abandon_import(old.import_id)
-    assert post(f"rows?import_id={post('imports', begin).json()['import_id']}&part=1", part).status == 200
+    begun = post("imports", {"fingerprint": "two parts"}).json()
+    (old,) = re.findall(r"(\S+) into arriving", " ".join(cluster.client().status().notes))
+    assert (begun["import_id"] != old, begun["parts"]) == (True, [])
+    assert [post(f"rows?import_id={each}&part=1", part).status for each in (old, begun["import_id"])] == [
+        404,
+        200,
+    ]
+    assert cluster.client().collection("arriving").snapshot().rows == 1

@@ -27,17 +27,23 @@ def cluster(start_cluster):
     return start_cluster(nodes=3, coordinators=1)
 
 
-def test_an_import_resumes_after_restores_without_sending_its_purged_rows_again(cluster, tmp_path):
+def test_an_import_keeps_its_turn_and_its_bars_through_restores(cluster, tmp_path):
     points, file = Tracked(cluster), tmp_path / "backup.json"
     begin = BeginImport(fingerprint="files", source="files")
     begun = cluster.client().collection(points.name).begin_import(begin)
     points.insert(range(5), import_id=begun.import_id, part=0)
+    points.call("POST", "/deletes", {"ids": [0], "purge": True})
+    del points.rows[0]
     for _ in range(2):
         back_up(cluster, file)
         lose_catalog(cluster)
         cluster.run("catalog", "restore", file)
         resumed = cluster.client().collection(points.name).begin_import(begin)
-        assert (resumed.import_id, resumed.rows, resumed.parts) == (begun.import_id, 5, [0])
+        assert (resumed.import_id, resumed.rows, resumed.parts) == (begun.import_id, 0, [])
+        points.insert(range(5), import_id=begun.import_id, part=0)
+    points.call("POST", f"/imports/{begun.import_id}/finish")
+    del points.rows[0]
+    points.check()
 
 
 def test_a_restored_import_is_barred_from_ids_purged_before_and_after_the_backup(

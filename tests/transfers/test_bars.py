@@ -97,7 +97,7 @@ async def test_an_import_whose_bar_is_lost_is_not_resumed(cluster, client, name,
 async def test_the_barred_ids_are_limited(cluster, name, stopped, purge):
     purge(1, 2)
     async with coordinator(cluster) as data:
-        check = partial(bars.check_room, data.context.etcd, (await data.collections.get(name)).record)
+        check = partial(bars.check_purge, data.context.etcd, (await data.collections.get(name)).record)
         await check(bars.MAX_BARRED - 2)
         with pytest.raises(medoid.Conflict, match=f"while import {stopped.imports()[0].import_id}"):
             await check(bars.MAX_BARRED - 1)

@@ -12,7 +12,7 @@ import pytest
 
 import medoid
 from medoid.readers import planning, source
-from medoid.readers.earlier_names import keep_spelling, mark_in_0_5
+from medoid.readers.earlier_names import mark_in_0_5
 from medoid.readers.files import find_files
 from medoid.readers.known import digest
 from medoid.readers.options import ReadOptions
@@ -22,10 +22,15 @@ from tests.support.stores import write_points
 
 def as_0_5():
     """For a client's import."""
+
+    def with_escapes(shards, *_):
+        for shard in shards:
+            shard.stem = shard.vectors.file.spelled_stem
+
     return mock.patch.multiple(
         planning,
         marks_of=lambda files, options, _: dict([mark_in_0_5(files, options)]),
-        keep_spelling=lambda shards, prefix, *_: keep_spelling(shards, prefix, None, {}),
+        keep_spelling=with_escapes,
     )
 
 
@@ -86,9 +91,9 @@ def test_an_archive_stays_known_as_it_grows(client, name, kind, time, members):
         load()
     (collection := client.collection(name)).delete(["it's 10"])
     collection.insert(["it's 11"], np.ones((1, 8), "f4"), v=[7])
-    assert load().rows == 0
+    assert load(as_given=(kind, time) == ("tar", 0)).rows == 0
     add(2)
-    assert load().rows == 3
+    assert load(as_given=(kind, time) == ("tar", 0)).rows == 3
     collection.delete(["it's 12", "it's 20", "it's 21"])
     assert (load().rows, column(collection)) == (0, {"it's 11": 7, "it's 22": 2})
 
@@ -104,7 +109,6 @@ def test_a_round_time_among_real_ones_is_real(client, name):
     assert (load().rows, column(collection)) == (0, {1: 1})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.5.0 did not record which tar it had read")
 def test_a_member_with_a_made_up_time_stays_known_once_its_rows_are_deleted(client, name):
     write_points("a.parquet", range(2), v=[1, 1])
     append("all.tar", "a.parquet", 0)
@@ -112,11 +116,13 @@ def test_a_member_with_a_made_up_time_stays_known_once_its_rows_are_deleted(clie
     with as_0_5():
         load()
     (collection := client.collection(name)).delete([0, 1])
-    assert (load().rows, column(collection)) == (0, {})
+    with pytest.raises(medoid.BadRequest, match="add --as-given"):
+        load()
+    assert (load(as_given=True).rows, column(collection)) == (0, {})
 
 
 @pytest.mark.parametrize(("start", "time"), [(0, 0), (3, 0), (3, 1_700_000_000)])
-def test_another_tar_with_the_same_made_up_times_is_read(client, name, start, time):
+def test_another_tar_with_the_same_made_up_times_is_not_passed_over(client, name, start, time):
     def load(day, first):
         write_points("a.parquet", range(first, first + 3), 8, day, v=[day] * 3)
         append(f"{day}.tar", "a.parquet", time)
@@ -124,7 +130,10 @@ def test_another_tar_with_the_same_made_up_times_is_read(client, name, start, ti
 
     with as_0_5():
         load(1, 0)
-    load(2, start)
+    with pytest.raises(medoid.BadRequest, match="once without --skip-known"):
+        load(2, start)
+    for skip_known in False, True:
+        client.import_files(name, "tar://*.parquet::2.tar", skip_known=skip_known)
     assert column(client.collection(name)) == {row: 1 + (row >= start) for row in range(start + 3)}
 
 

@@ -168,7 +168,7 @@ def stalled(cluster, client, name, shared):
 
 
 @pytest.mark.parametrize("then", ["writes", "another file", "a drop"])
-def test_a_stalled_run_writes_nothing_once_its_rerun_has_ended(client, name, shared, stalled, then):
+def test_a_stalled_run_undoes_nothing_once_its_rerun_has_ended(client, name, shared, stalled, then):
     write_points(shared / "a.parquet", range(50))
     first, go_on = stalled()
     client.import_files(name, shared)
@@ -180,8 +180,9 @@ def test_a_stalled_run_writes_nothing_once_its_rerun_has_ended(client, name, sha
     write_later(collection := client.collection(name))
     go_on()
     eventually(lambda: first.poll(1).state != "running", 300)
-    assert first.info.state == ("done" if then == "writes" else "failed")
-    assert (column(collection), collection.imports()) == ({7: "new"} if then == "a drop" else LATER, [])
+    assert first.info.state == ("failed" if then == "a drop" else "done")
+    due = {"writes": LATER, "another file": LATER | dict.fromkeys(range(50, 60)), "a drop": {7: "new"}}
+    assert (column(collection), collection.imports()) == (due[then], [])
 
 
 def test_nor_does_a_stalled_client(client, name, tmp_path, monkeypatch):
@@ -211,7 +212,7 @@ def test_a_run_whose_import_another_has_finished_names_the_bad_rows(client, name
 
 @pytest.mark.parametrize("which", [0, 1])
 def test_cancelling_either_run_stops_the_import(shared, stalled, which):
-    runs = [stalled(as_given=is_another)[0] for is_another in (False, False, True)]
+    runs = [stalled(attributes=columns)[0] for columns in (["v"], ["v"], ["w"])]
     runs[which].cancel()
     assert [each.poll().state for each in runs] == ["cancelled", "cancelled", "running"]
     runs[2].cancel()
