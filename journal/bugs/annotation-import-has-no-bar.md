@@ -9,3 +9,4 @@
 - **Left.** A bar looks only at an entry's own ID, so an unwritten entry can still bring a purged ID as its `representative` or `nearest`. That has a test which is expected to fail.
   A bar would have to name the columns that it binds, and a part that it overtakes could no longer be judged by the fingerprints of its IDs. That was not tried.
   By reading, a backup from before the purge has no such bar either, unless it had the entry.
+- **Closed in 0.7.0** by [staged imports](../staged-imports.md). A bar now binds an annotation's columns of IDs too, and a purge rewrites what is staged.

@@ -8,3 +8,4 @@
 - **Test.** `tests/transfers/test_overlapping_runs.py`: `test_a_transfer_outlasts_a_later_import_of_its_paths_with_other_metadata`.
 - **Cost.** One more look at the transfers for each import that would be closed.
 - **Left.** The cluster cannot tell a slow client from one that has stopped, so a client's import is still closed, and fails with an error. The next test shows that, and is expected to fail. A client sees only its own team's transfers.
+- **Closed in 0.7.0** by [staged imports](../staged-imports.md). No import closes another.

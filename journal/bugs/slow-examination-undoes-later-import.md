@@ -9,3 +9,4 @@
 - **Test.** `tests/transfers/test_overlapping_runs.py`: `test_a_transfer_that_is_slow_to_examine_its_files_stays_the_earlier`.
 - **Cost.** One more request in a client's import. The wait lasts as long as the earlier examination, which is ten minutes if its store is silent, unless that transfer is cancelled.
 - **Next.** A *turn* that is reserved when the command starts, apart from the number, would order clients too and end the wait. Origins, bars and known files would go by the turn, and claims and fences by the number. That was not tried.
+- **Closed in 0.7.0** by [staged imports](../staged-imports.md). Every import takes its turn before it opens a file, and none waits for another. Test: `test_a_client_that_is_slow_to_examine_its_files_stays_the_earlier`.
