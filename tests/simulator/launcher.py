@@ -17,7 +17,13 @@ _TO_START = {"etcd": 0.1, "coordinator": 0.4, "node": 2.0}  # seconds; so `up` e
 
 def install(patches, scheduler, network, catalogs):
     started = {}  # by pid file
-    ports = _Ports()
+    ports, logs = _Ports(), []
+
+    @patches.callback
+    def close_logs():
+        for log in logs:
+            with contextlib.suppress(OSError):
+                log.close()
 
     def serve(home, slot):
         scheduler.sleep(_TO_START[slot.role] * scheduler.random.uniform(0.8, 1.2))
@@ -33,6 +39,7 @@ def install(patches, scheduler, network, catalogs):
     def start(home, slots, lock=None):
         for slot in slots:
             log = home.log_file(slot.name).open("a", buffering=1)
+            logs.append(log)
             process = processes.start(
                 slot.name, functools.partial(serve, Home(home.folder), slot), os.environ, log, log
             )

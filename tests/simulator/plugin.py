@@ -9,10 +9,14 @@ _WORLD = pytest.StashKey()
 
 
 def is_simulated(item):
-    return bool(item and item.get_closest_marker("simulated") and not item.get_closest_marker("real"))
+    if item is None or item.get_closest_marker("real"):
+        return False
+    needs_world = "world" in item.fixturenames
+    return bool(item.get_closest_marker("simulated")) and (needs_world or not item.config.getoption("real"))
 
 
 def pytest_addoption(parser):
+    parser.addoption("--real", action="store_true", help="give the simulated tests real processes too")
     parser.addoption(
         "--simulation-seed", default="0", help="another gives each simulated test another history"
     )

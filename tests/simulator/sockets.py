@@ -51,6 +51,7 @@ def install(patches, network):
         end, waiters = _ends[sock]
         return waiters.wait_for(lambda: _is_readable(end), timeout)
 
+    patches.callback(lambda: (_ends.clear(), _listeners.clear()))  # their values lead back to their keys
     real_connect = socket.socket.connect
     patches.value(socket.socket, "connect", connect)
     patches.value(socketserver, "_ServerSelector", _Selector)
@@ -93,7 +94,8 @@ class _Listening(socket.socket):
         return _attach(socket.socket(), end), ("127.0.0.1", end.other.port)
 
     def _real_close(self):
-        _listeners[self].close()
+        if listener := _listeners.get(self):
+            listener.close()
         super()._real_close()
 
 
@@ -137,5 +139,6 @@ class _InMemory(socket.socket):
         return len(data)
 
     def _real_close(self):
-        _ends[self][0].close()
+        if self in _ends:
+            _ends[self][0].close()
         super()._real_close()

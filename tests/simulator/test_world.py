@@ -1,11 +1,13 @@
 """The simulator's faults do what they say, and a seed gives one history."""
 
+import gc
 import os
 import shutil
 import subprocess
 import sys
 import threading
 import time
+import weakref
 
 import numpy as np
 import pytest
@@ -66,6 +68,20 @@ def test_a_seed_gives_one_history_in_any_process(tmp_path):
     one, two, one_again = histories("1", "2", "1")
     assert one == one_again != two
     assert histories("2") == [two]
+
+
+def test_a_world_leaves_nothing_behind(tmp_path):
+    def run(folder):
+        with World() as world, Cluster(folder) as cluster:
+            filled(cluster.up()).select(5)
+            cluster.restart("node-0")
+        return weakref.ref(world.scheduler)
+
+    gc.collect()
+    before, scheduler = set(os.listdir("/proc/self/fd")), run(tmp_path)
+    World()  # which collects the last one
+    assert scheduler() is None
+    assert set(os.listdir("/proc/self/fd")) <= before
 
 
 def test_waiting_takes_no_real_time_and_threads_keep_their_order():

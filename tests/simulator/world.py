@@ -7,7 +7,17 @@ import importlib
 from medoid.cli import main
 from medoid.cli.launcher import box
 from medoid.cli.launcher.ports import span
-from tests.simulator import isolation, launcher, loop, machine, processes, reading, sockets, threads
+from tests.simulator import (
+    isolation,
+    launcher,
+    leftovers,
+    loop,
+    machine,
+    processes,
+    reading,
+    sockets,
+    threads,
+)
 from tests.simulator.catalog import Catalogs
 from tests.simulator.history import History
 from tests.simulator.network import Network
@@ -24,6 +34,10 @@ class World:
     """
 
     def __init__(self, seed=0, seconds=1800):
+        _import_the_product()
+        while gc.collect():  # finalizers let go of more
+            pass
+        gc.freeze()  # so that the next world's first collection walks only what is left of this one
         self.seed = seed
         self.scheduler = Scheduler(seed, seconds)
         self.history = History(self.scheduler)
@@ -31,11 +45,11 @@ class World:
 
     def __enter__(self):
         scheduler, network = self.scheduler, self.network
-        _import_the_product()
         with Patches() as patches:
-            patches.enter_context(self._collecting())
+            patches.enter_context(_collecting(scheduler))
             threads.install(patches, scheduler)
             machine.install(patches, scheduler, self.seed)
+            leftovers.install(patches)
             loop.install(patches, scheduler, network)
             sockets.install(patches, network)
             processes.install(patches, scheduler)
@@ -64,22 +78,21 @@ class World:
         """What the test patches within this block holds in the servers too, for as long as it lasts."""
         return self.scheduler.test.view.shared()
 
-    @contextlib.contextmanager
-    def _collecting(self):
-        """Garbage goes at set times, since finalizers close connections."""
 
-        def collect():
-            gc.collect(0)
-            self.scheduler.after(_COLLECT_EVERY, collect)
+@contextlib.contextmanager
+def _collecting(scheduler):
+    """Garbage goes at set times, since finalizers close connections."""
 
-        gc.collect()
-        gc.freeze()  # so that the next world's first collection walks only what is left of this one
-        gc.disable()
-        self.scheduler.after(_COLLECT_EVERY, collect)
-        try:
-            yield
-        finally:
-            gc.enable()
+    def collect():
+        gc.collect(0)
+        scheduler.after(_COLLECT_EVERY, collect)
+
+    gc.disable()
+    scheduler.after(_COLLECT_EVERY, collect)
+    try:
+        yield
+    finally:
+        gc.enable()
 
 
 def _ports(slots):
