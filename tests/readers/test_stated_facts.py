@@ -270,6 +270,7 @@ def test_a_delta_file_is_refused_if_it_may_not_say_all(protocol, added):
 def test_iceberg_is_known_by_its_metadata(notes, path):
     shards("t/files/0a/a.parquet")
     text(f"t/{notes}/model.metadata.json", ["{}"])
+    text("t/files/0a/7.metadata.json", ["{}"])
     assert read(path)[ID] == IDS
     text(f"t/{notes}/00002-a4e60217-73a6-487c-8fd5-324ecb8bb11a.gz.metadata.json", ["{}"])
     with pytest.raises(BadRequest, match="table of Iceberg"):

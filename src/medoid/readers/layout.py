@@ -76,7 +76,8 @@ class Layout:
         self._by_name = {each.files[0] for each in found if not each.is_folder}
         tables = [file for each in given for file in _metadata_in(each)]
         files = _without([file for each in found for file in each.files], tables)
-        readable = list(compress(files, pool.map(self._is_readable, files)))
+        each_of = map if all(file.is_local for file in files) else pool.map  # a name may not tell the format
+        readable = list(compress(files, each_of(self._is_readable, files)))
         self._opened = dict(zip(readable, pool.map(self._attempt, readable), strict=True))
         holders = self._holders() if has_vectors else self._entry_tables(options.id_column)
         readers = self._one_set([each for each in holders if each.is_array] or holders)

@@ -17,7 +17,7 @@ from medoid.readers.listed_keys import ListedKeys
 
 _LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
 # Files that only such a table has, whatever its folders are called.
-_ICEBERG = re.compile(r".*/v?[0-9]+(-[0-9a-f-]{36})?(\.gz)?\.metadata\.json(\.gz)?")
+_ICEBERG = re.compile(r".*/((metadata/|v)[0-9]+|[0-9]+-[0-9a-f-]{36})(\.gz)?\.metadata\.json(\.gz)?")
 _LANCE = re.compile(r".*/(_versions/[0-9]+\.manifest|_deletions/[0-9-]+\.(arrow|bin)|data/[^/]*\.lance)")
 # Neither changes what a file without a deletion vector means.
 _DELTA_FEATURES = {"deletionVectors", "timestampNtz"}
