@@ -13,6 +13,8 @@ from tests.client.helpers import cli, cli_json, refusal
 from tests.support.cluster import team_client
 from tests.support.copies import with_copies
 
+pytestmark = pytest.mark.simulated
+
 COUNT = 1_200
 VECTORS, ROWS = with_copies(COUNT, 8)[0], np.arange(COUNT)
 SCORES = [None if row % 5 == 0 else row % 7 + 0.5 for row in range(COUNT)]

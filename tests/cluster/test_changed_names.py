@@ -8,6 +8,8 @@ import pytest
 
 import medoid
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -10,6 +10,8 @@ from tests.support.cluster import team_client
 from tests.support.lifetimes import ROWS, assignments, filled, overwrite, stored_snapshots
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 
 def test_a_kept_job_survives_expiry_and_a_restore_until_it_is_deleted(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, coordinators=1)

@@ -15,6 +15,8 @@ import medoid
 from tests.support.cluster import eventually, team_client
 from tests.support.post import Post
 
+pytestmark = pytest.mark.simulated
+
 VECTORS = np.random.default_rng(0).normal(size=(100, 4)).astype(np.float32)
 
 

@@ -22,6 +22,8 @@ from medoid.rows.ipc import encode_table
 from medoid.rows.schema import ID
 from tests.data.helpers import Tracked, coordinator
 
+pytestmark = pytest.mark.simulated
+
 VECTORS = np.random.default_rng(0).normal(size=(300, 4)).astype("float32")
 
 

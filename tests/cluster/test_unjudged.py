@@ -6,6 +6,8 @@ import pytest
 import medoid
 from tests.client.helpers import cli_json, refusal
 
+pytestmark = pytest.mark.simulated
+
 VECTORS = np.random.default_rng(0).normal(size=(300, 16))
 
 

@@ -22,6 +22,8 @@ from medoid.protocol.release import RELEASE
 from tests.data.helpers import coordinator
 from tests.support.leases import lease_held
 
+pytestmark = pytest.mark.simulated
+
 EARLIER = coordinators.CoordinatorInfo("laggard", "gone", "", algorithm=LAST, release=LAST)
 
 

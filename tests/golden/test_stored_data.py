@@ -14,6 +14,8 @@ from tests.golden import folder, history
 from tests.support.stepping import Stepper
 from tests.support.stored import FOR_EVER, holds, reopen, rows
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module", params=["format-1"])
 def stored(request):

@@ -2,10 +2,14 @@
 
 import json
 
+import pytest
+
 from tests.data.helpers import copies
 from tests.golden import folder, kept
 from tests.support.stepping import Stepper
 from tests.support.stored import holds, reopen
+
+pytestmark = pytest.mark.simulated
 
 
 def assert_cited(cluster):

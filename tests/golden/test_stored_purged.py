@@ -12,6 +12,8 @@ from tests.support.purging import come_back, lose_catalog_without, refusal, rest
 from tests.support.stepping import Stepper
 from tests.support.stored import holds, reopen, rows
 
+pytestmark = pytest.mark.simulated
+
 
 def assert_result_stays(cluster, stored, fields):
     recorded = json.loads((stored / "result.json").read_text())

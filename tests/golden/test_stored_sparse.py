@@ -5,9 +5,13 @@ import tarfile
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
+import pytest
+
 from tests.golden import folder, sparse
 from tests.support.stored import reopen
 from tests.support.stored_sparse import ANSWERS, assert_whole
+
+pytestmark = pytest.mark.simulated
 
 
 def post_plainly(cluster, path, message):

@@ -3,9 +3,12 @@
 import json
 
 import pyarrow as pa
+import pytest
 
 from tests.golden import folder, split
 from tests.support.stored import reopen
+
+pytestmark = pytest.mark.simulated
 
 
 def test_every_snapshot_keeps_its_rows_digest_and_partitions(start_cluster):

@@ -14,6 +14,8 @@ from tests.support.fenced_node import node, served, status_for_release_3
 from tests.support.purging import scan
 from tests.support.stored import reopen, rows
 
+pytestmark = pytest.mark.simulated
+
 ANSWERS = json.loads((succeeded.FOLDER / "answers.json").read_text())
 CATALOG = backups.decode((succeeded.FOLDER / "backup.json").read_bytes()).time.catalog
 

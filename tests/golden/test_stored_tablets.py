@@ -14,6 +14,8 @@ from tests.support.purging import scan
 from tests.support.stepping import Stepper
 from tests.support.stored import FOR_EVER, holds, reopen, rows
 
+pytestmark = pytest.mark.simulated
+
 ANSWERS = json.loads((tablets.FOLDER / "answers.json").read_text())
 GONE = tablets.PURGED, tablets.BEGUN
 

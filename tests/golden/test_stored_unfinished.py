@@ -9,6 +9,8 @@ from tests.golden import folder, unfinished
 from tests.golden.unfinished import FOLDER, KNOWN, SCORES, SENT, STOPPED, UNSEALED
 from tests.support.stored import FOR_EVER, holds, reopen, rows
 
+pytestmark = pytest.mark.simulated
+
 ANSWERS = json.loads((FOLDER / "answers.json").read_text())
 
 
