@@ -10,6 +10,8 @@ from tests.golden.unfinished import FOLDER, KNOWN, SCORES, SENT, STOPPED, UNSEAL
 from tests.support.cluster import eventually
 from tests.support.stored import FOR_EVER, holds, reopen, rows
 
+pytestmark = pytest.mark.simulated
+
 ANSWERS = json.loads((FOLDER / "answers.json").read_text())
 
 
