@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 import medoid
+from medoid.coordinator.upkeep.idle_imports import expire_imports
 from tests.data.helpers import Tracked, copies
 from tests.support.backups import back_up
 from tests.support.importing import before, column, left_unfinished
@@ -251,3 +252,25 @@ def test_it_never_lands_in_a_later_collection_of_the_same_name(client, name, tmp
     with pytest.raises(medoid.BadRequest):
         client.import_files(name, file)
     assert (column(client.collection(name)), client.collection(name).imports()) == ({}, [])
+
+
+@pytest.mark.parametrize(("days", "is_kept"), [(6, True), (8, False)])
+async def test_it_is_abandoned_after_seven_idle_days(cluster, steward, days, is_kept):
+    Staged(tracked := Tracked(cluster)).send(range(9))
+    async with steward.steward() as (data, _):
+        await expire_imports(data.context.etcd, await data.clock.now() + days * 86_400)
+    assert len(tracked.call("GET", "/imports")) == is_kept
+    tracked.check()
+
+
+def test_its_rows_count_against_the_quota_until_it_is_abandoned(start_cluster):
+    cluster = start_cluster(nodes=3, coordinators=1, disk_room="100M")
+    staged = Staged(tracked := Tracked(cluster, dim=256))
+    with pytest.raises(medoid.TooLarge, match="quota"):
+        for start in range(0, 40_000, 1000):
+            staged.send(range(start, start + 1000))
+    with pytest.raises(medoid.TooLarge, match="quota"):
+        tracked.send(range(2000), tracked.vectors(2000))
+    tracked.call("DELETE", f"/imports/{staged.id}")
+    tracked.insert(range(2000))
+    tracked.check()
