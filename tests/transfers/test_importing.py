@@ -14,6 +14,7 @@ from medoid.api.collections import BeginImport
 from medoid.readers import headers
 from medoid.readers.reader import Reader
 from tests.support.bare_http import plain
+from tests.support.importing import by_either
 from tests.support.stores import write_points
 
 RNG = np.random.default_rng
@@ -179,13 +180,14 @@ def test_a_purge_takes_the_ids_out_of_a_transfers_report(client, name, shared):
     assert not client.transfer(done.transfer).info.skipped
 
 
-def test_an_import_stops_at_its_teams_quota(start_cluster, tmp_path):
+@by_either
+def test_an_import_stops_at_its_teams_quota(start_cluster, tmp_path, read_by):
     client = start_cluster(nodes=3, coordinators=1, disk_room="20M").client()
     client.allow_location(tmp_path, team="admin")
     write_points(tmp_path / "a.parquet", range(2000), 1024)
     with pytest.raises(medoid.TooLarge, match=r"(?s)quota.*nothing was written"):
-        client.import_files("rows", tmp_path, read_by="nodes")
-    assert client.collection("rows").snapshot().rows == 0
+        client.import_files("rows", tmp_path, read_by=read_by)
+    assert (client.collection("rows").snapshot().rows, client.collection("rows").imports()) == (0, [])
 
 
 def test_a_header_has_every_attribute_of_a_reader():

@@ -117,7 +117,6 @@ class Import:
         self._window = Window(self._senders)
         self._lock = threading.Lock()
         self._failures: list[BaseException] = []
-        self._wrote = bool(self._landed)
         self._is_finished = self._info.replaced is not None
         self.part_bytes = part_bytes_in(self._info.fingerprint)
         """0, unless the nodes have begun it."""
@@ -177,7 +176,7 @@ class Import:
             self._is_finished = True
 
     def _delete_outdated(self, source: Source) -> None:
-        collection, import_id, self._wrote = self._collection, self._info.import_id, True
+        collection, import_id = self._collection, self._info.import_id
         outdated = Outdated(
             source.options.id_from_path or "", source.stems, self._info.outdated, _log.warning
         )
@@ -217,7 +216,6 @@ class Import:
                 self._window.enter()
                 if self._failures:
                     return self._window.leave()
-                self._wrote = True
                 senders.submit(self._send, part, rows)
         except BaseException as error:  # the pool would swallow even an exit from `progress`
             self._failures.append(error)
@@ -242,18 +240,18 @@ class Import:
             self._state.bytes_sent += sent
             self._progress(self._state)
 
-    def _is_shared(self) -> bool:
-        """Whether another importer of the same input has written to this import, or may have."""
+    def _is_empty(self) -> bool:
+        """Whether no importer has staged a row. Its turn would then only keep later deletes' keys."""
         try:
-            return any(
+            return not any(
                 each.rows for each in self._collection.imports() if each.import_id == self._info.import_id
             )
-        except Unavailable:
-            return True
+        except Error:
+            return False
 
     def _explained(self, failure: BaseException) -> BaseException:
         failure = _passing(failure)
-        if isinstance(failure, BadRequest) and not self._wrote and not self._is_shared():
+        if isinstance(failure, BadRequest) and not self._is_finished and self._is_empty():
             self._collection.abandon_import(self._info.import_id)
             failure.add_note(NOTHING_WRITTEN)
         else:
