@@ -27,7 +27,7 @@ _USERS = {
     "read_snapshot": 2,
     "select": 1,
 }
-_OPERATORS = {"strike": 3, "wait": 3, "add_node": 0.5, "replace_node": 0.7, "back_up": 1.5, "restore": 0.7}
+_OPERATORS = {"strike": 3, "wait": 3, "add_node": 0.5, "replace_node": 0.7, "back_up": 1.5, "restore": 1.5}
 _LATE_FILES = 70  # seconds, within which a file that a late request has written is deleted
 
 
@@ -42,7 +42,9 @@ def play(seed, folder, steps=60, tell=lambda _: None, bug=None):
         users = [User(cluster, name, draw, 10**6 * (at + 1)) for at, name in enumerate(("busy", "quiet"))]
         operator = Operator(world, cluster, draw, users)
         # Each history favours some steps and lacks others, which finds more than one fixed mix does.
-        weights = {name: usual * draw.choice([0, 1, 1, 3]) for name, usual in (_USERS | _OPERATORS).items()}
+        weights = {
+            name: usual * draw.choice([0, 1, 1, 1, 3]) for name, usual in (_USERS | _OPERATORS).items()
+        }
         weights["insert"] += 1
         for name in draw.choices(list(weights), list(weights.values()), k=steps):
             actor = draw.choices(users, [4, 1])[0] if name in _USERS else operator

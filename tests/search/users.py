@@ -69,25 +69,27 @@ class User:
             self.model.changes.append(change)
 
     def send_part(self):
-        for change in self._an_import():
-            self._send(change, self._begin(change).import_id, self._draw.randrange(len(change.parts)))
+        change = self._an_import()
+        self._send(change, self._begin(change).import_id, self._draw.randrange(len(change.parts)))
 
     def finish_import(self):
-        for change in self._an_import():
-            begun = self._begin(change)
-            assert set(begun.parts) == change.sent
-            left = [part for part in range(len(change.parts)) if part not in change.sent]
-            for part in self._draw.sample(left, len(left)):
-                self._send(change, begun.import_id, part)
-            patiently(lambda begun=begun: self._points.finish_import(begun.import_id))
-            change.is_finished = True
+        if not self.model.unfinished():  # so that other steps come between its beginning and its end
+            return self.begin_import()
+        change = self._an_import()
+        begun = self._begin(change)
+        assert set(begun.parts) == change.sent
+        left = [part for part in range(len(change.parts)) if part not in change.sent]
+        for part in self._draw.sample(left, len(left)):
+            self._send(change, begun.import_id, part)
+        patiently(lambda: self._points.finish_import(begun.import_id))
+        change.is_finished = True
 
     def abandon_import(self):
-        for change in self._an_import():
-            with contextlib.suppress(NotFound):  # if an attempt that got no answer has done it
-                import_id = self._begin(change).import_id
-                patiently(lambda import_id=import_id: self._points.abandon_import(import_id))
-            self.model.changes.remove(change)
+        change = self._an_import()
+        with contextlib.suppress(NotFound):  # if an attempt that got no answer has done it
+            import_id = self._begin(change).import_id
+            patiently(lambda: self._points.abandon_import(import_id))
+        self.model.changes.remove(change)
 
     def purge(self):
         """It does not wait, so the purge meets whatever comes next."""
@@ -182,7 +184,9 @@ class User:
         return rows
 
     def _an_import(self):
-        return self._one_of(self.model.unfinished())
+        if not self.model.unfinished():
+            self.begin_import()
+        return self._draw.choice(self.model.unfinished())
 
     def _one_of(self, choices):
         """None if there are none."""
