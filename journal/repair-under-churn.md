@@ -46,7 +46,7 @@ Every run had 19 servers and their keepers on 4 cores of a busy box, with the di
 In the last column, every segment had three copies again 21, 24, 29, 18, 13, 12, 14 and 21 s after the deaths.
 With the whole design, which also leaves fifth copies to rebalancing and ends the steward's rest, that took 15, 16, 13, 15, 13, 15, 19 and 18 s, and no segment lacked a copy 30 s after any death. That run shared its cores with another cluster.
 
-In the scene with a join every 4 s, no segment had one copy after 16 s, and all had three after 24 s. With no joins that took 17 and 26 s. These two ran side by side on the same four cores.
+In the scene with a join every 4 s, no segment had one copy after 16 s, and all had three after 24 s. With no joins that took 17 and 26 s. These two ran side by side on the same four cores. A later run with joins had all three copies after 12 s.
 
 ## What was tried, and what was wrong
 
