@@ -20,3 +20,5 @@ So one of the two must refuse: a sound cluster during every such outage, or ever
 
 **A lost catalog's coordinator of 0.4.0 or earlier** takes changes that need no node, such as revoking a token. It reads only its own etcd members, and no code of this release takes part until it reaches a node.
 A client could refuse that release's answers, but they are right during a rolling upgrade.
+
+Since [a location is required](../recovery-location-required.md), two of four machines can no longer vouch, and that expected failure is a plain test. What is left is a wrong `--stopped`, which is a limit.
