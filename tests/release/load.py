@@ -17,7 +17,7 @@ from tests.faults.history import Recorder, read_history, succeeded
 from tests.faults.tenant import Tenant
 from tests.faults.user import JOB_LIMIT, Access, User, until_done
 from tests.faults.workload import Workload
-from tests.release.earlier import FIRST, SECOND
+from tests.release.earlier import FIRST, LAST, SECOND
 from tests.support.cluster import eventually
 
 _SINCE_SECOND = {"candidates_ids", "represent_ids", "avoid", "avoid_threshold"}
@@ -120,6 +120,10 @@ class Load(Workload):
         def act(number, release, role):
             # The first release's client must be upgraded before it uses a name again, as the changelog says.
             self._own.release = medoid if role is None and self.earlier is FIRST else release
+            # Our client imports only into a cluster of the last release or of ours.
+            must_wait = role is None and self._own.release is medoid and self.earlier is not LAST
+            while must_wait and not (self.upgraded or self._stop.wait(0.2)):
+                pass
             self._act(number, *role) if role else self._reuse(number, None)
 
         roles = [(self.write, None, None)] * 2 + [(self.write, None, 0.3)]
