@@ -116,7 +116,7 @@ class Keepsakes:
         pq.write_table(
             pa.table({"id": [1, 2, 3], "vector": [[1.0, 2.0]] * 3, **wide}), self._folder / "wide.pq"
         )
-        self.new("import", "wide", "wide.pq")
+        self.new("import", "wide", "wide.pq", url=old_url)  # ours take none until the upgrade is finished
         self.new("snapshot", "create", "wide", "v1", url=new_url)
         assert len(self.old("select", "wide@v1", "-k", 2, url=old_url).stdout.split()) == 2
 
