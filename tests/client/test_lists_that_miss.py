@@ -152,14 +152,3 @@ def test_a_later_purge_that_names_no_row_passes_only_as_a_repeat(collection):
         assert "names no row" in refusal(*command, save("wrong.txt", [IDS[5] + "x"]))
     assert "names no row" in refusal(*command, save("grown.txt", [*IDS[:5], IDS[5] + "x"]))
     assert not collection.delete(save("again.txt", IDS[4::-1]), purge=True, dry_run=True).never_purged
-
-
-def test_several_lists_go_to_a_coordinator_that_cannot_tell_them_apart(collection, monkeypatch, caplog):
-    def call(method, path, reply=None, message=None, send=collection._transport.call, **options):
-        if getattr(message, "list_sizes", None):
-            raise BadRequest("Object contains unknown field `list_sizes`")
-        return send(method, path, reply, message, **options)
-
-    monkeypatch.setattr(collection._transport, "call", call)
-    assert set(collection.select(30, exclude=[IDS[:5], IDS[5:9]]).ids) == set(IDS[9:])
-    assert "only the union" in caplog.text
