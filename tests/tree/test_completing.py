@@ -218,15 +218,28 @@ def test_a_few_heavy_rows_do_not_make_every_candidate_meet_every_row(monkeypatch
     assert result.gains == [2000] * 4
 
 
+@pytest.mark.simulated
+@pytest.mark.parametrize("is_sifted", [False, True])
 @pytest.mark.parametrize(
-    "options", [{}, {"balance": "side"}, {"avoid": "id = 0", "avoid_threshold": 0.99}], ids=str
+    "options",
+    [
+        {},
+        {"balance": "side"},
+        {"candidates": "true", "avoid": "id = 0", "avoid_threshold": 0.99, "given": [80]},
+    ],
+    ids=str,
 )
-def test_a_cluster_races_as_this_process_does(client, name, options):
+def test_a_cluster_completes_a_list_as_this_process_does(world, client, name, options, is_sifted, request):
+    with world.everywhere():
+        request.getfixturevalue("blind")
+        request.getfixturevalue("monkeypatch").setattr(rereading, "_FEW_NUMBERS", 0)
     vectors, attributes = planted()
     rows = client.create_collection(name, dim=vectors.shape[1], partitions=4)
     rows.insert(range(ROWS), vectors, **attributes)
     options = options | COVERAGE | {"min_gain": 30}
-    result = rows.select(30, **options)
-    assert completing.NAME in (stage.name for stage in result.trace)
-    assert sorted(result.ids)[-7:] == list(range(SPOKES, HUBS * SPOKES, SPOKES))
-    assert result.gains == points().select(30, **options).gains
+    if is_sifted:
+        options["where"] = "id < 360" if "candidates" not in options else "id < 170"
+    result, expected = rows.select(30, **options), points().select(30, **options)
+    assert (rereading.SIFT in (stage.name for stage in result.trace)) == is_sifted
+    assert SPOKES in result.ids and max(stage.round for stage in result.trace) == 3
+    assert (result.gains, result.cut_short) == (expected.gains, expected.cut_short)
