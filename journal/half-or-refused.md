@@ -55,3 +55,28 @@ A list that is too dear to check used to be called cut. To say nothing would hid
 
 **The first design failed on real data.** It raced every candidate to the least gain, or to v / k if that was more, with a doubt of exp(-30). On 350,000 phrases by MiniLM, a list of 100 picks was still racing when we stopped it, after over three minutes of CPU.
 Under `cosine` most rows have much left to earn, so the bound is wide, and a candidate met most of the rows. By that count, jobs would have been refused from under a million rows on. With lots and exp(-20), that race takes 44 s.
+
+`python -m experiments.completing`, one run each on a busy box. The root summed exact gains for only a few candidates, as in a much larger job. *Text* is 350,000 phrases by MiniLM, of 384 numbers.
+*Images* are the 70,000 of Fashion-MNIST, as centred pixels, and were not used for tuning. No job was refused, and no race found 2% more value.
+
+| data | job | picks of k | CPU s: race, whole job | share of the limit |
+|---|---|---|---|---|
+| text | `cosine` | 100 of 5,000 | 44, 98 | 0.06 |
+| | `cosine` | 6 of 5,000 | 73, 218 | 0.19 |
+| | `coverage` at 0.7 | 89 of 2,000 | 127, 230 | 0.15 |
+| | `coverage`, `auto` | 102 of 2,000 | none, 47 | a bound held |
+| | `rbf`, `auto` | 87 of 5,000 | 44, 88 | 0.06 |
+| | lognormal weights | 100 of 5,000 | 97, 148 | 0.14 |
+| | 1,000 given points | 97 of 2,000 | 201, 301 | 0.23 |
+| | the same | 2,202 of 10,000 | 63, 226 | 0.07 |
+| | five groups | 231 of 5,000 | 47, 95 | 0.07 |
+| | a target | 100 of 5,000 | 21, 47 | 0.03 |
+| images | `rbf`, `auto` | 28 of 500 | 11, 26 | 0.02 |
+| | `coverage` at 0.7 | 6 of 100 | 5, 21 | 0.002 |
+| | 1,000 given points | 25 of 500 | 32, 65 | 0.03 |
+| | `cosine` | 2 of 50 | 281, 291 | 0.52 |
+
+So the race can cost as much as the rest of the job, or twice as much. If its work grows as the rows do, such text is refused from 2M to 6M rows on. We ran no real data of that size.
+
+The last row showed a fault. Both picks were weak, so both were given up, and very many rows then needed exact gains, at the price of pairs that have no pick yet. A somewhat larger job would have been refused.
+A race that is too dear without the weak picks now runs again with them.

@@ -197,6 +197,14 @@ def test_beside_a_list_of_much_value_a_part_of_the_pairs_shows_what_is_missing(m
     assert result.value >= 0.85 * (9000 + 10 * missed)
 
 
+def test_weak_picks_stay_if_too_many_rows_would_race_for_their_places(monkeypatch):
+    """Every row of the two piles gains enough alone, and so would meet every other."""
+    vectors = np.random.default_rng(0).normal(size=(7002, 64))[np.r_[[0, 1] * 2500, 2:7002]]
+    monkeypatch.setattr(completing, "MOST_WORK", len(vectors) ** 2 * 64 / 4)
+    monkeypatch.setattr(spare_gain, "_READING", 0)
+    assert medoid.select(vectors, 10, min_gain=2400, objective="coverage", threshold=0.9).gains == [2500] * 2
+
+
 def test_a_race_that_would_pass_the_limit_is_given_up_early(monkeypatch):
     monkeypatch.setattr(completing, "MOST_WORK", ROWS * ROWS * 128 / 4)
     monkeypatch.setattr(spare_gain, "_READING", 0)

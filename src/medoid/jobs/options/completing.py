@@ -15,7 +15,7 @@ half of the time. If many are found, they are added, and all race again at half 
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 
@@ -64,16 +64,30 @@ def run(source: Source, inputs: Inputs, given: pa.Table, parts: Parts) -> Output
     """From the parts of `least_gain.thinned`. It reports the list's length."""
     (name,) = parts.keys() - {ENDS, least_gain.UNTHINNED}
     picks, ends = parts[name], parts[ENDS]
-    # The given points' value counts toward the half only if it is too dear to judge the picks alone.
-    for base in [np.zeros(len(ends)), ends["given"].to_numpy()][: 1 + bool(len(given))]:
+    for base, is_retried in _attempts(source.job, picks, ends):
         with suppress(TooDear):
             if (is_open := _in_doubt(source.job, picks, ends, base)).any():
-                picks, ends = _completed(source, inputs, given, picks, ends, base, is_open)
+                picks, ends = _completed(source, inputs, given, picks, ends, base, is_open, is_retried)
             break
     else:
         raise _refusal(source.job, len(picks))
     picks = picks.drop_columns(GAIN)
     return Output(pack(parts | {name: picks, ENDS: ends}), msgspec.msgpack.encode(len(picks)))
+
+
+def _attempts(job: Job, picks: pa.Table, ends: pa.Table) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+    """The strictest first: a value that counts besides each group's picks, and the picks to try anew."""
+    number, gains, least = least_gain.numbers(picks, ends), picks[GAIN].to_numpy(), least_gain.enough(job)
+    nothing, none = np.zeros(len(ends)), np.zeros(len(picks), bool)
+    # In a short list, a weak pick that was taken out of turn can leave many others just short.
+    is_short = np.bincount(number, gains, len(ends)) <= _SHORT * least
+    if (
+        is_weak := (is_short & _in_doubt(job, picks, ends, nothing))[number] & (gains < _STRONG * least)
+    ).any():
+        yield nothing, is_weak
+    yield nothing, none
+    if (given := ends["given"].to_numpy()).any():
+        yield given, none
 
 
 def _in_doubt(job: Job, picks: pa.Table, ends: pa.Table, base: np.ndarray) -> np.ndarray:
@@ -96,13 +110,11 @@ def _completed(
     ends: pa.Table,
     base: np.ndarray,
     is_open: np.ndarray,
+    is_retried: np.ndarray,
 ) -> tuple[pa.Table, pa.Table]:
     job, least, places = source.job, least_gain.enough(source.job), ends["places"].to_numpy()
     number, gains = least_gain.numbers(picks, ends), picks[GAIN].to_numpy()
     value = np.bincount(number, gains, len(ends))
-
-    # In a short list, a weak pick that was taken out of turn can leave many others just short.
-    is_retried = (is_open & (base + value <= _SHORT * least))[number] & (gains < _STRONG * least)
     head = picks.filter(~is_retried)
     chosen = strata.columns(
         pa.concat_tables([given, head.drop_columns(GAIN)]) if len(given) else head, VECTOR
