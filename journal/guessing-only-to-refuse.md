@@ -22,6 +22,9 @@ So a guess may now refuse or warn. What is stored follows from a fixed rule, fro
 
 Numbers and booleans at the top of a batch are left out like texts, since `"age": 34` is as private as a name.
 
+**A few corrections.** We first refused any later file that begins with the same 8 IDs, and so ten corrections of the first rows of 40,000, which is ordinary use.
+A file that is named by itself may now replace under 1% in that way. The price is that so short a last shard passes too, if a shell has named it.
+
 **Small files beside large ones.** One sample of 4M IDs over 2B rows takes every 477th, so it cannot judge a file of a few thousand rows. Release 0.6.0 gave each path a sample of its own, so one sample for all
 would have lost that. Files with under 64 sampled rows are therefore compared again among themselves. A step for each file was considered, but at 1,024 IDs each, 100,000 files would take 1.6 GB.
 

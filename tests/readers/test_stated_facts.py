@@ -58,6 +58,14 @@ def test_small_files_that_restart_their_ids_do_not_hide_beside_a_large_one(monke
         read(["large.parquet", "books.parquet", "web.parquet"])
 
 
+def test_a_named_file_may_correct_the_first_few_rows():
+    parquet("d/0.parquet", id=range(2000), emb=ROWS[:1] * 2000)
+    parquet("d/1.parquet", id=NUMBERS, emb=(-X).tolist())
+    assert read(["d/0.parquet", "d/1.parquet"])[VECTOR][2000:] == (-X).tolist()
+    with pytest.raises(BadRequest, match="would lose some of its rows"):
+        read()
+
+
 @pytest.mark.parametrize("ending", SAVERS)
 @pytest.mark.parametrize("name", ["_curator_dedup_id", "row_id", "position"])
 @pytest.mark.parametrize("attributes", [None, []])

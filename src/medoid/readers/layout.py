@@ -59,7 +59,7 @@ class Layout:
         kept = None if options.attributes is None else tuple(options.attributes)
         self._attempt = Open(self._named, has_vectors, not has_vectors, kept)
         self._tables: dict[File, Reader | BadRequest] = {}
-        self._one_by_one, self._doubted = set[File](), list[File]()
+        self.one_by_one, self._doubted = set[File](), list[File]()
         # fsspec gives each thread a filesystem of its own, on which the same file would be another.
         each_of: Any = pool.map if confinement else map
         searches = list(each_of(partial(search_for, confinement=confinement), named := [*paths, *metadata]))
@@ -68,7 +68,7 @@ class Layout:
         doubted = [] if options.as_given else self._doubted
         if not options.as_given:
             refuse_logged_table(
-                [file for each in found + given for file in each.files], _GO_ON, self._one_by_one
+                [file for each in found + given for file in each.files], _GO_ON, self.one_by_one
             )
         for file in (file for each in found for file in each.files if file.place.endswith("/" + MARKER)):
             raise BadRequest(f"{file.name} says that {UNFINISHED}")
@@ -99,7 +99,7 @@ class Layout:
             self.notes += folders.check_versions(own, options.id_column, pool)
         for each in found:
             folders.refuse_set_apart(each, partial(self._holds_rows, used, readers))
-        if not options.is_share and not (len(taken) == 1 and taken[0] in self._one_by_one):
+        if not options.is_share and not (len(taken) == 1 and taken[0] in self.one_by_one):
             folders.refuse_missing_shards(list({*taken} & {*doubted}), _GO_ON)
         refuse_cut_streams([] if options.as_given else readers, _GO_ON)
         self.notes += filter(None, [folders.shortfall(folders.with_counted_folders(taken))])
@@ -119,7 +119,7 @@ class Layout:
         """A shell may have named files on this machine, but a URL that is named is meant."""
         found = search()
         is_named = found[0].name == shown(path) and not found[0].is_folder
-        self._one_by_one.update(found[0].files if is_named else ())
+        self.one_by_one.update(found[0].files if is_named else ())
         self._doubted += [file for each in found for file in each.files if file.is_local or not is_named]
         return found
 

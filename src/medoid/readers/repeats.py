@@ -4,7 +4,7 @@ A later row replaces an earlier one, which suits corrections. A file that loses 
 Its name cannot tell which, so every file of a command is judged alike.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from concurrent.futures import Executor
 
 import numpy as np
@@ -12,6 +12,7 @@ import pyarrow as pa
 import xxhash
 
 from medoid.errors import BadRequest
+from medoid.readers.files import File
 from medoid.readers.questions import Question
 from medoid.readers.recipe import Recipe
 from medoid.readers.shard import Shard
@@ -34,12 +35,12 @@ class Sample(Question, frozen=True):
         return _sample(rows if self.with_vectors else self.recipe.ids_of(shard), self.step).tobytes()
 
 
-def refuse_repeats(shards: Sequence[Shard], recipe: Recipe, pool: Executor) -> None:
+def refuse_repeats(shards: Sequence[Shard], named: Container[File], recipe: Recipe, pool: Executor) -> None:
     """Files that are too small for the sample of all are compared again, among themselves."""
     shards = [shard for shard in shards if shard.rows]
     while shards:
         step = -(-sum(shard.rows for shard in shards) // _SAMPLE)
-        if loss := _loss(shards, step, recipe, pool):
+        if loss := _loss(shards, named, step, recipe, pool):
             what, other_way = ("vectors", " or --id-from-path") if recipe.schema.dim else ("values", "")
             raise BadRequest(
                 f"{loss} to later ones with the same IDs and other {what}, as when each shard counts from 0. "
@@ -50,7 +51,9 @@ def refuse_repeats(shards: Sequence[Shard], recipe: Recipe, pool: Executor) -> N
         shards = small if step > 1 and len(small) < len(shards) else []
 
 
-def _loss(shards: Sequence[Shard], step: int, recipe: Recipe, pool: Executor) -> str | None:
+def _loss(
+    shards: Sequence[Shard], named: Container[File], step: int, recipe: Recipe, pool: Executor
+) -> str | None:
     """A row is lost if a later one has its ID and another vector. Most inputs are cleared by IDs alone."""
     for with_vectors in False, True:
         taken = pool.map(Sample(recipe, step, with_vectors), shards)
@@ -63,11 +66,15 @@ def _loss(shards: Sequence[Shard], step: int, recipe: Recipe, pool: Executor) ->
         # A short last shard takes only the start of the others.
         starts = [each[0, :_START].tobytes() if each.shape[1] >= _START else b"" for each in samples]
         lasts = {start: at for at, start in enumerate(starts) if start}
-        restarts = [lasts.get(start, at) > at for at, start in enumerate(starts)]
+        takers = [lasts.get(start, at) for at, start in enumerate(starts)]
+        # So do corrections of a file's first few rows, in a file that the user has named.
+        are_few = (100 * lost < sizes) & [shards[each].vectors.file in named for each in takers]
+        restarts = (takers > np.arange(len(shards))) & ~are_few
         is_mistake = (4 * lost >= sizes) | restarts
         if not len(losers := np.flatnonzero(is_mistake & (lost >= min(step, 16)))):
             return None
-    return f"{shards[losers[0]].name} would lose {lost[losers[0]] / sizes[losers[0]]:.0%} of its rows"
+    share = lost[losers[0]] / sizes[losers[0]]
+    return f"{shards[losers[0]].name} would lose {f'{share:.0%}' if share >= 0.01 else 'some'} of its rows"
 
 
 def _sample(tables: Iterable[pa.Table], step: int) -> np.ndarray:
