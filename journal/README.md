@@ -5,7 +5,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 [bugs/](bugs/) has one file for each bug since 0.3.0: who found it, how it showed, its cause, the fix, its test and its cost.
 [cost-of-the-fixes.md](cost-of-the-fixes.md) times them together.
-Those that are still open say so, and are among the README's [known issues](../README.md#known-issues).
+Those that are still open say so, and are among the manual's [limits](../docs/limits.md).
 
 | Choosing the subset | |
 |---|---|
@@ -80,6 +80,17 @@ Those that are still open say so, and are among the README's [known issues](../R
 | [import-plans.md](import-plans.md), [one-way-to-read.md](one-way-to-read.md) | what an import is known by; one reader for rows, entries and lists |
 | [merges-and-room.md](merges-and-room.md), [outputs-on-disk.md](outputs-on-disk.md) | keeping the disk room that writes need |
 | [format-6.md](format-6.md) | a second gate for upgrades |
+
+| The redesigns of 0.7.0 | |
+|---|---|
+| [folders-and-old-processes.md](folders-and-old-processes.md) | a folder for each subject; only the last release beside this one |
+| [staged-imports.md](staged-imports.md) | one turn and one commit for each import |
+| [repair-under-churn.md](repair-under-churn.md) | repair that never waits for rebalancing, with any number of collections |
+| [purges-wait-for-earlier-work.md](purges-wait-for-earlier-work.md), [purges-beside-faults.md](purges-beside-faults.md) | which work holds a purge open; what made purges take minutes |
+| [recovery-location-required.md](recovery-location-required.md) | why every cluster has a recovery location, and what of the old code had to stay |
+| [guessing-only-to-refuse.md](guessing-only-to-refuse.md) | inputs with the same bytes and two meanings; tables with a log |
+| [half-or-refused.md](half-or-refused.md), [unjudged-rows.md](unjudged-rows.md) | a least gain's list keeps half of greedy; saved verdicts know which rows they judged |
+| [searching-histories.md](searching-histories.md) | seeded histories on the simulated cluster, and the bugs that they find |
 
 | Shelved | |
 |---|---|

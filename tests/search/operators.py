@@ -64,6 +64,7 @@ class Operator:
         self._backups = [*self._backups[-1:], file]  # it keeps two
         for user in self._users:
             user.saved[file] = copy.deepcopy(user.model)
+        self._write_on()
 
     def restore(self):
         if self._backups:
@@ -76,3 +77,9 @@ class Operator:
             cluster.run("catalog", "restore", file)
             for user in self._users:
                 user.restored(file)
+            self._write_on()
+
+    def _write_on(self):
+        """A backup's next epoch then has other rows in the lost catalog than in the restored one."""
+        self._users[0].insert()
+        self._users[0].read()

@@ -36,7 +36,7 @@ def a_restore_reuses_names(patch):
 
 def merges_forget_snapshots(patch):
     order = compaction.Compact
-    patch.setattr(compaction, "Compact", lambda epochs, **rest: order(epochs=epochs and epochs[-1:], **rest))
+    patch.setattr(compaction, "Compact", lambda epochs, **rest: order(epochs=epochs and [], **rest))
 
 
 def nothing_is_repaired(patch):

@@ -94,6 +94,8 @@ class User:
     def purge(self):
         """It does not wait, so the purge meets whatever comes next."""
         ids = self._draw.sample(self._ids, self._draw.randint(1, 3))
+        for change in self.model.unfinished():
+            ids += self._one_of(sorted(change.parts[-1].keys() - ids))
         path, message = f"/v1/collections/{self.name}/deletes", Delete(ids, purge=True)
         query = {"request_id": new_id(), "ticket": patiently(self._points.refresh).ticket}
         done = patiently(lambda: self._cluster.transport().call("POST", path, Deleted, message, query=query))
