@@ -77,6 +77,7 @@ def test_after_a_kill_with_writes_unsealed(release, old, tmp_path, request):
         cluster.kill("coordinator", "node")
         assert asyncio.run(unsealed())
         cluster.kill("etcd")
+        load.note_stop()
         cluster.up()
         end(load, keepsakes, lose_catalog, single_faults=False)
         keepsakes.check_purge()

@@ -102,6 +102,7 @@ class Load(Workload):
         self.patient = medoid.Client(urls, token, ca_file, patience=JOB_LIMIT)  # it asks during the faults
         self._own = threading.local()
         self.upgraded = False
+        self._may_be_cancelled = set()
 
     def user(self, shape, team=None, patience=None, release=None):
         release = release or getattr(self._own, "release", self._old)
@@ -131,6 +132,11 @@ class Load(Workload):
         roles += [None]  # one who creates, imports and drops
         for number, each in enumerate(itertools.product([self._old, medoid], roles)):
             self._spawn(act, number, *each)
+
+    def note_stop(self):
+        """An upgrade from before the last release cancels the jobs that were running at this point."""
+        if self.earlier is not LAST:
+            self._may_be_cancelled = {op["op"] for op in read_history(self._history)}
 
     def dismiss(self):
         """Or the users of a case that has failed would load the next."""
@@ -163,6 +169,9 @@ class Load(Workload):
     def check_history(self, single_faults):
         """Each result must be, bit for bit, what the release that it names gives in process."""
         ops = read_history(self._history)
+        for op in ops:
+            if op.get("error") == "Cancelled" and op["op"] in self._may_be_cancelled:
+                op["error"] = "Unavailable"
         workers = min(8, len(os.sched_getaffinity(0)))
         report = check(ops, single_faults=single_faults, workers=workers, earlier=self.earlier)
         pairs = Counter((op["client"], op["algorithm"]) for op in self._results())
