@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+import json
 import os
 import threading
 from collections import Counter
@@ -136,7 +137,8 @@ class Load(Workload):
     def note_stop(self):
         """An upgrade from before the last release cancels the jobs that were running at this point."""
         if self.earlier is not LAST:
-            self._may_be_cancelled = {op["op"] for op in read_history(self._history)}
+            *whole, _ = self._history.read_text().split("\n")  # the last line may be half written
+            self._may_be_cancelled = {json.loads(line)["op"] for line in whole}
 
     def dismiss(self):
         """Or the users of a case that has failed would load the next."""
