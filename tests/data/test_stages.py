@@ -274,3 +274,58 @@ def test_its_rows_count_against_the_quota_until_it_is_abandoned(start_cluster):
     tracked.call("DELETE", f"/imports/{staged.id}")
     tracked.insert(range(2000))
     tracked.check()
+
+
+@pytest.mark.parametrize("then", ["a purge", "merges", "another import", "an abandoned import"])
+def test_a_layout_that_is_lost_later_is_worked_out_too(tracked, steward, then):
+    contested(tracked)
+    tracked.snapshot("second")
+    if then == "a purge":
+        start_purge(tracked, [10_500])
+        del tracked.snapshots["second"]
+        steward.until()
+    elif then == "merges":
+        tracked.insert(range(0, 11_000, 3))
+        rounds(steward, 12)
+    else:
+        other = Staged(tracked, "other").send(range(4000, 12_000))
+        rounds(steward, 3)
+        other.finish() if then == "another import" else tracked.call("DELETE", f"/imports/{other.id}")
+    tracked.snapshot("third")
+    lose_layout(tracked)
+    accept(tracked)
+    check(tracked)
+
+
+@pytest.mark.parametrize("rows", [0, 3000])
+def test_nodes_may_join_before_it_commits(cluster, steward, rows):
+    tracked = Tracked(cluster, partitions=24)
+    if rows:
+        tracked.insert(range(rows))
+    staged = Staged(tracked).send(range(2000, 5000))
+    rounds(steward, 3)
+    cluster.up(nodes=7)
+    tracked.insert(later := range(4000, 6000, 7))
+    rounds(steward)
+    staged.send(range(4500, 7000)).finish(but=later)
+    check(tracked)
+    rounds(steward)
+    check(tracked)
+
+
+def test_it_gives_way_to_writes_in_the_tail(cluster, world, monkeypatch):
+    with world.everywhere():
+        monkeypatch.setattr("medoid.coordinator.data.writes.tail._FEW_TABLETS", 1)
+    (tracked := Tracked(cluster, partitions=6)).insert(range(6000))
+    tracked.snapshot()
+    tracked.insert([3])
+    tracked.snapshot()
+    staged = Staged(tracked).send([1, 2, 3, 4, 7000])
+    tracked.insert([1])
+    tracked.snapshot()
+    tracked.delete([2, 7000])
+    tracked.snapshot()
+    assert any(each.is_tail for each, _ in tracked.layout().stored())
+    staged.finish(but=[1, 2, 7000])
+    tracked.insert([4])
+    check(tracked)
