@@ -5,7 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from medoid.catalog.data import BATCHES, Batch, Collection, File
+from medoid.catalog.data import BATCHES, Batch, Collection, File, Relative
+from medoid.catalog.segment_names import stage_uid
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.writes.backlog import Backlog, next_epoch
 from medoid.errors import Busy
@@ -49,3 +50,17 @@ async def test_three_epochs_behind_an_import_waits_but_a_small_insert_does_not(m
     await backlog.refresh()
     await part
     await backlog.wait_for_room(COLLECTION, 16 << 20)
+
+
+async def test_the_stages_of_a_collection_share_its_three_epochs(monkeypatch):
+    async def scan(_):
+        return [Stored(f"{each.uid}/{at}", BULK, at, at) for each in busy for at in range(24)]
+
+    own = replace(COLLECTION, uid="0123456789abcdef")
+    *busy, idle = (replace(own, uid=stage_uid(own.uid), stage_of=Relative.of(own)) for _ in range(3))
+    monkeypatch.setattr(BATCHES, "scan", scan)
+    await (backlog := Backlog(None)).refresh()
+    for each in own, idle:
+        await backlog.wait_for_room(each, 16 << 20)
+    with pytest.raises(Busy):
+        await backlog.wait_for_room(busy[0], 16 << 20)

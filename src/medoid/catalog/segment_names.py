@@ -16,9 +16,14 @@ def segment_kind(uid: str) -> str:
     return f"{_KIND}-{uid[:_DIGITS]}"
 
 
+def family_of(uid: str) -> str:
+    """What the uids of a collection and its stages have in common."""
+    return uid[:_DIGITS]
+
+
 def stage_uid(uid: str) -> str:
     """A new one, whose segments are named as that collection's are."""
-    return uid[:_DIGITS] + secrets.token_hex(4)
+    return family_of(uid) + secrets.token_hex(4)
 
 
 def is_segment(name: str) -> bool:

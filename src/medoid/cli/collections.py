@@ -17,7 +17,6 @@ from medoid.errors import NotFound
 from medoid.rows.describe import AttributeSummary
 
 _COLLECTION = click.argument("name", metavar="COLLECTION")
-_PARTIAL = click.option("--partial", is_flag=True, help="Go ahead although an import is unfinished.")
 _SHOWN_VALUES = 5
 _SHOWN_LENGTH = 30
 
@@ -102,7 +101,7 @@ def snapshot() -> None:
 @snapshot.command()
 @_COLLECTION
 @click.argument("snapshot_name", metavar="NAME")
-@_PARTIAL
+@click.option("--partial", is_flag=True, help="Go ahead without the rows of an unfinished import.")
 @options.as_json
 def create(name: str, snapshot_name: str, partial: bool, as_json: bool) -> None:
     """Name the collection's rows as they are now. A name is never used twice."""
@@ -137,7 +136,7 @@ def delete_snapshot(name: str, snapshot_name: str) -> None:
 
 @click.command()
 @click.argument("target", metavar="COLLECTION[@SNAPSHOT]")
-@_PARTIAL
+@options.partial
 @options.with_annotations
 @options.as_json
 def describe(target: str, with_: tuple[str, ...], partial: bool, as_json: bool) -> None:

@@ -113,7 +113,7 @@ def abandon(collection: str, import_id: str) -> None:
 )
 @options.with_annotations
 @options.allow_unjudged
-@click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished.")
+@options.partial
 @click.option("--write-by", type=_WORKERS, help="By default the nodes, if they are allowed to write there.")
 @_DETACH
 @options.as_json

@@ -89,6 +89,7 @@ with_annotations = click.option(
     "--with", "with_", metavar="NAME[@SNAPSHOT]", multiple=True, help="Use this annotation's columns too."
 )
 
+partial = click.option("--partial", is_flag=True, hidden=True)  # only an import of 0.6.0 holds off a reader
 allow_unjudged = click.option(
     "--allow-unjudged", is_flag=True, help="Read saved verdicts also for rows that are newer than their job."
 )
@@ -98,7 +99,7 @@ running = together(
     allow_unjudged,
     click.option("--save-as", metavar="NAME", help="Make an annotation with the answer for each row."),
     click.option("--recompute", is_flag=True, help="Use no stored result and no cached task output."),
-    click.option("--partial", is_flag=True, help="Take a fresh snapshot although an import is unfinished."),
+    partial,
     click.option(
         "--timeout",
         type=click.FloatRange(0, min_open=True),

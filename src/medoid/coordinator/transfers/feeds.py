@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
+import logging
 import secrets
 from collections import defaultdict
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -17,6 +17,7 @@ from medoid.coordinator.data.imports.stages import NAMED, parts_of, still_open
 from medoid.coordinator.data.writes.intake import ByNode
 from medoid.coordinator.transfers.pace import Pace
 from medoid.coordinator.transfers.run import Run
+from medoid.coordinator.transfers.slowest import Slowest
 from medoid.coordinator.transfers.waves import Waves
 from medoid.errors import Error
 from medoid.net.loops import all_of, running
@@ -27,6 +28,8 @@ from medoid.protocol.transfers import BatchOrder, Reach
 from medoid.readers.cutting import feeds_of, size_of
 from medoid.readers.headers import ShardHeader
 from medoid.readers.orders import READ_PART, Input, Part, ReadPart
+
+log = logging.getLogger(__name__)
 
 _LEAST_PART, _MOST_PART = 16 << 20, 128 << 20
 _PARTS_IN_MEMORY = 24
@@ -61,6 +64,7 @@ class Feeds:
         self._most_bytes = part_bytes or files.recipe.batch_bytes
         self._pace, self._checked, self._only_reads = Pace(), set[int](), False
         self._commits, self._gate = asyncio.Semaphore(_COMMITS_AT_ONCE), asyncio.Lock()
+        self._reads, self._seals = Slowest(), Slowest()
         self._landed = defaultdict[int, dict[int, Receipt]](dict)
         self._names = {node.url: node.name for node in run.data.context.members.nodes.values()}
 
@@ -73,14 +77,17 @@ class Feeds:
             self._landed[feed][number] = each.record
             if each.created < since:
                 earlier.add(feed)
-        seal, size = (
-            partial(self._data.sealer.seal, found.stage.record),
-            _size(self._files, self._files.shards),
-        )
+
+        async def seal() -> None:
+            with self._seals.timing("a wave"):
+                await self._data.sealer.seal(found.stage.record)
+
+        size = _size(self._files, self._files.shards)
         self._waves = Waves(seal, size, self._most_bytes, len(self._names))
         self._checked = self._landed.keys() - earlier
         async with running(self._waves.run()):
             await self._go_through()
+        log.info("transfer %s's slowest reads: %s. Seals: %s", self._info.transfer, self._reads, self._seals)
 
     async def find_bad_rows(self) -> None:
         """Of an import that another run has finished."""
@@ -126,7 +133,8 @@ class Feeds:
     async def _part(self, url: str, feed: int, order: ReadPart) -> Part:
         async def call(order: ReadPart) -> Part:
             reading = self._data.context.peers.call(url, READ_PART, order, timeout=_LONGEST)
-            return await self._pace.kept(feed, order.number, reading)
+            with self._reads.timing(f"part {order.number} of feed {feed} on {self._names.get(url, url)}"):
+                return await self._pace.kept(feed, order.number, reading)
 
         parts = list[Part]()
         if self._only_reads:

@@ -11,6 +11,7 @@ import numpy as np
 from medoid.api.collections import PART_WAITS
 from medoid.catalog.data import BATCHES, Batch, Collection
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.segment_names import family_of
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import RUNNING, TRANSFERS
 from medoid.coordinator.data.tablets import USUAL_SIZE
@@ -44,6 +45,12 @@ def _fullness(partitions: int, nodes: int, count: int, small: int, bulk: int) ->
     epoch_bytes = min(max(_BYTES_A_PARTITION * partitions, _LEAST_EPOCH), _MOST_EPOCH)
     widened = max(min(partitions, nodes) / _USUAL_NODES, 1)
     return max(count / _EPOCH_BATCHES, small / _SMALL_BYTES, bulk / epoch_bytes / widened)
+
+
+def _sums(batches: Sequence[Batch]) -> tuple[int, int, int]:
+    """Their count, and the bytes of the small and of the bulk ones."""
+    bulk = sum(each.file.size for each in batches if each.bulk)
+    return len(batches), sum(each.file.size for each in batches) - bulk, bulk
 
 
 def next_epoch(
@@ -85,21 +92,33 @@ class Backlog:
         self.batches: dict[str, list[Batch]] = {}
         self._splits: dict[str, int] = {}
         self._totals: dict[str, tuple[int, int, int]] = {}
+        self._families: dict[str, tuple[int, int, int]] = {}
         self._coming = Counter[str]()
         """The rows of the running imports by the nodes, by their collections' names."""
 
     async def refresh(self, nodes: int = 1) -> None:
-        self._nodes, batches = nodes, defaultdict(list)
+        self._nodes, batches, families = nodes, defaultdict(list), defaultdict(list)
         for stored in await BATCHES.scan(self._etcd):
             batches[stored.key.partition("/")[0]].append(stored.record)
+        for uid, of in batches.items():
+            families[family_of(uid)] += of
         has_parts = any(as_part(batch.origin) and batch.bulk for of in batches.values() for batch in of)
         self._coming = await self._rows_of_transfers() if has_parts else Counter()
         self.batches = dict(batches)
         self._splits = {uid: max(batch.splits for batch in of) for uid, of in batches.items()}
-        self._totals = {
-            uid: (len(of), sum(b.file.size for b in of if not b.bulk), sum(b.file.size for b in of if b.bulk))
-            for uid, of in batches.items()
-        }
+        self._totals = {uid: _sums(of) for uid, of in batches.items()}
+        self._families = {family: _sums(of) for family, of in families.items()}
+
+    def _waiting(self, collection: Collection) -> tuple[int, int, int]:
+        """Stages share their collection's bounds, or each importer would add to the room that batches take.
+
+        One with no batch is let in, so a stage that cannot be sealed only slows the others.
+        """
+        if collection.uid not in self._totals:
+            return 0, 0, 0
+        return (
+            self._families[family_of(collection.uid)] if collection.stage_of else self._totals[collection.uid]
+        )
 
     async def _rows_of_transfers(self) -> Counter[str]:
         rows = Counter[str]()
@@ -125,20 +144,20 @@ class Backlog:
         if not waiting:
             return False
         age = now - min(batch.stamp for batch in waiting)
-        fullness = _fullness(self._partitions(collection), self._nodes, *self._totals[collection.uid])
+        fullness = _fullness(self._partitions(collection), self._nodes, *self._waiting(collection))
         if self._coming_into(collection):
             return age >= _SEAL_WAVE_AFTER or fullness >= 1
         return age >= _SEAL_AFTER or fullness >= 0.5
 
     def may_note(self, collection: Collection, size: int) -> bool:
         """Whether so many bytes about a new batch may go into the catalog, which a backlog must not fill."""
-        return size <= _ALWAYS_NOTED or sum(self._totals.get(collection.uid, (0, 0, 0))[1:]) < _SMALL_BYTES
+        return size <= _ALWAYS_NOTED or sum(self._waiting(collection)[1:]) < _SMALL_BYTES
 
     async def wait_for_room(self, collection: Collection, size: int, is_part: bool = False) -> None:
         """An import would only send its part again, so that waits longer."""
         give_up = time.monotonic() + (PART_WAITS if is_part else _LONGEST_WAIT)
         while True:
-            count, small, bulk = self._totals.get(collection.uid, (0, 0, 0))
+            count, small, bulk = self._waiting(collection)
             if (
                 _fullness(
                     self._partitions(collection),
