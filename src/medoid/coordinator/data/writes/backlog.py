@@ -97,7 +97,7 @@ class Backlog:
         """The rows of the running imports by the nodes, by their collections' names."""
 
     async def refresh(self, nodes: int = 1) -> None:
-        self._nodes, batches, families = nodes, defaultdict(list), defaultdict(list)
+        self._nodes, batches, families = nodes, defaultdict(list), defaultdict[str, list[Batch]](list)
         for stored in await BATCHES.scan(self._etcd):
             batches[stored.key.partition("/")[0]].append(stored.record)
         for uid, of in batches.items():
