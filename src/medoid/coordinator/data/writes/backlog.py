@@ -147,7 +147,13 @@ class Backlog:
         fullness = _fullness(self._partitions(collection), self._nodes, *self._waiting(collection))
         if self._coming_into(collection):
             return age >= _SEAL_WAVE_AFTER or fullness >= 1
+        if collection.stage_of:  # nobody reads it. One at a time, stages get fewer and larger segments
+            return age >= _SEAL_WAVE_AFTER or (fullness >= 0.5 and self._is_fullest(collection.uid))
         return age >= _SEAL_AFTER or fullness >= 0.5
+
+    def _is_fullest(self, uid: str) -> bool:
+        family = (each for each in self._totals if family_of(each) == family_of(uid))
+        return uid == max(family, key=lambda each: sum(self._totals[each][1:]))
 
     def may_note(self, collection: Collection, size: int) -> bool:
         """Whether so many bytes about a new batch may go into the catalog, which a backlog must not fill."""
