@@ -70,4 +70,8 @@ an annotation's import writes no purged `representative`, and a tar's deleted ro
 New are `tests/transfers/test_turns.py` (seeded histories against the rule), `tests/data/test_stages.py` (merges, splits, purges, losses, restores and quotas around a commit),
 and in `tests/faults` the workload `--rivals`, on real processes and on the simulator, there with up to 25 importers.
 
-One wrong test cost a run: it looked for a staged vector on the disks, and another test's collection had drawn the same one.
+Two of the new tests were wrong at first. One looked for a staged vector on the disks, and another test's collection had drawn the same one.
+`--rivals` drew at random whether an import runs through, resumes or is abandoned, while its test requires all three. On an overloaded machine a run had no violation,
+but only eight imports, none of which ran through. The ways now come in turn, with the same shares.
+
+Those imports took up to 100 s, so we suspected that commits starve for the sealer's lock. On the simulator, beside six users who take snapshots with no rest, four commits took 0.13 to 0.21 s.

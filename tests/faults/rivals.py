@@ -15,6 +15,7 @@ from tests.faults.workload import Workload
 _TEAM = "importers"
 _IMPORTERS = 4
 _READERS = "client", "nodes"
+_WAYS = "resumed", "attended", "abandoned", "resumed"  # in turn, so that even a slow run meets each
 
 
 class Rivals(Workload):
@@ -44,9 +45,7 @@ class Rivals(Workload):
         # An import that was given up and run again could rightly take effect twice, so none is.
         user = self.user(self._shape, patience=JOB_LIMIT)
         while not self._stop.wait(rng.expovariate(self.pace)):
-            (folder := self._folder / str(next(self._imports))).mkdir()
-            user.import_once(rng, folder)
-            shutil.rmtree(folder)
+            user.import_once(rng, self._folder, next(self._imports))
             self.observe(user, user.snapshot())
 
 
@@ -58,9 +57,10 @@ class Importer(User):
     def snapshot(self, name=None, partial=True, **labels):
         return super().snapshot(name, partial, **labels)
 
-    def import_once(self, rng, folder):
+    def import_once(self, rng, under, number):
         """It runs through, or it stops for a while and is then resumed or abandoned."""
-        way, files = rng.choice(["attended", "resumed", "resumed", "abandoned"]), self._draw_files(rng)
+        way, files = _WAYS[number % len(_WAYS)], self._draw_files(rng)
+        (folder := under / str(number)).mkdir()
         with self.importing(files) as writes:
             for place, (numbers, write) in enumerate(zip(files, writes, strict=True)):
                 pq.write_table(self.table(self.shape.make(numbers, write["op"])), folder / f"{place}.parquet")
@@ -69,6 +69,7 @@ class Importer(User):
                 self._run(rng, way, folder, facts)
             for write in writes:
                 write |= facts | {key: reply[key] for key in ("error", "message") if key in reply}
+        shutil.rmtree(folder)
 
     def _draw_files(self, rng):
         """They share no row."""

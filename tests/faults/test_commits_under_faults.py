@@ -38,8 +38,7 @@ def strike(cluster, world, rng):
 @pytest.mark.parametrize(("seed", "importers", "faults"), [(0, 3, 5), (1, 3, 5), (2, 25, 1)])
 def test_one_order_of_starts_explains_every_snapshot(cluster, world, tmp_path, seed, importers, faults):
     def importing(rng):
-        (own := folder / str(next(names))).mkdir()
-        user.import_once(rng, own)
+        user.import_once(rng, folder, next(names))
 
     def writing(rng):
         rng.choice([user.insert, user.delete])(draw_numbers(rng, SHAPE))
