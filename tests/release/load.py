@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+import json
 import os
 import threading
 from collections import Counter
@@ -17,7 +18,7 @@ from tests.faults.history import Recorder, read_history, succeeded
 from tests.faults.tenant import Tenant
 from tests.faults.user import JOB_LIMIT, Access, User, until_done
 from tests.faults.workload import Workload
-from tests.release.earlier import FIRST, SECOND
+from tests.release.earlier import FIRST, LAST, SECOND
 from tests.support.cluster import eventually
 
 _SINCE_SECOND = {"candidates_ids", "represent_ids", "avoid", "avoid_threshold"}
@@ -102,6 +103,7 @@ class Load(Workload):
         self.patient = medoid.Client(urls, token, ca_file, patience=JOB_LIMIT)  # it asks during the faults
         self._own = threading.local()
         self.upgraded = False
+        self._may_be_cancelled = set()
 
     def user(self, shape, team=None, patience=None, release=None):
         release = release or getattr(self._own, "release", self._old)
@@ -120,6 +122,10 @@ class Load(Workload):
         def act(number, release, role):
             # The first release's client must be upgraded before it uses a name again, as the changelog says.
             self._own.release = medoid if role is None and self.earlier is FIRST else release
+            # Our client imports only into a cluster of the last release or of ours.
+            must_wait = role is None and self._own.release is medoid and self.earlier is not LAST
+            while must_wait and not (self.upgraded or self._stop.wait(0.2)):
+                pass
             self._act(number, *role) if role else self._reuse(number, None)
 
         roles = [(self.write, None, None)] * 2 + [(self.write, None, 0.3)]
@@ -127,6 +133,12 @@ class Load(Workload):
         roles += [None]  # one who creates, imports and drops
         for number, each in enumerate(itertools.product([self._old, medoid], roles)):
             self._spawn(act, number, *each)
+
+    def note_stop(self):
+        """An upgrade from before the last release cancels the jobs that were running at this point."""
+        if self.earlier is not LAST:
+            *whole, _ = self._history.read_text().split("\n")  # the last line may be half written
+            self._may_be_cancelled = {json.loads(line)["op"] for line in whole}
 
     def dismiss(self):
         """Or the users of a case that has failed would load the next."""
@@ -159,6 +171,9 @@ class Load(Workload):
     def check_history(self, single_faults):
         """Each result must be, bit for bit, what the release that it names gives in process."""
         ops = read_history(self._history)
+        for op in ops:
+            if op.get("error") == "Cancelled" and op["op"] in self._may_be_cancelled:
+                op["error"] = "Unavailable"
         workers = min(8, len(os.sched_getaffinity(0)))
         report = check(ops, single_faults=single_faults, workers=workers, earlier=self.earlier)
         pairs = Counter((op["client"], op["algorithm"]) for op in self._results())
