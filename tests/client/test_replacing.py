@@ -187,7 +187,8 @@ def test_a_slow_importer_adds_no_row_past_the_end_of_a_later_file(load, holds, m
     elif case == "of the whole prefix":
         monkeypatch.setattr(source, "MAX_CLAIMS", 1)
     before(monkeypatch, step, lambda: load("fast", later, replace=True))
-    with pytest.raises(Conflict, match="a later import") if step == "begin_import" else nullcontext():
+    is_refused = step == "begin_import" or case == "of the whole prefix"  # no search finds its staged rows
+    with pytest.raises(Conflict, match="a later import") if is_refused else nullcontext():
         load("slow", {"a0": X[:500], "a1": X[500:505]}, replace=True)
     assert holds(later)
 

@@ -6,7 +6,7 @@ import tarfile
 import pytest
 
 from medoid.catalog import backups
-from medoid.catalog.data import COLLECTIONS, SNAPSHOTS
+from medoid.catalog.data import COLLECTIONS, LEFT_IMPORTS, SNAPSHOTS
 from medoid.coordinator.data.fencing.generations import TAKEN_BY_RELEASE_4
 from tests.golden import folder, succeeded
 from tests.support.bare_http import plain
@@ -34,7 +34,9 @@ def succession():
 def assert_whole(cluster):
     assert rows(cluster, "noted", "whole") == succeeded.ROWS
     assert cluster.client().collection("noted").snapshot().digest == ANSWERS["digest"]
-    assert plain(cluster, *succeeded.BEGIN_IMPORT).json()["parts"] == [1]
+    assert plain(cluster, *succeeded.BEGIN_IMPORT).json()["parts"] == []  # the stored import is abandoned
+    assert [each.record for each in scan(cluster, LEFT_IMPORTS)] == ["arriving"]
+    assert cluster.client().collection("arriving").snapshot().rows == 1
     assert {each.key: each.record.id_columns for each in scan(cluster, COLLECTIONS)}["arriving"] == ["sample"]
     assert {each.record.name: each.record.imports for each in scan(cluster, SNAPSHOTS)}["begun"] == 1
     assert plain(cluster, "DELETE", "collections/again").status == 412

@@ -61,7 +61,7 @@ class Imports:
         If that one has been finished since the turn was taken, it is the answer.
         """
         name = collection.name
-        turn = request.turn or (await self.turns.take(name, collection.uid, collection.owner)).import_id
+        turn = request.turn or await self._turn_for(collection, request)
         try:
             with_rows = (
                 await self._with_stray_rows(collection, request.made_ids) if request.made_ids else set()
@@ -76,6 +76,15 @@ class Imports:
             if not request.turn:
                 with contextlib.suppress(Error):
                     await self.turns.give_back(name, turn)
+            raise
+
+    async def _turn_for(self, collection: Collection, request: BeginImport) -> str:
+        try:
+            return (await self.turns.take(collection.name, collection.uid, collection.owner)).import_id
+        except TooLarge:  # a limit on new imports stops none from resuming
+            for each in await IMPORTS.scan(self._etcd, collection.uid + "/"):
+                if each.record.stage and _is_same(each.record, request):
+                    return id_in(each)
             raise
 
     async def _with_stray_rows(self, collection: Collection, made: MadeIds) -> set[str]:
