@@ -76,6 +76,33 @@ in any stored folder. Nothing writes those flags any more.
 - The sealer's lock passed for one's own whenever the coordinator held it. A commit holds it beside that coordinator's seals, so there is a local lock too.
 - A client whose transfer is refused reads the files itself. With a new turn for that, the slow client's bug would have come back. So the client
   takes the turn, and hands it to the transfer.
+- A purge's epoch could also hold the tombstone of a later delete, which the purge then erased. An earlier import would have brought that row back.
+  A test found it. Batches that bear a turn now stay out of a purge's epoch.
+- A later `--replace` that has to search for a file's rows finds no staged ones. The tester's model showed a slow import's rows past the end of the
+  later file. Such a slow import is now refused at its commit.
+- A turn keeps the keys of all later deletes, about 41 bytes a copy. So a team that had met its quota deleted 124,000 small rows and was still refused
+  (`refused-import-blocks-freeing-quota`). A client now gives up a refused import that has staged nothing, as the nodes did. If it has staged something, those keys stay.
+
+## Speed and room
+
+`bench.importing` with 1 GB and 4 nodes on 5 cores of a busy machine, in turns with 0.6.0. The peak is the disks' most, over what the import leaves.
+
+| Readers | 0.6.0, s | Staged, s | 0.6.0, peak | Staged, peak |
+|---|---|---|---|---|
+| The nodes | 23.0, 26.5 | 19.2, 20.5 | 1.06, 1.08 | 1.10, 1.08 |
+| One client | 16.7 | 17.3 | 1.21 | 1.22 |
+| Four clients, each stage with a backlog of its own | 24.1, 16.3, 18.9 | 27.9, 21.0 | 1.19 to 1.21 | 1.41, 1.40 |
+| Four clients, one backlog, all sealed together | 16.0 | 29.3, 21.4, 20.0 | 1.21 | 1.26 to 1.33 |
+| Four clients, one backlog, the fullest sealed first (kept) | 16.4 | 17.9, 18.0 | 1.22 | 1.39, 1.50 |
+
+The first two rows were timed before the last change to the backlog. Several importers cost more than before in two ways. Their commits go one by one, which took 0.2 to 0.9 s each.
+And each seals its own rest as it finishes, so up to three epochs can be on the disks twice, where one was. That bound does not grow with the
+importers, as it did while each stage had its own backlog. At 1 GB three epochs are most of the data. Nothing larger was timed.
+
+## Not done: the slow tail
+
+Parts are still addressed by feed, so `transfers/pace.py` stays: without it one stalled node would hold an import up. The driver now logs a transfer's
+five slowest reads and seals, so the next large run can show the cause.
 
 ## Tests that went with their behaviour
 
@@ -85,3 +112,12 @@ in any stored folder. Nothing writes those flags any more.
 | A half-saved annotation refuses writes (`tests/data/test_saving.py`) | A failed job leaves no annotation and no stage. `tests/data/test_migration.py` has the refusal for one that 0.6.0 left |
 | A lost delete of an import spares a later import's rows (`tests/data/test_fallback_races.py`) | Such a delete is staged. No fallback brings back the rows that a lost import had replaced |
 | Migration erases passwords from imports | It abandons those imports, and the test looks for the password in the whole catalog |
+| A stored import of an earlier release resumes (`tests/golden/`) | It is abandoned, is named, and keeps its rows |
+
+Three testers' scripts have no scene now, since each waits to see an unfinished import's effect.
+
+| Script | Test in its place |
+|---|---|
+| `replace-deletes-again-after-failover` | `test_the_deletes_of_a_replacement_are_made_once` |
+| `save-as-drops-imported-entries` | `test_a_job_replaces_no_collection_that_took_the_name_while_it_saved` |
+| `failed-save-blocks-job-of-same-id` | `test_a_job_that_is_cancelled_late_keeps_no_name` |
