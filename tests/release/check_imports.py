@@ -66,7 +66,6 @@ def test_imports_across_an_upgrade(release, old, tmp_path):
             rig.upgrade(most[2])
             rig.upgrade(last)
             keepsakes.wait_healthy()
-        print(*(each.result() for each in waiting), sep="\n")
         if waiting[0].result().returncode:
             imported(keepsakes.new, 40)
         if waiting[1].result().returncode:
