@@ -14,6 +14,12 @@ from medoid.catalog.etcd import Etcd, Fence, Outdated, Unreachable, at_revision,
 from medoid.errors import TooLarge, Unavailable
 
 SOUND = {"header": {"revision": "7"}, "succeeded": True, "responses": [{"response_range": {}}] * 2}
+on_both = pytest.mark.usefixtures("either_catalog")
+
+
+@pytest.fixture(scope="module", params=["real", pytest.param("simulated", marks=pytest.mark.simulated)])
+def either_catalog():
+    """The simulator's members must pass what etcd's do."""
 
 
 @pytest.fixture
@@ -68,6 +74,7 @@ async def test_by_default_one_members_word_is_not_enough_and_a_learner_is_no_sec
         assert (await store.get("confirmed")).value == b"value"
 
 
+@on_both
 async def test_by_default_too_a_compacted_revision_can_be_tried_again(cluster):
     async with cluster.etcd() as store:
         old, new = [(await store.txn((), [put("compacted/key", b"")])).revision for _ in range(2)]
@@ -83,6 +90,7 @@ async def test_a_request_past_the_limit_is_not_sent(members):
     assert not seen
 
 
+@on_both
 async def test_batches_of_large_records_stay_within_the_limit(cluster):
     records = {f"large/{number:03}": bytes([number]) * 64_000 for number in range(100)}
     async with cluster.etcd() as store:
@@ -95,6 +103,7 @@ def size_of(reply):
     return sum(len(entry.value) for part in parts for entry in part.get("kvs", ()))
 
 
+@on_both
 async def test_no_reply_is_longer_than_the_oldest_etcd_passes(cluster):
     """The first records are small, so that the page has grown when it meets the wide ones."""
     sizes = [10] * 1000 + [1_000_000] + [60_000] * 150 + [10] * 1000
@@ -131,6 +140,7 @@ async def test_a_page_that_the_gateway_refuses_is_asked_for_again_shorter(member
 
 
 @pytest.mark.parametrize("small", [0, 300])
+@on_both
 async def test_a_page_that_takes_too_long_is_asked_for_again_shorter(cluster, small):
     sizes = [10] * small + [2000] * 40
     records = {f"slow{small}/{number:04}": b"x" * size for number, size in enumerate(sizes)}
@@ -156,6 +166,7 @@ async def test_an_outage_is_not_taken_for_a_long_page():
     assert store.call.await_count == 2
 
 
+@on_both
 async def test_reads_at_once_share_a_trip_and_each_gets_its_own_records(cluster):
     async with cluster.etcd() as store:
         await store.txn((), [put(f"shared/{number}", bytes([number])) for number in range(10)])
@@ -166,6 +177,7 @@ async def test_reads_at_once_share_a_trip_and_each_gets_its_own_records(cluster)
         assert len(trips) == 1
 
 
+@on_both
 async def test_a_read_never_rides_on_a_trip_that_began_before_it(cluster):
     async with cluster.etcd() as store, cluster.etcd() as writer:
         await store.txn((), [put("ridden", b"old")])
@@ -187,6 +199,7 @@ async def test_a_read_never_rides_on_a_trip_that_began_before_it(cluster):
         assert ((await earlier).value, (await later).value) == (b"old", b"new")
 
 
+@on_both
 async def test_a_read_that_fails_takes_no_other_with_it(cluster):
     async with cluster.etcd() as store:
         bad, good = await asyncio.gather(
@@ -202,6 +215,7 @@ async def test_a_call_after_the_session_has_closed_is_unavailable():
         await store.call("kv/txn", {}, patience=math.inf)
 
 
+@on_both
 async def test_a_series_of_writes_says_that_it_was_stopped_halfway(cluster):
     async with cluster.etcd() as store:
         with pytest.raises(Outdated):
