@@ -41,7 +41,7 @@ In each, the tail of a slow import's longer file stayed beside a later import's 
 - With no recorded count of rows, the later import searched a snapshot, which lacks the earlier one's staged rows.
 - A later import of content that was already claimed wrote no claim, so an earlier one that was still examining its files was not refused.
 
-The order of rows itself held in every history that we ran.
+Such an import is now refused, when it begins or at its commit. The order of rows itself held in every history that we ran.
 
 ## Tests that changed
 
@@ -73,5 +73,6 @@ and in `tests/faults` the workload `--rivals`, on real processes and on the simu
 Two of the new tests were wrong at first. One looked for a staged vector on the disks, and another test's collection had drawn the same one.
 `--rivals` drew at random whether an import runs through, resumes or is abandoned, while its test requires all three. On an overloaded machine a run had no violation,
 but only eight imports, none of which ran through. The ways now come in turn, with the same shares.
+That shifts the later draws, so a seed no longer gives the same history. The design's author checked that the test is as strict.
 
 Those imports took up to 100 s, so we suspected that commits starve for the sealer's lock. On the simulator, beside six users who take snapshots with no rest, four commits took 0.13 to 0.21 s.
