@@ -90,7 +90,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [recovery-location-required.md](recovery-location-required.md) | why every cluster has a recovery location, and what of the old code had to stay |
 | [guessing-only-to-refuse.md](guessing-only-to-refuse.md) | inputs with the same bytes and two meanings; tables with a log |
 | [half-or-refused.md](half-or-refused.md), [unjudged-rows.md](unjudged-rows.md) | a least gain's list keeps half of greedy; saved verdicts know which rows they judged |
-| [searching-histories.md](searching-histories.md) | seeded histories on the simulated cluster, and the bugs that they find |
+| [simulated-cluster.md](simulated-cluster.md), [searching-histories.md](searching-histories.md) | whole clusters in one process; seeded histories on them, and the bugs that they find |
 
 | Shelved | |
 |---|---|

@@ -66,3 +66,12 @@ def shards(*paths):
             npy(path, X[part])
         else:
             parquet(path, id=np.array(IDS)[part], emb=X[part].tolist())
+
+
+def with_classes(labels, names=("coat", "bag")):
+    features = {"label": {"_type": "ClassLabel", "names": names}, "id": {"_type": "Value", "dtype": "int64"}}
+    facts = {"huggingface": json.dumps({"info": {"features": features}})}
+    pq.write_table(
+        rows := pa.table({"id": IDS, "emb": ROWS, "label": labels * 4}, metadata=facts), "a.parquet"
+    )
+    return rows

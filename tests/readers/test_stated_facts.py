@@ -35,6 +35,7 @@ from tests.readers.saving import (
     shards,
     table,
     text,
+    with_classes,
 )
 
 pytestmark = pytest.mark.usefixtures("in_own_folder")
@@ -300,15 +301,6 @@ def test_a_lance_table_is_named_as_one():
 def test_a_stored_table_is_read_by_its_own_library():
     parquet("a.parquet", id=IDS, emb=ROWS)
     assert medoid.select(pyarrow.dataset.dataset("a.parquet"), 3).ids == medoid.select(X, 3, ids=IDS).ids
-
-
-def with_classes(labels, names=("coat", "bag")):
-    features = {"label": {"_type": "ClassLabel", "names": names}, "id": {"_type": "Value", "dtype": "int64"}}
-    facts = {"huggingface": json.dumps({"info": {"features": features}})}
-    pq.write_table(
-        rows := pa.table({"id": IDS, "emb": ROWS, "label": labels * 4}, metadata=facts), "a.parquet"
-    )
-    return rows
 
 
 def test_classes_have_their_names_unless_numbers_are_wanted():

@@ -9,8 +9,8 @@ import pytest
 import medoid
 from medoid.api.collections import BeginImport
 from medoid.errors import Unavailable
-from tests.release.check_upgrade import Upgrading, lose_catalog_of, reaching, whole_machines
 from tests.release.keepsakes import Keepsakes
+from tests.release.rolling import Upgrading, lose_catalog_of, reaching, whole_machines
 from tests.support.cluster import eventually
 
 

@@ -2,8 +2,6 @@
 
 import asyncio
 import random
-import shutil
-import signal
 import time
 from functools import partial
 
@@ -12,12 +10,13 @@ import pytest
 import medoid
 from medoid.catalog.data import BATCHES
 from tests.faults.faults import FAULTS
-from tests.faults.rig import MACHINES, Rig
+from tests.faults.rig import MACHINES
 from tests.faults.schedule import draw_schedule
 from tests.release.earlier import FIFTH, FIRST, FOURTH, LAST, SECOND, THIRD
 from tests.release.keepsakes import SAMPLE, Keepsakes
 from tests.release.load import Load
-from tests.support.cluster import MEDOID, Cluster, clean_env, eventually
+from tests.release.rolling import Upgrading, lose_catalog_of, reaching, whole_machines
+from tests.support.cluster import Cluster, eventually
 
 FAULTS_A_STEP = 3
 
@@ -83,31 +82,6 @@ def test_after_a_kill_with_writes_unsealed(release, old, tmp_path, request):
         keepsakes.check_purge()
 
 
-class Upgrading(Rig):
-    """Each process runs the earlier release until it is upgraded."""
-
-    def __init__(self, folder, release, has_location):
-        super().__init__(folder, isolated=False)
-        self.release, self.upgraded, self._has_location = release, set(), has_location
-
-    def upgrade(self, seats):
-        """As a service manager restarts them."""
-        for seat in seats:
-            seat.process.send_signal(signal.SIGTERM)
-        for seat in seats:
-            seat.process.wait(90)
-        self.upgraded.update(seats)
-        self.start(seats)
-
-    def _command(self, seat):
-        command = super()._command(seat)
-        if seat in self.upgraded:
-            return command
-        if not self._has_location and "--recovery" in command:
-            del command[(at := command.index("--recovery")) : at + 2]
-        return self.release.command + command[len(MEDOID) :]
-
-
 def check_an_old_coordinator_adopts(rig, new_url, old_url):
     new, old = (medoid.Client(url, rig.token, rig.ca_file) for url in (new_url, old_url))
     job = new.collection("images").submit(2000, snapshot="january")
@@ -133,10 +107,6 @@ def check_a_new_coordinator_adopts(rig, old, new_url, old_url):
         assert (result.algorithm, result.request, result.ids) == (ours.algorithm, ours.request, ours.ids)
     rig.start(earlier)
     rig.wait_healthy()
-
-
-def whole_machines(rig):
-    return [rig.seats(machine=machine) for machine in ("m1", "m0", "m2", "m3")]
 
 
 def roles_apart(rig):
@@ -205,15 +175,3 @@ def test_a_cluster_with_no_recovery_location_gets_one(release, old, tmp_path):
         lose_catalog_of(rig, keepsakes)
         keepsakes.new("catalog", "restore", keepsakes.backups[0][0], "--with-tokens")
         keepsakes.check_rows_and_tokens()
-
-
-def lose_catalog_of(rig, keepsakes):
-    rig.kill(rig.seats())
-    for seat in rig.seats("etcd"):
-        shutil.rmtree(seat.data)
-    rig.start(rig.seats())
-    eventually(lambda: keepsakes.processes_up() == len(rig.seats()), what="every process")
-
-
-def reaching(urls, token, ca_file):
-    return clean_env() | {"MEDOID_URL": ",".join(urls), "MEDOID_TOKEN": token, "MEDOID_CA": ca_file}

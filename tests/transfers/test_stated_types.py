@@ -3,8 +3,7 @@
 import pytest
 
 import medoid
-from tests.readers.saving import IDS, shards
-from tests.readers.test_stated_facts import with_classes
+from tests.readers.saving import IDS, shards, with_classes
 
 pytestmark = pytest.mark.usefixtures("in_shared_folder")
 

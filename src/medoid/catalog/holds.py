@@ -123,7 +123,8 @@ def decode_hold(hold: bytes | memoryview) -> Hold:
     if UNKNOWN in files:  # after a restore, the other backups may need this one's files too
         files[UNKNOWN] = set().union(*files.values())
     label = msgspec.json.decode(next((uid for uid in files if uid.startswith("{")), "{}"), type=Label)
-    return Hold(label, {uid: frozenset(names) for uid, names in files.items() if names or not uid})
+    held = {uid: frozenset(names) for uid, names in files.items() if names or not uid}
+    return Hold(label, dict.fromkeys(label.importing, frozenset[str]()) | held)  # a purge must bar those too
 
 
 def part_of(backup: str, uid: str) -> str:

@@ -51,10 +51,12 @@ class InBackup(NamedTuple):
     segments: Findings
     blobs: dict[str, pa.Buffer | None]
     """By name, the kept jobs' files that must be replaced, or go."""
+    lacks_bar: bool = False
+    """It has an import which, once restored and resumed, could write the rows."""
 
     @property
     def is_clear(self) -> bool:
-        return not (self.segments.files or self.blobs)
+        return not (self.segments.files or self.blobs or self.lacks_bar)
 
 
 @dataclass
@@ -340,7 +342,11 @@ class Look:
             is_spared = (result := held.label.requests.get(name)) in held.files and result not in blobs
             if not is_spared and groups_in(self._requests[name]) & self._lost_groups:
                 blobs[name] = pa.py_buffer(without_groups(self._requests[name]))
-        return InBackup(held, layout, found, blobs)
+        # A backup that has the purge's delete has its bar too.
+        is_barred = self._purge.key in held.mend.bars or self._purge.key in held.label.purges
+        return InBackup(
+            held, layout, found, blobs, is_own and held.uid in held.label.importing and not is_barred
+        )
 
     async def _in_blob(
         self, file: File, retires: bool = True, is_own: bool = True

@@ -6,6 +6,7 @@ Purges that wait together share this, so that a file is written once for all of 
 import asyncio
 import logging
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from functools import partial
 from itertools import takewhile
 
@@ -62,7 +63,7 @@ class Rewriting:
             for each in (each for each in erasure.reach.backups if not each.is_clear):
                 by_backup[each.held.backup, each.held.uid][erasure] = each
         live = await self._joined({each: each.reach.segments for each in erasures})
-        backups = [(await self._joined_backup(found), list(found)) for found in by_backup.values()]
+        backups = [(await self._joined_backup(found), found) for found in by_backup.values()]
         mended = set[Erasure]()
         async with data.clock.stamp() as stamp:
             rewritten = await self._rewrite([live, *(each.segments for each, _ in backups)], stamp)
@@ -156,7 +157,7 @@ class Rewriting:
         return rewritten
 
     async def _mend(
-        self, backup: InBackup, erasures: list[Erasure], rewritten: Rewritten, stamp: int
+        self, backup: InBackup, erasures: Mapping[Erasure, InBackup], rewritten: Rewritten, stamp: int
     ) -> bool:
         """Have the backup name what has been written again. True if that is anything."""
         held, found, write = backup.held, backup.segments, partial(self._data.replicas.write, stamp=stamp)
@@ -185,13 +186,11 @@ class Rewriting:
             files[backup.layout] = await write("layout", encode_layout(layout))
             manifest = await write("manifest", records.encode(Manifest.of(layout)))
             mend = replace(mend, manifest=manifest, changes=dict(changes), checksum=checksum)
-            for each in erasures if held.uid in held.label.importing else ():
-                # A backup that has the purge's delete has its bar too.
-                if (key := each.stored.key) not in mend.bars and key not in held.label.purges:
-                    placement_key = held.label.collections[held.uid].placement_key
-                    digests = await asyncio.to_thread(digests_of, each.wanted[ID], placement_key)
-                    mend = replace(mend, bars=mend.bars | {key: await write(BAR_KIND, digests)})
-        if not files:
+        for each in (unbarred := [erasure for erasure, its in erasures.items() if its.lacks_bar]):
+            placement_key = held.label.collections[held.uid].placement_key
+            digests = await asyncio.to_thread(digests_of, each.wanted[ID], placement_key)
+            mend = replace(mend, bars=mend.bars | {each.stored.key: await write(BAR_KIND, digests)})
+        if not (files or unbarred):
             return False
         mend = replace(mend, number=mend.number + 1, replaced=mend.replacing(files))
         name = mend_name(held.backup, held.uid)

@@ -1,0 +1,29 @@
+"""An import that a restore brings back does not undo a purge that came after the backup."""
+
+import pytest
+
+from tests.data.helpers import Tracked
+from tests.support.backups import back_up, lose_catalog
+
+pytestmark = pytest.mark.simulated
+
+
+@pytest.mark.parametrize("sealed", [[], [1], [1, 7]])
+def test_whether_or_not_the_backup_has_the_purged_row(cluster, tmp_path, sealed):
+    points, begin = Tracked(cluster), {"fingerprint": "stopped"}
+    if sealed:
+        points.insert(sealed)
+    points.call("POST", "/imports", begin)
+    backup = back_up(cluster, file := tmp_path / "backup.json")
+    (purge,) = cluster.client().collection(points.name).delete([7], purge=True).purges
+    assert (purge.state, purge.backups) == ("done", [backup])
+    lose_catalog(cluster)
+    cluster.run("catalog", "restore", file)
+    resumed = points.call("POST", "/imports", begin)["import_id"]
+    points.insert([1, 7, 8], import_id=resumed, part=0)
+    points.call("POST", f"/imports/{resumed}/finish")
+    restored = cluster.client().collection(points.name)
+    found = [
+        each for rows in restored.read_rows(restored.snapshot().name) for each in rows["$id"].to_pylist()
+    ]
+    assert sorted(found) == [1, 8]
