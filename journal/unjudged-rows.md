@@ -23,11 +23,11 @@ Refusing every job with `--with` would have broken the manual's own recipe, `--w
 
 - A job is refused only if it names one of the annotation's columns.
 - The conditions that every passing row must meet in the parent's own columns narrow the count, so `kept and month = 'january'` runs.
-- The picks of a `select` may always be given or avoided. "Was picked" stays true of any later row, where "is a leak" does not.
+- The picks of a `select` may always be given or avoided. The filter must only ask that `kept` be true. "Was picked" stays true of any later row, where "is a leak" does not.
 
 For the way out we weighed a column `NAME.judged`, which a filter could name. It would have shown up in every export, and a user who has added entries for the new rows by hand would have had to write a
 condition that means nothing. `--allow-unjudged` follows the other `--allow` options.
 
 ## What it does not cover
 
-An annotation that 0.6.0 saved has no epoch, and nothing stored tells it once the job has expired. A file of verdicts that is imported is plain data. A dropped row whose representative has since been deleted was judged, and is not counted.
+Rows that the job's own filter left out are not counted, since `dedup --where F` and then `--where kept` is ordinary use. An annotation that 0.6.0 saved has no epoch, and nothing stored tells it once the job has expired. A file of verdicts that is imported is plain data. A dropped row whose representative has since been deleted was judged, and is not counted.

@@ -5,6 +5,7 @@ import pytest
 
 import medoid
 from tests.client.helpers import cli_json, refusal
+from tests.support.stores import write_points
 
 pytestmark = pytest.mark.simulated
 
@@ -90,3 +91,43 @@ def test_last_months_picks_can_be_given_or_avoided(rows, name):
     assert set(rows.select(5, with_=january, avoid="kept", avoid_threshold=0.9).ids).isdisjoint(picks)
     with pytest.raises(medoid.Conflict, match="no verdict on 100 of the rows"):
         rows.select(5, with_=january, where="not kept")
+
+
+def test_so_it_may_if_their_deletes_are_in_later_files(client, name, tmp_path):
+    write_points(tmp_path / "all.parquet", range(3000), dim=64)
+    write_points(tmp_path / "some.parquet", range(5), dim=64, seed=1)
+    client.import_files(name, tmp_path / "all.parquet")
+    earlier = (rows := client.collection(name)).snapshot("earlier").name
+    client.import_files(name, tmp_path / "some.parquet")
+    rows.delete([5, 6])
+    rows.dedup(0.99, save_as=(unique := f"{name}-unique"))
+    with pytest.raises(medoid.Conflict, match="no verdict on 7 of the rows"):
+        rows.select(3, with_=unique, where="kept", snapshot=earlier)
+
+
+@pytest.mark.parametrize("rule", ["similarity > 0.5", "not kept", "kept or similarity > 0.5", "kept is null"])
+def test_only_the_picks_are_known_among_later_rows(rows, name, rule):
+    rows.select(5, save_as=(january := f"{name}-january"))
+    write(rows, list(range(100, 200)), "february")
+    for asked in {"given_where": rule}, {"avoid": rule, "avoid_threshold": 0.99}:
+        with pytest.raises(medoid.Conflict, match="no verdict on 100 of the rows"):
+            rows.select(5, with_=january, **asked)
+    for allowed in (
+        "kept is true",
+        "kept = true and month = 'january'",
+        f"\"{january}\".kept or month = 'may'",
+    ):
+        assert len(rows.select(5, with_=january, given_where=allowed).ids) == 5
+
+
+def test_a_finished_job_is_refused_such_columns_too(rows, name, cluster, tmp_path):
+    rows.dedup(0.99, save_as=(unique := f"{name}-unique"))
+    write(rows, list(range(100)), "february")
+
+    def columns_of(code, **options):
+        (job := rows.submit(3, with_=unique, **options)).wait()
+        cluster.run("jobs", "result", job.id, "--columns", "month")
+        return cluster.run("jobs", "result", job.id, "--columns", "kept", code=code).stderr
+
+    assert "no verdict on 100 of the rows" in columns_of(2)
+    columns_of(0, allow_unjudged=True)

@@ -74,6 +74,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Of its snapshot, which may be gone. Release 0.5.0 records none."""
     token: str = ""
     """While it runs: the digest of the one that submitted it."""
+    allow_unjudged: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def work(self) -> str:

@@ -382,8 +382,11 @@ class Snapshots:
                 raise in_the_way(pin, f"snapshot {name!r}")
         raise _missing(collection.name, name)
 
-    async def partitions(self, snapshot: Snapshot) -> list[PartitionRef]:
-        """Where the snapshot's rows are now. Files that are later replaced stay for half a minute."""
+    async def partitions(self, snapshot: Snapshot, with_later: bool = False) -> list[PartitionRef]:
+        """Where the snapshot's rows are now. Files that are later replaced stay for half a minute.
+
+        `with_later` adds the files that have only what was written since.
+        """
         if snapshot.joined:
             return await self._joined_partitions(snapshot)
         uid, count = snapshot.uid, len(snapshot.rows)
@@ -397,10 +400,18 @@ class Snapshots:
             layout = await self._layouts.load(uid, head.record, count)
             await self._replicas.know(segment.file for segment, _ in layout.stored())
             return await locate(
-                self._replicas, self._members, uid, layout, manifest, snapshot.epoch, snapshot.schema
+                self._replicas,
+                self._members,
+                uid,
+                layout,
+                manifest,
+                snapshot.epoch,
+                snapshot.schema,
+                with_later,
             )
 
-        return await self._refs.get((uid, snapshot.epoch, head.revision, self._replicas.version), build)
+        key = uid, snapshot.epoch, head.revision, self._replicas.version, with_later
+        return await self._refs.get(key, build)
 
     @staticmethod
     def pin(snapshots: list[Snapshot], job: str, as_of: int) -> tuple[list[Compare], list[Op]]:

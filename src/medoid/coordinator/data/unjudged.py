@@ -16,7 +16,7 @@ from medoid.protocol.annotations import COUNT_UNJUDGED, Unjudged
 from medoid.protocol.fetching import ask_holders
 from medoid.protocol.files import Rows
 from medoid.rows.annotating import Names, names_of
-from medoid.rows.filters import columns_in
+from medoid.rows.filters import columns_beyond_flags, columns_in
 
 _AT_ONCE = 64
 _ROWS_A_CALL = 2_000_000
@@ -38,12 +38,15 @@ class SavedVerdicts:
         own, *others = snapshot.joined
         own_names, *names = names_of({each.collection: each.schema for each in snapshot.joined}).values()
         read = {*columns, *(await asyncio.to_thread(columns_in, where) if where else ())}
-        given = {name for each in of_any_row for name in await asyncio.to_thread(columns_in, each)}
+        given, doubted = set[str](), set[str]()
+        for each in of_any_row:
+            given |= await asyncio.to_thread(columns_in, each)
+            doubted |= await asyncio.to_thread(columns_beyond_flags, each)
         for annotation, its in zip(others, names, strict=True):
             if not (judged := annotation.judged):
                 continue
             # Later rows were not picked, so that much of a select's answer stays true.
-            is_everywhere = not judged.are_picks and not given.isdisjoint(its)
+            is_everywhere = not (doubted if judged.are_picks else given).isdisjoint(its)
             if is_everywhere or not read.isdisjoint(its):
                 count = await self._count(own, judged, None if is_everywhere else where, own_names)
                 if count:
@@ -52,7 +55,9 @@ class SavedVerdicts:
     async def _count(self, snapshot: Snapshot, judged: Judged, where: str | None, names: Names) -> int:
         if snapshot.epoch == judged.epoch:
             return 0
-        epoch = judged.epoch if snapshot.epoch > judged.epoch else await self._readable(snapshot, judged)
+        # The files first, so that no merge in them has blurred the epoch that is chosen next.
+        located = await self._snapshots.partitions(snapshot, is_earlier := snapshot.epoch < judged.epoch)
+        epoch = await self._readable(snapshot, judged) if is_earlier else judged.epoch
         turns = asyncio.Semaphore(_AT_ONCE)
 
         async def ask(rows: Rows) -> int:
@@ -64,7 +69,6 @@ class SavedVerdicts:
             return count
 
         async def count() -> int:
-            located = await self._snapshots.partitions(snapshot)
             neighbours = (as_one(located[run]) for run in runs(located, _ROWS_A_CALL, lambda it: it.rows))
             return sum(
                 await all_of(ask(rows) for it in neighbours for rows in it.wanted if rows.piece.segments)

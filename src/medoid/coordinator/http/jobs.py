@@ -189,7 +189,8 @@ class JobRoutes:
                 return web.Response(body=figures, content_type="application/json")
             if columns is None:
                 return await send_result(call.request, stored, check)
-            table = await self._with_columns(record, decode_table(stored), columns)
+            await self._require_judged(record, table := decode_table(stored), columns)
+            table = await self._with_columns(record, table, columns)
             with DOWNLOADS.hold(call.caller.team, 2 * table.nbytes):
                 return await send_result(call.request, await asyncio.to_thread(encode_table, table), check)
 
@@ -207,6 +208,7 @@ class JobRoutes:
         # Results of algorithm 1 have no examples and no groups.
         if named and (result.algorithm == 1 or not {*named} <= {*result.request.columns}):
             schema = (await self._data.snapshots.of_job(record)).schema
+            await self._require_judged(record, table, named)
             columns = reports.columns_for(result, schema, named, call.query.group_column is not None)
             wider = read_result(await self._with_columns(record, table, columns), Result)
             result = reports.completed(
@@ -263,6 +265,12 @@ class JobRoutes:
         watch = PurgeWatch.of_blob(self._data, record.uids, name, file.name if file else "")
         with DOWNLOADS.hold(call.caller.team, 2 * file.size if file else 0):
             yield await self._as_of_now(record, await self._data.blobs.read(name)), watch.check
+
+    async def _require_judged(self, record: JobRecord, result: pa.Table, columns: Sequence[str]) -> None:
+        """As if the job had asked for these columns itself."""
+        if record.info.reads and not record.allow_unjudged:
+            snapshot, where = await self._data.snapshots.of_job(record), outline_of(result).request.where
+            await self._data.verdicts.require_judged(snapshot, where, columns)
 
     async def _with_columns(self, record: JobRecord, result: pa.Table, columns: Sequence[str]) -> pa.Table:
         (scored,) = [each async for each in await self._on_picks("score", record, result, columns)]

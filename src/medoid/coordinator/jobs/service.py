@@ -359,6 +359,7 @@ class Jobs:
             collection_uid=snapshot.uid,
             epoch=snapshot.epoch,
             token=token,
+            allow_unjudged=asked.allow_unjudged,
             algorithm=ALGORITHM_VERSION,
             attachments={name: len(ids) for name, (ids, _) in lists.items()},
             lists={name: digest for name, (_, digest) in lists.items()},

@@ -6,6 +6,12 @@ from typing import Any
 from medoid.rows.filters.operands import column_name
 from medoid.rows.filters.syntax import parse
 
+_FLAGS = [
+    ["flag", "column"],
+    ["is_true", "column"],
+    *(["comparison", "column", it, "true"] for it in ("=", "==")),
+]
+
 
 def renamed(where: str, names: Mapping[str, str]) -> str:
     """The columns that are not among the `names` keep theirs."""
@@ -24,6 +30,20 @@ def conditions_on(where: str, names: Mapping[str, str]) -> str | None:
         if all(column_name(each.children) in names for each in term.find_data("column"))
     )
     return " and ".join(f"({renamed(each, names)})" for each in kept) or None
+
+
+def columns_beyond_flags(where: str) -> set[str]:
+    """Those of which it asks anything but that they be true. In any other, a null is as good as false."""
+    return set(_beyond_flags(parse(where)))
+
+
+def _beyond_flags(node: Any) -> Iterator[str]:
+    if node.data in ("all", "any"):
+        yield from (name for child in node.children for name in _beyond_flags(child))
+        return
+    parts = [getattr(each, "data", each) for each in node.children if each is not None]
+    if [node.data, *parts] not in _FLAGS:
+        yield from (column_name(each.children) for each in node.find_data("column"))
 
 
 def _terms(node: Any) -> Iterator[Any]:

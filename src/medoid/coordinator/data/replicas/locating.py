@@ -23,13 +23,14 @@ async def locate(
     manifest: Manifest,
     epoch: int,
     schema: Schema,
+    with_later: bool = False,
 ) -> list[PartitionRef]:
     anywhere = tuple(target.name for target in replicas.targets(key=uid, count=3))
     files: list[tuple[FileRef, ...]] = []
     sizes, readers = [], []
     ref = cache(lambda file, is_tail: replace(replicas.ref(file), is_tail=is_tail))
     async for at, tablet in breathing(enumerate(layout.tablets)):
-        segments = [each for each in tablet.segments if each.first_epoch <= epoch]
+        segments = [each for each in tablet.segments if with_later or each.first_epoch <= epoch]
         files.append(tuple(ref(each.file, each.is_tail) for each in segments))
         sizes.append(sum(each.own_size for each in segments) // tablet.span.width)
         readers.append(tuple(name for name in _readers(tablet, at) if name in members.nodes) or anywhere)
