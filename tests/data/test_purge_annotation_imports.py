@@ -10,7 +10,10 @@ import pytest
 from medoid.api.collections import BeginImport
 from medoid.client import file_import
 from tests.support.annotating import begin_purge
+from tests.support.backups import back_up, lose_catalog
 from tests.support.importing import column, left_unfinished, sending_no_part
+from tests.support.purging import refusal
+from tests.support.stores import write_points
 
 pytestmark = pytest.mark.simulated
 
@@ -79,10 +82,123 @@ def test_an_entry_that_names_the_row_deletes_the_one_that_it_would_have_replaced
 def test_a_purge_reaches_an_import_whose_annotation_does_not_exist_yet(
     client, steward, rows, load, monkeypatch
 ):
-    def purge_first(*arguments, plan=file_import.plan_import):
-        begin_purge(rows, [3])
-        steward.until()
+    while_examining(monkeypatch, lambda: (begin_purge(rows, [3]), steward.until()))
+    assert column(client.collection(load().collection), "representative") == {0: 0, 1: 1}
+
+
+@pytest.fixture
+def others(client, name):
+    (collection := client.create_collection(f"{name}-test", 4)).insert(range(10, 14), np.eye(4, dtype="f4"))
+    return collection
+
+
+@pytest.fixture
+def load_answer(client, name, rows, others, tmp_path):
+    rows.match(others.name, above=0.5).write(file := tmp_path / "leaks.parquet")
+    return partial(client.import_files, f"{name}-leaks", file, annotates=name)
+
+
+def while_examining(monkeypatch, action):
+    def held_up(*arguments, plan=file_import.plan_import):
+        action()
         return plan(*arguments)
 
-    monkeypatch.setattr(file_import, "plan_import", purge_first)
-    assert column(client.collection(load().collection), "representative") == {0: 0, 1: 1}
+    monkeypatch.setattr(file_import, "plan_import", held_up)
+
+
+@pytest.mark.parametrize("exists", [False, True])
+@pytest.mark.parametrize("is_over", [False, True])
+def test_a_purge_reaches_an_import_that_has_yet_to_link_nearest(
+    client, name, steward, rows, others, load_answer, monkeypatch, exists, is_over
+):
+    (unrelated := client.create_collection(f"{name}-unrelated", 4)).insert([12], np.ones((1, 4)))
+    if exists:
+        rows.annotate(f"{name}-leaks")
+
+    def purge():
+        begin_purge(others, [11])
+        begin_purge(unrelated, [12])
+        steward.until(*() if is_over else ("collecting", "waiting"))
+
+    while_examining(monkeypatch, purge)
+    assert column(client.collection(load_answer().collection), "nearest") == {0: 10, 2: 12, 3: 13}
+    steward.until()
+
+
+@pytest.mark.parametrize("is_of_the_dropped", [False, True])
+def test_so_does_a_purge_of_dropped_namesakes_if_the_answer_is_theirs(
+    client, name, steward, rows, others, load_answer, monkeypatch, tmp_path, is_of_the_dropped
+):
+    others.drop()
+    (successor := client.create_collection(others.name, 4)).insert(range(10, 14), np.eye(4, dtype="f4"))
+    if is_of_the_dropped:
+        rows.annotate(f"{name}-leaks").link(successor.name)
+    else:
+        rows.match(successor.name, above=0.5).write(tmp_path / "leaks.parquet")
+
+    def purge():
+        begin_purge(client.dropped_collection(others.name), [11])
+        steward.until()
+
+    while_examining(monkeypatch, purge)
+    left = column(client.collection(load_answer().collection), "nearest")
+    assert sorted(left.values()) == [10, *[11] * (not is_of_the_dropped), 12, 13]
+
+
+class TestAfterARestore:
+    """The backup has the import, and none of the purged rows in the collection that it writes."""
+
+    @pytest.fixture
+    def cluster(self, start_cluster):
+        return start_cluster(nodes=3, coordinators=1)
+
+    @pytest.fixture
+    def client(self, cluster):
+        return cluster.client()
+
+    @pytest.fixture
+    def undo(self, cluster, steward, tmp_path):
+        def purge_and_restore(collection, ids):
+            back_up(cluster, file := tmp_path / "backup.json")
+            begin_purge(collection, ids)
+            steward.until()
+            lose_catalog(cluster)
+            cluster.run("catalog", "restore", file)
+
+        return purge_and_restore
+
+    @pytest.mark.parametrize(("purged", "left"), [(1, {0: 0, 2: 3}), (3, {0: 0, 1: 1})])
+    def test_an_annotations_import_is_barred(self, client, rows, load, undo, purged, left):
+        stop(load)
+        undo(rows, [purged])
+        assert column(client.collection(load().collection), "representative") == left
+
+    def test_so_is_that_of_a_matchs_answer(self, client, others, load_answer, undo):
+        stop(load_answer)
+        undo(others, [11])
+        assert column(client.collection(load_answer().collection), "nearest") == {0: 10, 2: 12, 3: 13}
+
+    @pytest.mark.parametrize("fate", ["has other rows", "is empty", "is dropped", "is released"])
+    def test_so_is_that_of_rows(self, cluster, client, name, steward, tmp_path, fate):
+        rows, own = client.create_collection(name, 4), [] if fate in ("is empty", "is released") else [0]
+        if own:
+            rows.insert(own, np.ones((1, 4)))
+        write_points(file := tmp_path / "more.parquet", [7, 8], dim=4, v=[7, 8])
+        load = partial(client.import_files, name, file, read_by="client")
+        with left_unfinished():
+            load()
+        back_up(cluster, backup := tmp_path / "backup.json")
+        if fate == "is dropped":
+            rows.drop()
+            rows = client.create_collection(name, 4)
+        if fate == "is released":
+            cluster.run("catalog", "release")
+        begin_purge(rows, [7])
+        steward.until()
+        lose_catalog(cluster)
+        if fate == "is released":
+            assert "have been purged since" in refusal(cluster, backup)
+            return
+        cluster.run("catalog", "restore", backup)
+        load()
+        assert column(client.collection(name)) == dict.fromkeys(own) | {8: 8}

@@ -104,8 +104,10 @@ def test_a_purge_ends_a_match_that_has_its_rows_from_an_export_and_waits_for_one
     assert [job.poll().state for job in jobs] == ["refused", "running"]
     assert (state()["state"], state()["waits_for_work"]) == ("erasing", [f"job {jobs[1].id}"])
     assert not holders(cluster, people.written[purged[0]], NODES)
-    jobs[1].cancel()
+    upload(cluster, jobs[1], people.names[2])
+    answer = jobs[1].wait().to_arrow()
     steward.until()
+    assert cluster.client().job(jobs[1].id).wait().to_arrow() == answer
     assert (later.poll().state, people.left_of(purged)) == ("running", set())
     later.cancel()
 

@@ -106,7 +106,7 @@ def _by_nodes(source: str) -> str:
 def restaged_note(import_id: str) -> str:
     return (
         f"a restore or a loss has taken the rows that import {import_id} had staged, so all are sent anew. "
-        "After a restore that includes any which were deleted or purged since its backup"
+        "After a restore that includes any which were deleted since its backup"
     )
 
 

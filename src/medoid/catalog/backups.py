@@ -325,8 +325,9 @@ def mended(saved: Saved, mend: Mend) -> Saved:
     retired = saved.retired | dict.fromkeys(named, RETIRED_BY_PURGE)
     now = replace(saved, head=head, snapshots=snapshots, retired=retired, blobs=blobs, jobs=jobs)
     now.tables = {prefix: dict(table) for prefix, table in saved.tables.items()}
-    for file in mend.bars.values():
-        key, bar = f"{uid}/{file.name}", Bar(saved.collection.imports, file.size // DIGEST_BYTES)
+    for purge, file in mend.bars.items():
+        key, columns = f"{uid}/{file.name}", mend.barred_columns.get(purge, ())
+        bar = Bar(saved.collection.imports, file.size // DIGEST_BYTES, columns)
         now.blobs[BAR_FILES + key] = file
         _save(now, BARS, Stored(key, bar, 0, 0))
     return now

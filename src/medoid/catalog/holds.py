@@ -123,7 +123,8 @@ def decode_hold(hold: bytes | memoryview) -> Hold:
     if UNKNOWN in files:  # after a restore, the other backups may need this one's files too
         files[UNKNOWN] = set().union(*files.values())
     label = msgspec.json.decode(next((uid for uid in files if uid.startswith("{")), "{}"), type=Label)
-    return Hold(label, {uid: frozenset(names) for uid, names in files.items() if names or not uid})
+    if_empty = {UNKNOWN, *label.importing}  # an import needs a mend, for its bars
+    return Hold(label, {uid: frozenset(names) for uid, names in files.items() if names or uid in if_empty})
 
 
 def part_of(backup: str, uid: str) -> str:

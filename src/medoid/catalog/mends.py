@@ -31,6 +31,8 @@ class Mend(msgspec.Struct, frozen=True, kw_only=True):
     """The total of their checksums, for those that were live in the backup."""
     bars: dict[str, File] = {}
     """By purge, the digests of the IDs that the backup's unfinished imports may not write."""
+    barred_columns: dict[str, tuple[str, ...]] = {}
+    """For those of the bars that keep the IDs out of an annotation's columns, these."""
 
     def held(self, names: frozenset[str]) -> frozenset[str]:
         """The files that the backup needs now, from those that it names."""

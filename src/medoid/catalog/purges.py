@@ -101,6 +101,18 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
         return self.bounded and self.through < epoch
 
 
+class Aim(msgspec.Struct, frozen=True):
+    """The collections whose IDs a purge erases: all of the team's with that name, but for some."""
+
+    name: str
+    owner: str
+    spared: frozenset[str]
+
+    def takes(self, name: str, uid: str, owner: str | None) -> bool:
+        """Also if the uid or the owner is not known."""
+        return name == self.name and owner in (self.owner, None) and uid not in self.spared
+
+
 class Bar(msgspec.Struct, frozen=True):
     """Of a purge beside unfinished imports, which may not write its IDs."""
 
@@ -108,6 +120,8 @@ class Bar(msgspec.Struct, frozen=True):
     ids: int
     columns: tuple[str, ...] = ()
     """If given, it is these columns of an annotation that may not name the IDs."""
+    if_linked_to: Aim | msgspec.UnsetType = msgspec.UNSET
+    """If given, it holds only once `nearest` is linked to one of these."""
 
     @property
     def least_format(self) -> int:

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from itertools import starmap
 from typing import NamedTuple, Self
 
+from medoid.catalog import purges
 from medoid.catalog.data import COLLECTIONS, DROPPED, Dropped, Relative
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.purges import Purge
@@ -28,17 +29,7 @@ class Life(NamedTuple):
         return {(each.name, each.uid, each.owner) for each in self.relatives.values()} | {self[:3]}
 
 
-class Aim(NamedTuple):
-    """The collections whose IDs a purge erases: all of the team's with that name, but for some."""
-
-    name: str
-    owner: str
-    spared: frozenset[str]
-
-    def takes(self, name: str, uid: str, owner: str | None) -> bool:
-        """Also if the uid or the owner is not known."""
-        return name == self.name and owner in (self.owner, None) and uid not in self.spared
-
+class Aim(purges.Aim, frozen=True):
     def reaches(self, life: Life) -> bool:
         return any(starmap(self.takes, life.kin()))
 

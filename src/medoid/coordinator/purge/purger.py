@@ -29,6 +29,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.purge.earlier_work import earlier_jobs, stopped_exports
 from medoid.coordinator.purge.entries import Entries
 from medoid.coordinator.purge.erasure import Erasure, Overtaken
+from medoid.coordinator.purge.held_imports import bar_in_backup, unbarred
 from medoid.coordinator.purge.orphans import add_orphans
 from medoid.coordinator.purge.reach import Kept, Look, Reach, strangers
 from medoid.coordinator.purge.remnants import Remnants
@@ -174,6 +175,7 @@ class Purger:
                 else:  # these look again, since the files and backups that they saw may have been replaced
                     yield from steps(_Batch([each.stored for each in erasures]))
 
+        await self._bar_in_backups(purges)  # first, or a batch would write its files for an outdated mend
         # A dropped namesake keeps its rows until the purge that was asked for has counted them.
         ready = [each for each in purges if (each.record.part_of, each.record.uid) not in uncounted]
         batches = _in_batches(self._in_turn(ready), self._failed)
@@ -183,6 +185,19 @@ class Purger:
     async def _kept(self, batch: _Batch) -> Kept:
         batch.kept = batch.kept or Kept(self._data, await self._held.read())
         return batch.kept
+
+    async def _bar_in_backups(self, purges: list[Stored[Purge]]) -> None:
+        holds: list[Held] | None = None
+        for stored in (each for each in purges if not (each.record.part_of or each.record.ids_file)):
+            try:
+                holds = await self._held.read() if holds is None else holds
+                for each in await unbarred(self._etcd, stored, holds):
+                    holds = None
+                    await bar_in_backup(self._data, each, (await self._wanted(stored))[ID])
+            except HoldOutOfReach:  # its step says so
+                return
+            except Error as error:
+                log.warning("a purge of %s must wait: %s", stored.record.info.collection, error)
 
     async def _bring_back_holds(self) -> None:
         """While one is out of reach, no file is deleted."""
@@ -369,6 +384,9 @@ class Purger:
         # Last, since an annotation may be dropped while its entries wait for their turn.
         if purge.is_uncounted or not reach.in_catalog:
             await self._add_orphans(stored, reach)
+        if lacking := await unbarred(self._etcd, stored, kept.holds):
+            reach.in_annotations = True
+            reach.unsearched += [each.held.backup for each in lacking]
         reach.awaited = jobs + await stopped_exports(self._etcd, purge, stored.created)
         await (erasure := Erasure(self._data, stored, wanted, reach)).prepare()
         batch.prepared.append(erasure)

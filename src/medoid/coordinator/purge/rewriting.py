@@ -15,24 +15,25 @@ from medoid.api.purges import MOST_NAMED
 from medoid.catalog import records
 from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import BLOBS, File
+from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.holds import HOLDS
 from medoid.catalog.layout import Layout, Manifest, Segment, Tablet, encode_layout
-from medoid.catalog.mends import mend_kind, mend_name
-from medoid.catalog.purges import BAR_KIND, Purge
+from medoid.catalog.mends import Mend, mend_kind, mend_name
+from medoid.catalog.purges import Purge
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.search import Findings
 from medoid.coordinator.data.writes.builds import Builds
 from medoid.coordinator.purge.erasure import Erasure, note_together
 from medoid.coordinator.purge.reach import InBackup
 from medoid.coordinator.upkeep.compaction import RATE, home_box
+from medoid.coordinator.upkeep.held import Held
 from medoid.coordinator.upkeep.throttle import in_waves
 from medoid.errors import Error
 from medoid.protocol.fetching import fetch
 from medoid.protocol.files import ERASE, Erase, Target
 from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.rows.schema import HASH, ID
-from medoid.storage.barred import digests_of
+from medoid.rows.schema import HASH
 from medoid.storage.disk import is_for_room
 from medoid.storage.recounting import among
 from medoid.storage.segment import KEYS_SECTION, join_purges
@@ -185,26 +186,21 @@ class Rewriting:
             files[backup.layout] = await write("layout", encode_layout(layout))
             manifest = await write("manifest", records.encode(Manifest.of(layout)))
             mend = replace(mend, manifest=manifest, changes=dict(changes), checksum=checksum)
-            for each in erasures if held.uid in held.label.importing else ():
-                # A backup that has the purge's delete has its bar too.
-                if (key := each.stored.key) not in mend.bars and key not in held.label.purges:
-                    placement_key = held.label.collections[held.uid].placement_key
-                    digests = await asyncio.to_thread(digests_of, each.wanted[ID], placement_key)
-                    mend = replace(mend, bars=mend.bars | {key: await write(BAR_KIND, digests)})
         if not files:
             return False
-        mend = replace(mend, number=mend.number + 1, replaced=mend.replacing(files))
-        name = mend_name(held.backup, held.uid)
-        file = await write(mend_kind(held.backup, held.uid), records.encode(mend))
-        same = BLOBS.unchanged(held.mend_blob) if held.mend_blob else BLOBS.absent(name)
+        when, ops = await mending(self._data, held, replace(mend, replaced=mend.replacing(files)), stamp)
         now = await self._data.clock.now()
-        await note_together(
-            self._data.context.etcd,
-            {each: _having_mended(each.stored.record, held.backup, now) for each in erasures},
-            [same, BLOBS.exists(HOLDS + held.backup), floor_allows(stamp)],
-            [BLOBS.put(name, file)],
-        )
+        noted = {each: _having_mended(each.stored.record, held.backup, now) for each in erasures}
+        await note_together(self._data.context.etcd, noted, when, ops)
         return True
+
+
+async def mending(data: Data, held: Held, mend: Mend, stamp: int) -> tuple[list[Compare], list[Op]]:
+    """The transaction that puts the mend in the place of the one that it was made from."""
+    name, content = mend_name(held.backup, held.uid), records.encode(replace(mend, number=mend.number + 1))
+    file = await data.replicas.write(mend_kind(held.backup, held.uid), content, stamp)
+    same = BLOBS.unchanged(held.mend_blob) if held.mend_blob else BLOBS.absent(name)
+    return [same, BLOBS.exists(HOLDS + held.backup), floor_allows(stamp)], [BLOBS.put(name, file)]
 
 
 def _up_to(last: Segment, segments: list[Segment]) -> list[str]:

@@ -18,6 +18,7 @@ from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.purge.service import ids_for
 from medoid.errors import Unavailable
+from medoid.rows.annotating import NEAREST
 from medoid.rows.schema import ID
 
 
@@ -65,8 +66,9 @@ class Staged:
             ):
                 await eraser.erase(stage, self._wanted)
                 clean.add(stage.uid)
+        ids = self._wanted[ID]
+        await self._bar_unlinked(stored)  # first, so that an import which links meanwhile meets one or both
         for each in await self._reached(purge, stored.created):
-            ids = self._wanted[ID]
             await bar_from_annotation(
                 self._etcd, self._data.blobs, each.annotation, each.imports, stored, ids, each.columns
             )
@@ -95,7 +97,30 @@ class Staged:
         found = [await stage_of(self._etcd, each.record) for each in imports]
         return [each.record for each in found if each and each.record.uid not in (but or ())]
 
+    async def _bar_unlinked(self, stored: Stored[Purge]) -> None:
+        """An import learns whose IDs its `nearest` holds by examining its files, and links it only then."""
+        if not (found := await self._earlier(stored.record, stored.created)):
+            return
+        aim, ids = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created), self._wanted[ID]
+        for annotation, imports in found:
+            link, examining = annotation.matched_against, [each for each in imports if _is_examining(each)]
+            # A link can only be widened, to all of the team's collections of its name.
+            if examining and (not link or (link.uid in aim.spared and aim.takes(link.name, "", link.owner))):
+                await bar_from_annotation(
+                    self._etcd, self._data.blobs, annotation, examining, stored, ids, [NEAREST], aim
+                )
+
     async def _reached(self, purge: Purge, asked_at: float) -> list[_Reached]:
+        if not (found := await self._earlier(purge, asked_at)):
+            return []
+        aim, reached = (await Lineage.read(self._etcd)).aim_of(purge, asked_at), []
+        for annotation, imports in found:
+            links = annotation.links.items()
+            if columns := [name for name, its in links if aim.takes(its.name, its.uid, its.owner)]:
+                reached.append(_Reached(annotation, columns, imports))
+        return reached
+
+    async def _earlier(self, purge: Purge, asked_at: float) -> list[tuple[Collection, list[Stored[Import]]]]:
         """The annotations with earlier imports, or with any job's, which may save what it read before."""
         by_uid = defaultdict[str, list[Stored[Import]]](list)
         for each in () if purge.part_of else await IMPORTS.scan(self._etcd):
@@ -105,9 +130,8 @@ class Staged:
             return []
         known = {uid: each.record.draft for uid, its in by_uid.items() for each in its if each.record.draft}
         known |= {each.record.uid: each.record for each in await COLLECTIONS.scan(self._etcd)}
-        aim, reached = (await Lineage.read(self._etcd)).aim_of(purge, asked_at), []
-        for uid in by_uid.keys() & known.keys():
-            links = known[uid].links.items()
-            if columns := [name for name, its in links if aim.takes(its.name, its.uid, its.owner)]:
-                reached.append(_Reached(known[uid], columns, by_uid[uid]))
-        return reached
+        return [(known[uid], its) for uid, its in by_uid.items() if uid in known and known[uid].annotates]
+
+
+def _is_examining(running: Stored[Import]) -> bool:
+    return running.record.is_staged and not running.record.stage

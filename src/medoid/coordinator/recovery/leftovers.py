@@ -100,7 +100,8 @@ class Leftovers:
         named = Relative.of(collection), *collection.relatives.values()
         by_name = max(self._name_marks.of(each.name, each.uid, each.owner) for each in named)
         mark = max(erased_by(marks, collection.uid), by_name)
-        if mark < int(backup.time.now) or not (saved.head.layout or saved.blobs):
+        can_resume = any(each.is_staged for each in saved.imports.values())
+        if mark < int(backup.time.now) or not (saved.head.layout or saved.blobs or can_resume):
             return False
         found = self.holds.get(backup.id)  # a restore holds a backup again, less what it left out
         if found and (collection.uid in found.hold.files or not found.hold.label.is_given):

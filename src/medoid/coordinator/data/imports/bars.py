@@ -10,12 +10,13 @@ from functools import partial
 from typing import NamedTuple
 
 import pyarrow as pa
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from medoid.catalog.data import BLOBS, IMPORTS, Collection, Import
+from medoid.catalog.data import BLOBS, COLLECTIONS, IMPORTS, Collection, Import
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.layout import digest_of
-from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, Bar, Purge
+from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, Aim, Bar, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.imports.earlier import refuse_purge_beside
@@ -25,7 +26,7 @@ from medoid.coordinator.data.replicas.files import Replicas
 from medoid.errors import Conflict, Unavailable
 from medoid.rows.annotating import spellings
 from medoid.rows.ids import spelled_alike
-from medoid.rows.schema import ID
+from medoid.rows.schema import ID, IdType
 from medoid.storage.barred import DIGEST_BYTES, Ids, digests_of, may_bar
 from medoid.storage.preparing import Shape
 
@@ -87,26 +88,35 @@ async def bar_from_annotation(
     purge: Stored[Purge],
     ids: pa.ChunkedArray,
     columns: list[str],
+    if_linked_to: Aim | UnsetType = UNSET,
 ) -> None:
     """Bar the IDs of another collection's purge from those columns in the annotation's imports."""
-    # An earlier release would take a bar of values for one of IDs.
-    values = tuple(name for name in columns if name != ID and imports[-1].record.is_staged)
-    for its in [()] * (ID in columns) + [values] * bool(values):
-        key = f"{annotation.uid}/{digest_of(purge.key, purge.created, *its)[:16]}"
+    for its in bars_for(columns):
+        if its and not imports[-1].record.is_staged:  # an earlier release would take it for a bar of IDs
+            continue
+        key = f"{annotation.uid}/{digest_of(purge.key, purge.created, *its)[:16]}" + "?" * bool(if_linked_to)
         if (known := await BARS.get(store, key)) and all(
             known.record.binds(_number(each)) for each in imports
         ):
             continue
-        own = await asyncio.to_thread(
-            spellings if its else partial(spelled_alike, id_type=annotation.schema.id_type), ids
-        )
+        own = await asyncio.to_thread(as_barred, ids, annotation.schema.id_type, its)
         if not len(own):
             continue
         if not its:
             await check_purge(store, annotation, len(own))
-        async with _bar(blobs, annotation, key, own, imports, its) as (in_time, ops):
+        async with _bar(blobs, annotation, key, own, imports, its, if_linked_to) as (in_time, ops):
             if not (await store.txn(in_time, ops)).succeeded:
                 raise Unavailable("the digests for its unfinished imports came too late")
+
+
+def bars_for(columns: list[str]) -> list[tuple[str, ...]]:
+    """The `columns` of each bar that keeps IDs out of these. A row's own ID has a bar of its own."""
+    values = tuple(name for name in columns if name != ID)
+    return [()] * (ID in columns) + [values] * bool(values)
+
+
+def as_barred(ids: pa.ChunkedArray, id_type: IdType, columns: tuple[str, ...]) -> Ids:
+    return spellings(ids) if columns else spelled_alike(ids, id_type)
 
 
 @contextlib.asynccontextmanager
@@ -117,13 +127,15 @@ async def _bar(
     ids: Ids,
     imports: list[Stored[Import]],
     columns: tuple[str, ...] = (),
+    if_linked_to: Aim | UnsetType = UNSET,
 ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
     if not imports:
         yield [], []
         return
     digests = await asyncio.to_thread(digests_of, ids, collection.placement_key)
     async with blobs.staged({BAR_FILES + key: digests}, BAR_KIND) as (in_time, named):
-        yield in_time, [BARS.put(key, Bar(max(map(_number, imports)), len(ids), columns)), *named]
+        bar = Bar(max(map(_number, imports)), len(ids), columns, if_linked_to)
+        yield in_time, [BARS.put(key, bar), *named]
 
 
 def _number(running: Stored[Import]) -> int:
@@ -146,6 +158,12 @@ class Bars:
 
         found = await BARS.scan(self._etcd, under := collection.uid + "/")
         binding = {each.key: each.record for each in found if each.record.binds(running.record.number)}
+        if aims := {key: bar.if_linked_to for key, bar in binding.items() if bar.if_linked_to}:
+            now = await COLLECTIONS.get(self._etcd, collection.name)  # the caller's may predate the link
+            link = now and now.record.matched_against
+            for key, aim in aims.items():
+                if not (link and aim.takes(link.name, link.uid, link.owner)):
+                    del binding[key]
         return Barred(
             {key: (bar, await self._digests.get(key, partial(read, key))) for key, bar in binding.items()},
             BARS.none_under(under, written_after=max((each.revision for each in found), default=0)),
