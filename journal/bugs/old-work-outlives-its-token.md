@@ -7,3 +7,5 @@
 - **Cost.** A teammate's work from before the upgrade is cancelled too, since nothing tells it apart. Running it again resumes a transfer.
 - **Left.** A revocation that a coordinator of 0.5.0 serves cancels nothing. Work of the team `admin` is spared, since that of the cluster's secret has no token either.
   `test_so_does_any_revocation_during_an_upgrade` is expected to fail for both.
+- **Closed** in 0.7.0, beside which 0.5.0 does not run. A coordinator cancels all such work before it serves, whatever its team.
+  `test_work_that_a_release_before_the_last_left_running_is_cancelled` replaces both tests.

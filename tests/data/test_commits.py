@@ -23,6 +23,7 @@ from medoid.api.operations import MOST_BACKUPS, HeldBackup, MakeBackup
 from medoid.catalog import etcd
 from medoid.catalog.after_restore import AFTER_RESTORE
 from medoid.catalog.answers import Copy
+from medoid.catalog.data import BLOBS
 from medoid.catalog.holds import LEDGER, Holds, backup_id
 from medoid.catalog.jobs import JOBS, JobCatalog
 from medoid.coordinator.http.collections import collection_routes
@@ -33,12 +34,15 @@ from medoid.coordinator.http.routes import Caller, Router
 from medoid.coordinator.http.transfers import TransferRoutes
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
+from medoid.coordinator.losses import accepting
 from medoid.coordinator.recovery.backups import Backups
+from medoid.coordinator.steward import Steward
 from medoid.coordinator.transfers.service import Transfers
 from medoid.errors import Unavailable
-from tests.data.helpers import coordinator
+from tests.data.helpers import Tracked, coordinator
 from tests.support.backups import back_up, lose_catalog
 from tests.support.bare_http import answered
+from tests.support.losses import lose, scan
 
 pytestmark = pytest.mark.simulated
 
@@ -73,7 +77,7 @@ async def cut_and_repeat(data, monkeypatch):
     router = Router(app := web.Application(), admit, Once(data.context, data.clock), nothing)
     router.add(
         *NodeRoutes(data.context, nothing).routes(),
-        *collection_routes(data, nothing, nothing, nothing),
+        *collection_routes(data, nothing, nothing, Steward(data).acceptor.accept),
         *JobRoutes(
             data, executor := Executor(data.context, data), Jobs(data.context, data, executor)
         ).routes(),
@@ -109,6 +113,34 @@ async def test_the_repeat_of_a_cut_drain_gets_its_answer(cluster, cut_and_repeat
 async def test_the_repeat_of_a_cut_drop_gets_its_answer(client, points, cut_and_repeat):
     assert await cut_and_repeat("DELETE", f"/v1/collections/{points.name}") == (200, "null")
     assert points.name not in [each.name for each in client.collections()]
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+async def test_the_repeat_of_a_cut_acceptance_reports_all_that_went(
+    cluster, data, cut_and_repeat, monkeypatch, is_dropped
+):
+    def lose_results():
+        (tracked := Tracked(cluster, partitions=1)).insert(range(9))
+        points = cluster.client().collection(tracked.name)
+        for job in (jobs := [points.submit(k) for k in (1, 2)]):
+            job.wait()
+        if is_dropped:
+            tracked.call("DELETE")
+        lose(tracked, *(e.record for e in scan(tracked, BLOBS, "jobs/") for job in jobs if job.id in e.key))
+        return tracked, sorted(job.id for job in jobs)
+
+    async def cut_at_the_second(store, blob, step=accepting._without_job_file):
+        if reached.setdefault("first", blob.key) != blob.key:
+            raise Unavailable("cut")
+        return await step(store, blob)
+
+    (tracked, jobs), reached = await asyncio.to_thread(lose_results), {}
+    with monkeypatch.context() as patch:
+        patch.setattr(accepting, "_without_job_file", cut_at_the_second)
+        assert (await cut_and_repeat("POST", tracked.path + "/accept-loss"))[0] != 200
+    status, text = await cut_and_repeat("POST", tracked.path + "/accept-loss")
+    assert status == 200
+    assert (sorted(json.loads(text)["jobs"]), json.loads(text)["earlier"]) == (jobs, False)
 
 
 @pytest.mark.parametrize(

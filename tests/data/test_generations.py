@@ -201,6 +201,20 @@ async def test_machines_vouch_as_a_restore_would_count_them(cluster, name, named
             await store.txn((), [ELECTORATE.delete("")])
 
 
+async def test_a_removal_that_the_location_has_not_heard_of_takes_no_seat_away(cluster, name):
+    """Three of seven machines are removed. A restore that has told just those takes the rest for too few."""
+    async with reaching(cluster, recovery=OUT_OF_REACH) as lost:
+        members, store = list(lost.context.members.nodes.values()), lost.context.etcd
+        gone = [msgspec.structs.replace(members[0], machine=label, disk=label) for label in "xyz"]
+        await store.txn((), [ELECTORATE.put("", Electorate.of(members + gone))])
+        try:
+            assert await answers(lost, name, *WRITES) == ["in doubt"] * 2
+            await generations.unseat(lost.context, [])
+            assert await answers(lost, name, *WRITES) == ["served"] * 2
+        finally:
+            await store.txn((), [ELECTORATE.delete("")])
+
+
 @pytest.mark.parametrize("answering, word", [(800, True), (534, True), (533, None)])
 async def test_over_two_thirds_of_many_machines_must_vouch(answering, word):
     nodes = [

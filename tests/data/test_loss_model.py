@@ -11,7 +11,8 @@ from medoid.catalog.data import BLOBS, File
 from medoid.catalog.layout import Layout, Segment, Tablet
 from medoid.catalog.losses import lists_under, spare_name
 from medoid.coordinator.data.replicas import spare_layouts
-from medoid.errors import Conflict
+from medoid.coordinator.data.replicas.files import Replicas
+from medoid.errors import Conflict, Unavailable
 from medoid.protocol.fetching import fetch
 from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span, hash_ids
@@ -23,8 +24,10 @@ from tests.support.losses import (
     check,
     forget,
     forget_fingerprints,
+    layout_file,
     lose,
     lose_layout,
+    seal,
     start_purge,
 )
 
@@ -144,16 +147,6 @@ def test_a_layout_that_is_lost_with_a_tail_that_replaced_rows(points):
     assert len(points.rows) == ROWS - 200
 
 
-def seal(points, steward):
-    """In this process, so with its limits."""
-
-    async def run():
-        async with steward.steward() as (data, _):
-            await data.sealer.seal((await data.collections.get(points.name)).record)
-
-    asyncio.run(run())
-
-
 @pytest.fixture
 def little_room(monkeypatch):
     monkeypatch.setattr(layouts, "_OUTDATED_BYTES", (400, 0))
@@ -209,6 +202,21 @@ def test_a_lost_list_or_spare_is_made_again(rewritten, steward):
     lose(rewritten, *lists(rewritten), *blobs(rewritten, spare_name(rewritten.info["uid"])))
     steward.do("mend", "take_precautions")
     lose_and_check(rewritten, rewritten.layout().tablets[0].segments[1].file, with_layout=True)
+
+
+def test_a_seal_goes_on_without_a_spare_that_cannot_be_written(rewritten, steward, monkeypatch):
+    async def only_layouts(replicas, kind, *arguments, write=Replicas.write, **named):
+        if kind == "prints":
+            raise Unavailable("its disk is full")
+        return await write(replicas, kind, *arguments, **named)
+
+    rewritten.insert([-1])
+    with monkeypatch.context() as patch:
+        patch.setattr(Replicas, "write", only_layouts)
+        seal(rewritten, steward)
+    assert not blobs(rewritten, name := spare_name(rewritten.info["uid"]))
+    steward.do("take_precautions")
+    assert [each.digest for each in blobs(rewritten, name)] == [layout_file(rewritten).digest]
 
 
 def test_a_loss_is_not_accepted_while_a_list_is_on_a_silent_node(cluster, rewritten):

@@ -40,6 +40,7 @@ from tests.support.stepping import Stepper
 pytestmark = pytest.mark.simulated
 
 LARGE = 6000  # rows of two partitions, whose segments no small seal folds into its own
+with_and_without_spare = pytest.mark.parametrize("keep_spare", [False, True], ids=["no spare", "spare"])
 
 
 @pytest.fixture
@@ -442,14 +443,15 @@ def test_a_lost_layout_that_is_in_memory_is_written_again(make, steward):
     check(tracked)
 
 
-def test_a_lost_layout_is_found_again_among_the_segments(make, steward):
+@with_and_without_spare
+def test_a_lost_layout_is_found_again_among_the_segments(make, steward, keep_spare):
     tracked = make(split_at=3010)
     for step in range(3):  # seals fold the earlier small segments, which stay on the disks
         tracked.insert(range(LARGE - 5 + 15 * step, LARGE + 15 + 15 * step))
         tracked.delete([step])
         tracked.snapshot()
     tracked.insert([-1])
-    lose_layout(tracked)
+    lose_layout(tracked, keep_spare=keep_spare)
     assert losses(tracked)[0].rows == len(tracked.rows) - 1
     with pytest.raises(Conflict, match="accept-loss"):
         tracked.insert([-2])
@@ -520,6 +522,22 @@ def test_a_layout_that_is_lost_with_a_segment_during_a_purge(cluster, make, stew
     forget(tracked, zero, "first", "second", "third")
     check(tracked)
     assert not any(has_bytes(cluster, vector) for vector in vectors)
+
+
+@pytest.mark.parametrize("state", ["erasing", "collecting"])
+def test_a_spare_layout_brings_no_purged_row_back(cluster, make, steward, state):
+    tracked = make(seed=len(state), split_at=3010)
+    tracked.insert(range(LARGE, LARGE + 100))
+    vector = tracked.rows[7]
+    start_purge(tracked, [7])
+    steward.until(state)
+    lose_layout(tracked, keep_spare=True)
+    went = accept(tracked)
+    assert (went.files, went.rows, went.purges) == (1, 0, [])
+    steward.until("done")
+    forget(tracked, (), "first")
+    check(tracked)
+    assert not has_bytes(cluster, vector)
 
 
 def test_lost_manifests_and_frames_are_made_again_unasked(cluster, make, steward):
@@ -704,9 +722,9 @@ def test_only_a_silent_node_that_may_have_a_copy_holds_up_the_acceptance(start_c
     check(tracked)
 
 
-@pytest.mark.parametrize("written_since", [False, True])
+@pytest.mark.parametrize("written_since, keep_spare", [(False, False), (True, False), (True, True)])
 def test_a_lost_layout_is_found_beside_the_segments_that_a_restore_undid(
-    start_cluster, tmp_path, written_since
+    start_cluster, tmp_path, written_since, keep_spare
 ):
     cluster = start_cluster(nodes=3)
     tracked = Tracked(cluster, partitions=1)
@@ -721,7 +739,7 @@ def test_a_lost_layout_is_found_beside_the_segments_that_a_restore_undid(
     if written_since:
         tracked.insert(range(-20, 20))
         tracked.snapshot("d")
-    lose_layout(tracked)
+    lose_layout(tracked, keep_spare=keep_spare)
     went = accept(tracked)
     assert (went.rows, went.snapshots) == (0, [])
     check(tracked)

@@ -32,7 +32,8 @@ class RollsOnNodes(Rolls):
             pass
 
     async def _to_nodes(self):
-        if (draft := await self._draft()) is None or not (draft.files or draft.on_nodes):
+        can_be_cut_in_two = len({node.machine for node in self._context.members.nodes.values()}) >= 4
+        if (draft := await self._draft()) is None or not (draft.files or draft.on_nodes or can_be_cut_in_two):
             return True
         old, before, roll = draft.on_nodes, draft.electorate, await self._completed(draft.roll)
         now = replace(Electorate.of(roll.nodes), has_location=False)
