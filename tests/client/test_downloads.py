@@ -9,6 +9,8 @@ import pytest
 import medoid
 from medoid.api.headers import SKIP
 
+pytestmark = pytest.mark.simulated
+
 X = np.random.default_rng(0).normal(size=(20_000, 4)).astype("f4")
 
 

@@ -16,6 +16,8 @@ from medoid.exporting import parts
 from medoid.rows.origins import labelled
 from tests.client.helpers import PROGRAM, cli, cli_json, refusal
 
+pytestmark = pytest.mark.simulated
+
 ROWS = 300
 X = np.random.default_rng(0).normal(size=(ROWS, 5))
 IDS = {
@@ -166,6 +168,7 @@ medoid.Client().export(sys.argv[1], sys.argv[2], progress=die)
 
 
 @pytest.mark.parametrize("changed", [False, True])
+@pytest.mark.real
 def test_a_killed_export_is_never_read_and_resumes(client, name, tmp_path, changed):
     collection = filled(client, name)
     assert subprocess.run([sys.executable, "-c", KILLED, name, tmp_path]).returncode == -signal.SIGKILL
@@ -223,6 +226,7 @@ def test_a_machine_may_die_meanwhile(client, name, tmp_path, cluster):
     assert imported(client, f"{name}-2", tmp_path).digest == digest
 
 
+@pytest.mark.real
 def test_a_full_disk_gives_one_message(client, name, tmp_path):
     filled(client, name)
     command = ["sh", "-c", 'ulimit -f 2; exec "$@"', "sh", PROGRAM, "export", name, tmp_path]

@@ -11,6 +11,8 @@ import medoid
 from tests.client.helpers import cli, refusal
 from tests.readers.saving import IDS, NAMES, ROWS, X, npy, parquet
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def rows(client, name, tmp_path, monkeypatch):

@@ -6,6 +6,8 @@ import pytest
 import medoid
 from tests.support.backups import back_up, lose_catalog
 
+pytestmark = pytest.mark.simulated
+
 FIRST, SECOND = np.random.default_rng(0).normal(size=(2, 100, 4)).astype("f4")
 
 

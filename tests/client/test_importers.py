@@ -20,6 +20,8 @@ from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows, infer_schema
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
 
+pytestmark = pytest.mark.simulated
+
 VECTORS = np.random.default_rng(0).normal(size=(40_000, 16)).astype("f4")
 FIRST, SECOND = VECTORS[:1000], VECTORS[1000:2000]
 

@@ -12,6 +12,8 @@ from medoid.errors import BadRequest
 from medoid.readers import read_ids
 from tests.client.helpers import cli, refusal
 
+pytestmark = pytest.mark.simulated
+
 X = np.random.default_rng(0).normal(size=(30, 4)).astype("f4")
 IDS = [f"images/{n}.jpg" for n in range(30)]
 OTHERS = [f"./{each}" for each in IDS[5:20]]

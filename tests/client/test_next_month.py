@@ -18,6 +18,8 @@ from medoid.client import ticking
 from medoid.jobs import plan
 from tests.client.helpers import cli, cli_json, refusal, write_ids, write_parquet
 
+pytestmark = pytest.mark.simulated
+
 VECTORS = np.random.default_rng(0).normal(size=(2000, 8)).astype(np.float16)
 ROW = np.arange(2000)
 LABEL = np.where(ROW < 1800, ROW % 9, 9)

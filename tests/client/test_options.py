@@ -18,6 +18,8 @@ from medoid.cli.main import medoid as program
 from medoid.rows.batches import from_arrays
 from tests.client.helpers import cli, cli_json, refusal, table_of, write_parquet
 
+pytestmark = pytest.mark.simulated
+
 DATA = np.random.default_rng(0).normal(size=(40, 8)).astype(np.float32)
 SCORES = np.array([0.1, 0.3, 0.7, 0.9] * 10, np.float32)
 TYPED = {

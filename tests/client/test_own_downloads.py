@@ -10,6 +10,8 @@ from medoid.api.jobs import ARROW
 from medoid.readers import open_source, read_ids
 from medoid.rows.schema import ID, VECTOR
 
+pytestmark = pytest.mark.simulated
+
 X = np.random.default_rng(0).normal(size=(6, 5)).astype("f4")
 COLUMNS = {
     "code": ["1.50", "007", "true", "2024-01-31", "=1", "NA"],

@@ -20,6 +20,8 @@ from medoid.readers.files import shown
 from tests.data.helpers import coordinator
 from tests.support.importing import abandon_all, before, left_unfinished
 
+pytestmark = pytest.mark.simulated
+
 X = np.random.default_rng(0).normal(size=(2000, 8)).astype("f4")
 
 

@@ -6,6 +6,8 @@ import pytest
 from medoid.errors import Conflict
 from tests.support.backups import lose_catalog
 
+pytestmark = pytest.mark.simulated
+
 X = np.random.default_rng(0).normal(size=(50, 8)).astype("f4")
 
 

@@ -1,9 +1,12 @@
 """A result names all that it read, and its files keep what their columns were written as."""
 
 import numpy as np
+import pytest
 
 import medoid
 from tests.client.helpers import cli, cli_json, write_parquet
+
+pytestmark = pytest.mark.simulated
 
 X = np.random.default_rng(0).normal(size=(40, 16)).astype(np.float32)
 

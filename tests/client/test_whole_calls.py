@@ -18,6 +18,8 @@ from medoid.errors import Conflict
 from medoid.readers import source
 from tests.client.helpers import cli, refusal
 
+pytestmark = pytest.mark.simulated
+
 X = np.random.default_rng(0).normal(size=(2000, 8)).astype("f4")
 IDS = np.arange(2000)
 
@@ -187,6 +189,7 @@ threading.Thread(target=load).start()
 """
 
 
+@pytest.mark.real
 def test_calls_work_in_a_thread_that_outlives_the_main_one(client, name):
     done = subprocess.run([sys.executable, "-c", UNJOINED, name], capture_output=True, text=True)
     assert done.stdout == "2000 2000\n", done.stderr

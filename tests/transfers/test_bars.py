@@ -17,6 +17,8 @@ from tests.data.helpers import coordinator
 from tests.support.cluster import eventually
 from tests.support.importing import by_either, column, stop_the_import_of_all
 
+pytestmark = pytest.mark.simulated
+
 FILES = {"all/a": [0], "all/b": [1, 2], "all/c": [3]}
 
 

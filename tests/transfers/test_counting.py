@@ -10,6 +10,8 @@ import pytest
 from medoid.catalog.usage import LEDGER
 from medoid.rows.schema import from_matrix
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):

@@ -19,6 +19,8 @@ from medoid.readers.options import ReadOptions
 from tests.support.importing import by_either, column
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 
 def as_0_5():
     """For a client's import."""

@@ -29,6 +29,8 @@ from tests.support.cluster import eventually, team_client
 from tests.support.exports import Steps
 from tests.support.importing import column
 
+pytestmark = pytest.mark.simulated
+
 ROWS = 600
 IDS = np.arange(ROWS)
 X = np.random.default_rng(0).normal(size=(ROWS, 5)).astype("f4")
@@ -254,6 +256,7 @@ def test_a_purge_has_the_nodes_delete_the_files_so_far(cluster, client, name, po
     assert not os.listdir(shared)
 
 
+@pytest.mark.real
 def test_a_detached_export_outlives_its_driver_and_a_node(cluster, client, name, shared):
     collection = client.create_collection(name, 5, partitions=1000)
     collection.insert(IDS, X)

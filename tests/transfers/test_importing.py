@@ -17,6 +17,8 @@ from tests.support.bare_http import plain
 from tests.support.importing import by_either
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 RNG = np.random.default_rng
 
 

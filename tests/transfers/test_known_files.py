@@ -14,6 +14,8 @@ from medoid.readers import overlaps
 from tests.support.importing import abandon_all, before, by_either, column, left_unfinished
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 
 def write(path, ids, v):
     write_points(path, ids, seed=v, v=np.full(len(ids), v))

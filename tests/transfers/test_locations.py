@@ -13,6 +13,8 @@ from tests.support.bare_http import plain
 from tests.support.cluster import team_client
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.mark.parametrize(
     "rest",
@@ -149,6 +151,7 @@ def test_no_redirect_or_listing_leads_out(client, name, web, tmp_path):
     assert client.import_files(name, f"{web.url}/shared/in.parquet", read_by="nodes").rows == 5
 
 
+@pytest.mark.real
 def test_credentials_reach_neither_the_catalog_nor_a_log(cluster, client, name, web, tmp_path):
     async def catalog():
         async with cluster.etcd() as store:

@@ -31,6 +31,8 @@ from tests.support.cluster import eventually
 from tests.support.purging import scan
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 
 class Team:
     """It has a folder with a file, and a collection of those rows under the team's name."""
@@ -203,7 +205,7 @@ async def test_a_job_that_is_submitted_again_outlasts_the_first_token(team):
 async def test_work_that_a_release_before_the_last_left_running_is_cancelled(team):
     """It has no token on record."""
     team.client.collection(team.name).snapshot("v1")
-    owners = {team.name: team.name, f"{team.name}-other": "other"}
+    owners = {team.name: team.name, f"{team.name}-other": "other", f"{team.name}-admin": "admin"}
     async with driver(team) as (data, transfers):
         request = ImportRequest(ImportFiles(paths=[str(team.folder)]), None, False)
         await transfers.submit_import(team.name, team.name, team.name, request)
@@ -223,7 +225,7 @@ async def test_work_that_a_release_before_the_last_left_running_is_cancelled(tea
             with mock.patch.multiple(data.context.members, least_release=least, refresh=mock.AsyncMock()):
                 await cancel_old_work(data.context, jobs, transfers)
             states = [(await jobs.record(job)).info.state for job in owners]
-            assert [(await transfers.get(team.name)).state, *states] == [state] * 3
+            assert [(await transfers.get(team.name)).state, *states] == [state] * 4
 
 
 def test_the_last_of_many_revoked_locations_fences_the_transfers_too(team):

@@ -23,6 +23,8 @@ from tests.support.importing import (
 )
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 ROWS = 2500
 CORRECTED = {row: 1 + (row < 10) for row in range(ROWS)}
 

@@ -28,6 +28,8 @@ from tests.support.cluster import eventually
 from tests.support.importing import by_either, column, left_unfinished
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 X = np.random.default_rng(0).normal(size=(50, 8)).astype("f4")
 LATER = {row: "new" if row == 7 else None for row in range(50) if row != 8}
 

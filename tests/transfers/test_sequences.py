@@ -14,6 +14,8 @@ import medoid
 from tests.support.importing import READERS, column, left_unfinished
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 
 class Folder:
     """Files that come, change and are copied again. Most correct a few rows of others."""
