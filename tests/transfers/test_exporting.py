@@ -248,12 +248,16 @@ def test_a_purge_has_the_nodes_delete_the_files_so_far(cluster, client, name, po
     begun = Folder(str(shared), asyncio.run(request()).contents)
     begun.begin()
     begun.add(0, lambda file: file.write(b"the purged row"))
-    client._transport.call("POST", f"/v1/collections/{name}/deletes", message={"ids": [1], "purge": True})
+    call, path = client._transport.call, f"/v1/collections/{name}"
+    (purge,) = call("POST", f"{path}/deletes", message={"ids": [1], "purge": True})["purges"]
     eventually(lambda: not points.snapshots())
     go_on()
     with pytest.raises(medoid.NotFound, match="purged rows"):
         client.transfer(name).wait()
     assert not os.listdir(shared)
+    eventually(lambda: call("GET", f"{path}/purges/{purge['purge']}")["state"] == "done", 300, "the purge")
+    with pytest.raises(medoid.NotFound, match="purged rows"):
+        client.transfer(name).wait()
 
 
 @pytest.mark.real

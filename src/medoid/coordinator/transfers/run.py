@@ -52,6 +52,9 @@ class Report(msgspec.Struct):
 
 def without_report(info: Transfer) -> Transfer:
     failure = info.failure and replace(info.failure, error=f"the {info.kind} has failed, and {_LOST}")
+    if info.kind == "export" and info.failure and info.failure.status in _QUOTING_NO_ROW:
+        # The purge that ends an export erases its report too, and the user may have files to delete.
+        failure = info.failure
     return replace(info, **msgspec.structs.asdict(Report(failure=failure)))
 
 
