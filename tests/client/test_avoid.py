@@ -210,6 +210,7 @@ def test_a_job_with_a_target_counts_its_near_copies(options):
     assert points(300).select(3).near_copies is None
 
 
+@pytest.mark.simulated
 def test_a_root_on_a_cluster_fetches_the_rows_to_avoid_for_its_idle_picks(client, name, tmp_path):
     client.import_files(name, write_parquet(tmp_path / "rows.parquet", VECTORS, **ATTRIBUTES), partitions=4)
     options = {"objective": "coverage", "threshold": 0.93, "merge_capacity": 5900} | AVOID
@@ -219,6 +220,7 @@ def test_a_root_on_a_cluster_fetches_the_rows_to_avoid_for_its_idle_picks(client
 
 
 @pytest.mark.parametrize("route", ["by region", "a target", "large groups"])
+@pytest.mark.simulated
 def test_every_interface_gives_the_same_picks(cluster, client, name, tmp_path, route):
     client.import_files(
         name, rows := write_parquet(tmp_path / "rows.parquet", VECTORS, **ATTRIBUTES), partitions=4

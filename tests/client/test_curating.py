@@ -336,6 +336,7 @@ def test_a_plain_request_has_no_new_field():
         *(each | TIGHT | {"min_gain": 2} for each in ({}, TARGET, REQUESTS[1], REQUESTS[5])),
     ],
 )
+@pytest.mark.simulated
 def test_every_interface_gives_the_same(cluster, client, name, tmp_path, options):
     rows = write_parquet(tmp_path / "rows.parquet", VECTORS, **ATTRIBUTES)
     client.import_files(name, rows, partitions=6)

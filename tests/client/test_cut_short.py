@@ -220,6 +220,7 @@ def test_a_full_list_of_an_earlier_release_says_so_too():
     assert is_cut(medoid.Result.from_arrow(table))
 
 
+@pytest.mark.simulated
 def test_every_client_is_told(cluster, client, name):
     rows = client.create_collection(name, dim=64, partitions=3)
     rows.insert(range(len(ROWS)), ROWS, side=SIDE)

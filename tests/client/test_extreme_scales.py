@@ -1,9 +1,12 @@
 """A job under `rbf` that rescales its rows has stages of its own, which a cluster must run too."""
 
 import numpy as np
+import pytest
 
 import medoid
 from tests.support.shapes import groups_among_lone_rows
+
+pytestmark = pytest.mark.simulated
 
 
 def test_a_cluster_picks_among_tiny_vectors_as_one_process_does(client, name):

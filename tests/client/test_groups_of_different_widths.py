@@ -135,6 +135,7 @@ def test_numbers_that_cannot_be_used_are_refused(tmp_path, options, cause):
     assert cause in refusal("select", "--from", path, "-k", 2, "--objective", "coverage", *options)
 
 
+@pytest.mark.simulated
 def test_every_client_gets_the_numbers_and_can_repeat_the_job(cluster, client, name, tmp_path):
     rows = client.create_collection(name, dim=32, vector_type="float32", partitions=3)
     rows.insert(range(len(VECTORS)), VECTORS, g=GROUP)
@@ -163,6 +164,7 @@ def test_every_client_gets_the_numbers_and_can_repeat_the_job(cluster, client, n
         assert sum(pq.read_table(assigned)["similarity"].to_pylist()) == pytest.approx(result.value, rel=1e-9)
 
 
+@pytest.mark.simulated
 def test_more_numbers_than_a_job_s_record_holds_repeat_the_job(client, name, tmp_path):
     vectors, group, _ = groups_of(np.geomspace(1, 0.02, 60), [60] * 60)
     rows = client.create_collection(name, dim=32, vector_type="float32", partitions=3)

@@ -15,6 +15,7 @@ OPTIONS = {"objective": "coverage", "threshold": 0.99, "weight": "w", "min_gain"
 
 
 @pytest.mark.parametrize("more", [{}, {"balance": "half"}, {"candidates": "true"}])
+@pytest.mark.simulated
 def test_other_columns_belong_to_the_stored_picks(client, name, more):
     rows = client.create_collection(name, dim=32, vector_type="float32", partitions=3)
     rows.insert(ROW, VECTORS, **ATTRIBUTES)

@@ -210,6 +210,7 @@ def test_picks_that_score_nothing_are_refused(options):
         ({"represent_ids": [*range(50), 999], "candidates": "true"}, "matched only 50 of its 51 IDs"),
     ],
 )
+@pytest.mark.simulated
 def test_every_interface_warns(cluster, client, name, tmp_path, caplog, options, warning):
     many = np.arange(400) % 40
     client.import_files(name, rows := write_parquet(tmp_path / "rows.parquet", TOPICS, many=many))
@@ -221,6 +222,7 @@ def test_every_interface_warns(cluster, client, name, tmp_path, caplog, options,
     assert warning in cli("jobs", "result", result.job).err
 
 
+@pytest.mark.simulated
 def test_a_target_needs_candidates_and_both_spellings_work(cluster, client, name, tmp_path):
     client.import_files(name, rows := write_parquet(tmp_path / "rows.parquet", TOPICS, **SOURCES))
     (tmp_path / "eval.txt").write_text("\n".join(map(str, range(300, 400))))

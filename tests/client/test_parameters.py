@@ -198,6 +198,7 @@ def test_a_request_without_them_has_only_the_fields_that_the_first_release_knows
 
 
 @pytest.mark.parametrize("auto", AUTO)
+@pytest.mark.simulated
 def test_every_interface_gives_the_same(cluster, client, name, tmp_path, auto):
     rows, given = write_parquet(tmp_path / "rows.parquet", NORMAL), tmp_path / "given.txt"
     given.write_text("3\n5000\n")

@@ -13,6 +13,8 @@ from tests.faults.draws import draw_numbers, draw_request
 from tests.faults.user import as_options
 from tests.support.bare_http import answered
 
+pytestmark = pytest.mark.simulated
+
 _FIGURES = "ids", "gains", "represents", "value", "points", "snapshot_digest"
 _LISTS = "ids", "given", "exclude", "candidates_ids", "represent_ids"
 REFUSED = "refused"

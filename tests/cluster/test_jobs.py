@@ -7,6 +7,8 @@ from medoid.api.jobs import JobInfo, Submit
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound
 from tests.support.cluster import eventually
 
+pytestmark = pytest.mark.simulated
+
 DATA = Corpus(6_000, dim=16, seed=2)
 
 
@@ -92,6 +94,7 @@ def test_another_coordinator_adopts_the_job(cluster, points, fault):
     assert cluster.client().job(job).wait().ids == expected
 
 
+@pytest.mark.real
 def test_an_accepted_job_survives_a_restart_of_the_whole_cluster(cluster, points):
     expected = points.select(40, snapshot="v1").ids
     cluster.pause("node")

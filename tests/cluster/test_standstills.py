@@ -25,6 +25,8 @@ from tests.data.helpers import Tracked, coordinator, copies
 from tests.support.cluster import eventually
 from tests.support.stepping import Stepper
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.fixture
 def rows(cluster):
@@ -110,6 +112,7 @@ async def test_a_query_at_a_coordinator_that_reaches_no_node_is_soon_left_to_the
             await Executor(data.context, data).describe("team", snapshot)
 
 
+@pytest.mark.real
 async def test_a_line_whose_bytes_are_not_taken_is_given_up(cluster):
     async with coordinator(cluster) as data, Peers(cluster.security) as peers, asyncio.timeout(60):
         dispatcher, url = Dispatcher(peers), data.context.members.nodes["node-0"].url
@@ -124,6 +127,7 @@ async def test_a_line_whose_bytes_are_not_taken_is_given_up(cluster):
             cluster.resume("node-0")
 
 
+@pytest.mark.real
 async def test_a_task_that_waits_for_its_turn_follows_its_files(start_cluster):
     cluster = start_cluster(nodes=3, coordinators=1, memory="2G")
     steward = await asyncio.to_thread(Stepper(cluster).take_over)
@@ -166,6 +170,7 @@ async def test_a_frame_with_no_copy_left_is_made_again(cluster, rows):
         assert bytes(await data.blobs.read(frame.key)) == expected
 
 
+@pytest.mark.real
 def test_a_download_turns_from_a_paused_coordinator(cluster):
     client = cluster.client()
     points = client.create_collection("download", 1024, partitions=8)

@@ -15,6 +15,8 @@ from tests.support.cluster import team_client
 from tests.support.copies import assert_assigns, assert_covers, with_copies
 from tests.support.purging import Crowd, scan
 
+pytestmark = pytest.mark.simulated
+
 VECTORS, OTHERS = np.split(with_copies(40_300, 16)[0], [40_000])
 SCORES = {"score": np.arange(len(VECTORS)) % 97}
 
@@ -86,6 +88,7 @@ def test_a_reader_matches_against_a_file_in_pieces_or_a_collection(cluster, rows
     assert not scan(cluster, PINS) and not [each for each in scan(cluster, BLOBS) if "/against" in each.key]
 
 
+@pytest.mark.real
 def test_a_match_over_http_outlives_its_coordinator_and_a_node(cluster, rows):
     def send(piece, row):
         message = {"rows": [{"id": f"copy of {row}", "vector": VECTORS[row].tolist()}]}

@@ -481,6 +481,7 @@ def test_own_results_are_never_metadata(option):
         read()
 
 
+@pytest.mark.simulated
 def test_select_says_what_import_says(client, name, monkeypatch):
     monkeypatch.setattr("medoid.cli.importing._LOG_EVERY", 1e9)  # a slow import would add lines of progress
     parquet("d/a.parquet", id=IDS[:6], emb=ROWS[:6], tags=[["x"]] * 6)

@@ -109,6 +109,7 @@ def test_a_sample_of_the_ids_is_enough(monkeypatch):
         read()
 
 
+@pytest.mark.simulated
 def test_an_import_is_refused_before_it_writes(client, name):
     for number in range(2):
         parquet(f"d/{number}.parquet", id=NUMBERS[:6], emb=ROWS[number::2])

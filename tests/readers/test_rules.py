@@ -409,6 +409,7 @@ def test_nested_fields(way):
         WAYS[way](vector=[{"indices": at, "values": row} for at, row in zip(INDICES, ROWS, strict=True)])
 
 
+@pytest.mark.simulated
 def test_a_cluster_takes_the_same_tables(client, name):
     collection = client.create_collection(name, 6, partitions=1)
     collection.insert(pd.DataFrame(X[:4], pd.RangeIndex(100, 128, 7, name="id")))

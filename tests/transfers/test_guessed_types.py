@@ -10,6 +10,8 @@ from medoid.readers.recipe import Recipe
 from tests.support.importing import by_either, column
 from tests.support.stores import write_points
 
+pytestmark = pytest.mark.simulated
+
 
 def test_sparse_text_does_not_have_every_file_read_again(client, name, tmp_path, monkeypatch):
     monkeypatch.setattr(guessed_types, "_TYPED_ROWS_CHECKED", 1)

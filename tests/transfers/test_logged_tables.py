@@ -6,6 +6,8 @@ import medoid
 from tests.readers.saving import jsonl
 from tests.support.stores import web_server, write_points
 
+pytestmark = pytest.mark.simulated
+
 
 @pytest.mark.parametrize("is_web", [False, True])
 @pytest.mark.parametrize(

@@ -21,6 +21,7 @@ from medoid.readers.orders import Part, ReadPart
 from tests.support.stores import write_points
 
 
+@pytest.mark.simulated
 def test_mirrors_with_tags_of_their_own_are_one_file(client, name, web, tmp_path):
     write_points(path := tmp_path / "shared/a.parquet", range(1000))
     tags = itertools.count()
@@ -47,6 +48,7 @@ def test_a_node_takes_a_feed_over_only_if_the_earlier_parts_are_the_same(monkeyp
 
 
 @pytest.mark.parametrize("by", ["nodes", "client"])
+@pytest.mark.simulated
 def test_a_name_that_is_not_utf8_is_bad_input(client, name, shared, by):
     write_points(shared / "a.parquet", range(10))
     (shared / "a.parquet").rename(shared / os.fsdecode(b"caf\xe9.parquet"))
