@@ -30,7 +30,7 @@ The first version passed some 25 histories and missed most planted bugs, so thos
 - A step that found no open import did nothing, or began and finished one at once. It now begins one, and leaves it open.
 - No two catalogs reached the same epoch with different rows. A backup and a restore are now each followed by a write and a read.
 
-With those changes it found a real leak within six histories: [restored-import-undoes-later-purge](bugs/restored-import-undoes-later-purge.md).
+With those changes it found a real leak within six histories: [restored-import-writes-purged-ids](bugs/restored-import-writes-purged-ids.md). A tester (a model) found the same one by reading, within minutes of it.
 
 ## What it lacks
 

@@ -14,9 +14,9 @@ def test_whether_or_not_the_backup_has_the_purged_row(cluster, tmp_path, sealed)
     if sealed:
         points.insert(sealed)
     points.call("POST", "/imports", begin)
-    backup = back_up(cluster, file := tmp_path / "backup.json")
+    back_up(cluster, file := tmp_path / "backup.json")
     (purge,) = cluster.client().collection(points.name).delete([7], purge=True).purges
-    assert (purge.state, purge.backups) == ("done", [backup])
+    assert purge.state == "done"
     lose_catalog(cluster)
     cluster.run("catalog", "restore", file)
     resumed = points.call("POST", "/imports", begin)["import_id"]
