@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 import medoid
 from medoid.api.collections import BeginImport, ImportInfo
-from medoid.catalog.data import IMPORTS
+from medoid.catalog.data import COLLECTIONS, IMPORTS
 from medoid.coordinator.migration import MIGRATED, migrate
 from medoid.errors import without_credentials
 from medoid.readers import ReadOptions, open_source
@@ -161,16 +161,17 @@ async def test_what_an_earlier_release_stored_is_hidden_and_then_erased(client, 
     key = f"{collection.info.uid}/{begun.import_id}"
     async with cluster.etcd() as store:
         source = "https://me:earlier@host/a.parquet"
-        await store.txn(
-            (), [IMPORTS.put(key, replace((await IMPORTS.get(store, key)).record, source=source))]
-        )
+        old = replace((await IMPORTS.get(store, key)).record, source=source, is_staged=False, stage="")
+        counted = replace((await COLLECTIONS.get(store, name)).record, turn=0)
+        await store.txn((), [IMPORTS.put(key, old), COLLECTIONS.put(name, counted)])
+        assert [each for each in await store.scan("") if b"me:earlier" in each.value]
         (shown,) = client._transport.call("GET", f"/v1/collections/{name}/imports")
         assert (shown["source"], shown["fingerprint"]) == ("https://***@host/a.parquet", "***")
         async with coordinator(cluster) as data:
             await store.txn((), [MIGRATED.delete("")])  # which that release never wrote
             await migrate(data)
-        assert (await IMPORTS.get(store, key)).record.source == shown["source"]
-    assert collection.begin_import(BeginImport(fingerprint="f")).import_id == begun.import_id
+        assert not [each for each in await store.scan("") if b"me:earlier" in each.value]
+    assert not collection.imports()
 
 
 def test_a_source_that_was_cut_short_in_a_credential():
