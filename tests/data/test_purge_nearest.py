@@ -88,9 +88,9 @@ def begin_match(cluster, images, people, pieces, **more):
     )
 
 
-def upload(cluster, job, name):
+def upload(cluster, job, name, **query):
     piece = {"rows": [{"id": name, "vector": [1] * DIM}]}
-    cluster.transport().call("POST", f"/v1/jobs/{job.id}/against", message=piece)
+    cluster.transport().call("POST", f"/v1/jobs/{job.id}/against", message=piece, query=query)
 
 
 def test_a_purge_ends_a_match_that_has_its_rows_from_an_export_and_waits_for_one_that_may(cluster, steward):
@@ -104,7 +104,7 @@ def test_a_purge_ends_a_match_that_has_its_rows_from_an_export_and_waits_for_one
     assert [job.poll().state for job in jobs] == ["refused", "running"]
     assert (state()["state"], state()["waits_for_work"]) == ("erasing", [f"job {jobs[1].id}"])
     assert not holders(cluster, people.written[purged[0]], NODES)
-    upload(cluster, jobs[1], people.names[2])
+    upload(cluster, jobs[1], people.names[2], piece=1)
     answer = jobs[1].wait().to_arrow()
     steward.until()
     assert cluster.client().job(jobs[1].id).wait().to_arrow() == answer
