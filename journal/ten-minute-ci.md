@@ -109,6 +109,32 @@ about 45 for the steward's chains of reads, 27 for the keepers, 11 for the look 
 | No second member for a read that repeats its last answer | A damaged member that lacks a write repeats its answer too |
 | Fork the three parents from one that the tests keep warm | Restarted processes would share a seed for `hash`, so the tests of one subset across restarts would try less |
 
+## After the simulator
+
+By release 0.6.0 the run took 28 minutes. [The simulator](simulated-cluster.md) took over `tests/data` and much of `tests/operations` first, and then these. The times are sums over the tests, on four cores of a busy machine.
+
+| Tests | Real | Simulated |
+|---|---|---|
+| 70 cluster tests of jobs, verdicts, options and readers | 774 s, in 243 s of wall time | 225 s, in 70 s |
+| 15 files of imports, exports and lists of IDs | 1,226 s as last recorded, which leaves out tests under 2 s | 420 s |
+| 9 newer files of the same, with 193 tests | stopped after 207 s of wall time and 38 tests | 280 to 400 s |
+
+In a file that mostly computes in process, only the tests with a cluster are marked, so the others keep their real threads. `test_paths_agree.py` gained least, 52 s against 79, since it computes.
+
+These stay real, so each interface still runs on real processes: `test_on_cluster.py`, `test_awkward_inputs.py`, the tutorial and the installs in `tests/client`; failures, S3 and the reading process in `tests/transfers`;
+and the promises, memory, rounds, pieces and sites in `tests/cluster`. So do ten tests of the moved files, which start a program, share a box's cores, fill a socket, search real logs, restart etcd or strike in the middle of work.
+
+The second seed found [a bug](bugs/purge-erased-why-an-export-ended.md). The test of declared tables turned out to pass only beside tests that import the other tables' modules, and now imports them itself.
+
+The recorded times now add up to 15,500 s, against 23,400. On 24 workers that is 11 minutes, but it is an estimate: it leaves out quick tests and those that have no record yet.
+
+| What is left | Seconds | Verdict |
+|---|---|---|
+| `tests/faults` | 4,900 | They stay real and unchanged. Twelve runs take 240 to 410 s each |
+| `tests/tree` | 2,700 | It computes. The four planted quarters take 330 to 425 s each, and with the fault runs are the floor of 7 minutes. Each asserts a median over its quarter, so cutting them up would change the test |
+| The promises with NumPy's kernel, and the HTTP fuzzer | 263 and 209 | Both compute, and are under the floor |
+| The wheel, compiled twice | 266 | Left. One build shows that the sdist has every file, and the other that the repository has. Sharing one would save about 6 s of the run, by the 390 CPU s above |
+
 ## Next
 
 - The idle loops. No one of them makes more than an eighth of the reads, so it takes a design: a watch, or one read for all.

@@ -1,5 +1,6 @@
 """Backup, restore and purge go by what each table and each kind of file declares."""
 
+import importlib
 import re
 from typing import ClassVar
 from unittest import mock
@@ -73,6 +74,8 @@ async def test_every_key_of_a_used_cluster_is_in_a_declared_table(start_cluster,
     cluster.run("catalog", "backup", tmp_path / "backup.json")
     async with cluster.etcd() as store:
         keys = [entry.key for entry in await store.scan("")]
+    for server in "coordinator.server", "keeper.seats":  # a table is declared when its module is imported
+        importlib.import_module(f"medoid.{server}")
     declared = "witness/", *(table.prefix for table in tables.TABLES)  # the first is the etcd client's own
     assert len(keys) > 20
     assert [key for key in keys if not key.startswith(declared)] == []
