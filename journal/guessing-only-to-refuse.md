@@ -23,7 +23,7 @@ So a guess may now refuse or warn. What is stored follows from a fixed rule, fro
 Numbers and booleans at the top of a batch are left out like texts, since `"age": 34` is as private as a name.
 
 **A few corrections.** We first refused any later file that begins with the same 8 IDs, and so ten corrections of the first rows of 40,000, which is ordinary use.
-A file that is named by itself may now replace under 1% in that way. The price is that so short a last shard passes too, if a shell has named it.
+A file that is named by itself may now replace under 1% in that way. That let [a short last shard](bugs/short-last-shard-restarts-ids.md) pass too, so shards and splits of one set have no such exception.
 
 **Small files beside large ones.** One sample of 4M IDs over 2B rows takes every 477th, so it cannot judge a file of a few thousand rows. Release 0.6.0 gave each path a sample of its own, so one sample for all
 would have lost that. Files with under 64 sampled rows are therefore compared again among themselves. A step for each file was considered, but at 1,024 IDs each, 100,000 files would take 1.6 GB.
@@ -50,7 +50,7 @@ Reading them by their own libraries is the cure, and is not built. Until then th
 | **Read it only under a protocol that we know in full** | Chosen. Column mapping, commits that a catalog manages, a protocol that is only in a checkpoint, and partition values that are not in the path are all refused |
 
 Iceberg is known by the name of a metadata file, among the files or in `metadata` at any level above them. That name must have a version, so `model.metadata.json` refuses nothing.
-Two kinds are not noticed: a table whose data and metadata lie in unrelated places, and one that is a whole web site, which 0.6.0 noticed if its folder was `data`.
+That missed [tables whose data and metadata lie apart](bugs/iceberg-files-apart-from-metadata.md), whose files are now known by themselves.
 Lance is known by its own files. Its `_deletions/*.arrow` has a column `row_id`, which a list of IDs would have taken for IDs.
 
 ## Requests while an import is planned

@@ -95,6 +95,17 @@ def test_metadata_that_cannot_be_reached_is_not_missing(web, fault, array, table
         read(f"{web.url}/{array}")
 
 
+@pytest.mark.parametrize("path", ["data/a.parquet", "data/*.parquet"])
+def test_a_table_may_be_a_whole_site(web, path):
+    shards("data/a.parquet")
+    raw("index.html", b"<html><body>Welcome</body></html>")
+    raw("metadata/v2.metadata.json", b"{}")
+    with pytest.raises(BadRequest, match="table of Iceberg"):
+        read(f"{web.url}/{path}")
+    web.fault = {"/metadata": 403}.get
+    assert read(f"{web.url}/{path}")[ID] == IDS
+
+
 @pytest.mark.parametrize("status", [400, 403, 404])
 def test_an_array_needs_no_metadata_on_a_store_that_denies_what_it_lacks(web, status):
     npy("a.npy", X)

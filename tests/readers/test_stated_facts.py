@@ -28,6 +28,7 @@ from tests.readers.saving import (
     X,
     arrow,
     jsonl,
+    made,
     npy,
     parquet,
     raw,
@@ -61,10 +62,80 @@ def test_small_files_that_restart_their_ids_do_not_hide_beside_a_large_one(monke
 
 def test_a_named_file_may_correct_the_first_few_rows():
     parquet("d/0.parquet", id=range(2000), emb=ROWS[:1] * 2000)
-    parquet("d/1.parquet", id=NUMBERS, emb=(-X).tolist())
-    assert read(["d/0.parquet", "d/1.parquet"])[VECTOR][2000:] == (-X).tolist()
+    parquet("d/fixes.parquet", id=NUMBERS, emb=(-X).tolist())
+    assert read(["d/0.parquet", "d/fixes.parquet"])[VECTOR][2000:] == (-X).tolist()
     with pytest.raises(BadRequest, match="would lose some of its rows"):
-        read()
+        read("d/*")
+
+
+@pytest.mark.parametrize("rows", [4, 7, 12])
+@pytest.mark.parametrize("names", [("part-0", "part-1"), ("train", "test"), ("run1/emb", "run2/emb")])
+def test_a_short_last_shard_that_restarts_its_ids_is_refused_however_it_is_given(names, rows):
+    first, last = (f"d/{name}.parquet" for name in names)
+    parquet(first, id=range(2000), emb=ROWS[:1] * 2000)
+    parquet(last, id=NUMBERS[:rows], emb=(-X[:rows]).tolist())
+    for paths in [first, last], [first + "*", last + "*"]:
+        with pytest.raises(BadRequest, match="would lose some of its rows"):
+            read(paths)
+    parquet(last, id=range(1, rows + 1), emb=(-X[:rows]).tolist())
+    assert len(read([first, last])[ID]) == 2000 + rows
+
+
+@pytest.mark.parametrize("name", ["doc_id", "ROWID"])
+def test_a_lists_column_is_known_without_its_prefix_and_in_another_case(name):
+    fields = [{"doc_id": n, "id": n} for n in IDS]
+    parquet("rows.parquet", id=NUMBERS, emb=ROWS, RowId=IDS, meta=fields)
+    points = medoid.Points.read("rows.parquet")
+    parquet("list.parquet", **{name: [2, 3]})
+    with pytest.raises(BadRequest, match="also an attribute"):
+        points.score("list.parquet")
+    assert read_ids("list.parquet", "int64", None, points.schema.attributes, [name]).to_pylist() == [2, 3]
+
+
+def test_a_list_with_no_names_suits_rows_that_have_an_attribute_id():
+    jsonl("list.json", [2, 3])
+    assert read_ids("list.json", "int64", None, ["id"], ["doc_id"]).to_pylist() == [2, 3]
+
+
+@pytest.mark.simulated
+def test_a_column_that_the_import_left_out_deletes_no_rows(client, name):
+    parquet("rows.parquet", doc_id=NUMBERS, row_id=NUMBERS[::-1], emb=ROWS)
+    client.import_files(name, "rows.parquet", id_column="doc_id", attributes=[])
+    rows = client.collection(name)
+    parquet("list.parquet", row_id=[2, 3])
+    with pytest.raises(BadRequest, match="from 'doc_id', and 'row_id' may be others"):
+        rows.delete("list.parquet")
+    parquet("own.parquet", doc_id=[0])
+    parquet("plain.parquet", id=[1])
+    jsonl("bare.json", [4])
+    for path in "own.parquet", "plain.parquet", "bare.json":
+        rows.delete(path)
+    assert sorted(rows.select(12).ids) == [2, 3, *range(5, 12)]
+
+
+@pytest.mark.parametrize(
+    ("values", "named"),
+    [
+        (["1.10", "1.2"], "1.10"),
+        (["22.04", "20.10", "22.10", "22.1"], "22.10"),
+        (["1.2", "1.2000"], "1.2000"),
+        ([f"{major}.{minor}" for major in range(20) for minor in range(15)], "0.10"),
+        (["1.10", "1.25"], None),
+        (["1.0", "1.25"], None),
+    ],
+)
+def test_numbers_that_may_be_versions_are_pointed_out_unless_their_type_is_known(values, named):
+    table("a.csv", [["id", "v", "emb"], *([n, value, ROWS[0]] for n, value in enumerate(values))])
+    notes = open_source("a.csv").notes
+    assert [f"'{named}' is" in note for note in notes] == [True] * bool(named)
+    assert not open_source("a.csv", ReadOptions(types={"v": "float64"})).notes
+    assert not open_source("a.csv", ReadOptions(id_column="v")).notes
+
+
+def test_types_cannot_bring_back_the_spelling_of_a_number_in_json():
+    text("a.jsonl", [f'{{"v": {value}, "emb": {ROWS[0]}}}' for value in ("1.5", "1.50")])
+    with pytest.raises(BadRequest, match="put them in quotes"):
+        read("a.jsonl", types={"v": "string"})
 
 
 @pytest.mark.parametrize("ending", SAVERS)
@@ -284,6 +355,34 @@ def test_iceberg_is_known_by_its_metadata(notes, path):
     text(f"t/{notes}/00002-a4e60217-73a6-487c-8fd5-324ecb8bb11a.gz.metadata.json", ["{}"])
     with pytest.raises(BadRequest, match="table of Iceberg"):
         read(path)
+
+
+def test_icebergs_files_are_known_far_from_its_metadata():
+    """It numbers their columns, and has a way of naming them. Other writers do one or the other."""
+    rows, path = (
+        pa.table({"id": IDS, "emb": ROWS}),
+        made("d/00000-0-3fa54f36-5fdc-4857-9c9c-c16ea7525a67.parquet"),
+    )
+    fields = [each.with_metadata({"PARQUET:field_id": str(n)}) for n, each in enumerate(rows.schema, 1)]
+    pq.write_table(rows, path)
+    pq.write_table(numbered := rows.cast(pa.schema(fields)), "other.parquet")
+    assert read()[ID] == read("other.parquet")[ID] == IDS
+    pq.write_table(numbered, path)
+    for attempt in read, lambda: read(path), lambda: read_ids("d", "int64"):
+        with pytest.raises(BadRequest, match="table of Iceberg"):
+            attempt()
+    assert read(as_given=True)[ID] == read_ids(path, "int64").to_pylist() == IDS
+
+
+@pytest.mark.parametrize("log", ["metadata/v1.metadata.json", f"_delta_log/{0:020}.json"])
+def test_a_link_into_a_table_does_not_hide_its_log(log):
+    shards("t/files/a.parquet")
+    jsonl(f"t/{log}", {"protocol": {"minReaderVersion": 1}}, {"add": {"path": "files/a.parquet"}})
+    Path("d").symlink_to("t/files")
+    with pytest.raises(BadRequest, match="in a table of"):
+        read()
+    Path("whole").symlink_to("t")
+    assert "delta" not in log or read("d/a.parquet")[ID] == read("whole/files/a.parquet")[ID] == IDS
 
 
 def test_a_lance_table_is_named_as_one():

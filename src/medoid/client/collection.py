@@ -228,7 +228,7 @@ class Collection:
         asked = Delete([], find_snapshots, purge, dry_run)
         if not isinstance(ids, str | os.PathLike):
             return self._delete(as_ids(ids, self.schema, self._read_ids).unique(), asked, progress)
-        lists = self._read_ids(os.fspath(ids))
+        lists = self._read_ids(os.fspath(ids), is_strict=True)
         self._refuse_stray_spaces(shown(ids), distinct := lists.unique())
         if lists.num_chunks and not (len(lists) or allow_unmatched):
             raise BadRequest(f"{shown(ids)} holds no ID to delete. {_IF_MEANT}")
@@ -313,9 +313,9 @@ class Collection:
                 "rows have none there; remove the spaces"
             )
 
-    def _read_ids(self, path: str) -> pa.ChunkedArray:
+    def _read_ids(self, path: str, is_strict: bool = False) -> pa.ChunkedArray:
         info = self.refresh()  # an import may have brought other columns since
-        return read_ids(path, info.schema.id_type, None, info.schema.attributes, info.id_columns)
+        return read_ids(path, info.schema.id_type, None, info.schema.attributes, info.id_columns, is_strict)
 
     def _await_purge(self, info: PurgeInfo, progress: Callable[[PurgeInfo], None] | None) -> PurgeInfo:
         while info.state in ("erasing", "collecting"):

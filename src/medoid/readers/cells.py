@@ -82,6 +82,16 @@ def same_number(texts: Set[str]) -> list[str]:
     return next((pair for pair in pairs if pair[1] in texts), [])
 
 
+def padded_number(cells: pa.Array) -> str | None:
+    """One such as 1.10 among others with fewer decimals, which no writer of floats would mix."""
+    texts = _values(cells, False)
+    texts = texts.filter(pc.match_substring_regex(texts, r"^[0-9]+\.[0-9]+$"))
+    decimals = pc.subtract(pc.binary_length(texts), pc.find_substring(texts, "."))
+    padded = texts.filter(pc.and_(pc.ends_with(texts, "0"), pc.greater(decimals, pc.min(decimals))))
+    twins = padded.filter(pc.is_in(pc.ascii_rtrim(padded, "0"), texts)) if len(padded) else padded
+    return next((each[0].as_py() for each in (twins, padded) if len(each)), None)
+
+
 def rounded(cells: pa.Array) -> pa.Array:
     """Those that show, by an exponent or a point, that a long integer has been a float."""
     return cells.filter(pc.match_substring_regex(cells, _ROUNDED))

@@ -10,6 +10,7 @@ import pyarrow as pa
 from medoid.errors import BadRequest, Conflict
 from medoid.readers import cells
 from medoid.readers.files import reading
+from medoid.readers.formats import format_of
 from medoid.readers.reader import Reader, widest
 from medoid.readers.shard import Shard
 from medoid.rows.attributes import convertible
@@ -154,6 +155,12 @@ def _common_kind(
     for sent, some in senders.items():
         for reader in some:
             is_readable = name in reader.kinds or name in reader.untyped
+            is_respelled = is_declared and (sent, kind) == ("float64", "string")
+            if is_respelled and name not in reader.file.partition and format_of(reader.file) == "JSON":
+                raise BadRequest(
+                    f"{reader.file.name} has numbers in {name!r}, and in JSON 1.50 is 1.5, so --types cannot "
+                    "tell how they were spelled; put them in quotes"
+                )
             is_parsed = reader.is_text and (is_declared or kind == "string")
             is_numbered = name in reader.class_labels and kind == "int64"
             if not (is_readable and (convertible(sent, kind) or is_parsed or is_numbered)):

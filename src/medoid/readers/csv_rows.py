@@ -13,7 +13,7 @@ from medoid.readers.cells import SPELLINGS
 from medoid.readers.csv_blocks import BadQuotes, Ragged, parsed, quoting
 from medoid.readers.csv_quotes import RunawayQuotes
 from medoid.readers.files import File
-from medoid.readers.reader import Columns, Reader, widest
+from medoid.readers.reader import Columns, Reader, as_floats, widest
 from medoid.readers.spreadsheet import unescape_text
 from medoid.rows.attributes import Column
 from medoid.rows.columns import is_result
@@ -194,6 +194,12 @@ class CsvReader(Reader):
                 self.notes |= cells.why_text(name, column, self._decimal_comma)
         if self.kinds.get(name) in ("int64", "float64") and len(cells.long_integers(column)):
             self.long_integers.add(name)
+        is_open = self.kinds.get(name) == "float64" and as_floats(name) not in self.notes
+        if is_open and (padded := cells.padded_number(column)):
+            self.notes[as_floats(name)] = (
+                f"column {name!r} is read as numbers, so {padded!r} is {float(padded)}; "
+                f"if it holds versions, add --types {name}=string"
+            )
         known = self.versions.pop(name, None)
         if known is not None and (texts := cells.versions(column, known)) is not None:
             self.versions[name] = texts

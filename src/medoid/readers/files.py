@@ -128,6 +128,11 @@ class File:
         return re.sub(r"[_.-]*[0-9]+$", "", self.stem) or self.stem
 
     @property
+    def series(self) -> str:
+        """Its place without what tells the shards of one set apart."""
+        return re.sub(r"=[^/]*|[0-9a-f-]{8,}|[0-9]+", "", self.place)
+
+    @property
     def suffix(self) -> str:
         return self._split_name()[1].lower()
 

@@ -3,7 +3,7 @@
 import os
 import re
 from collections import defaultdict
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from http import HTTPStatus
 from itertools import groupby
 from typing import NamedTuple
@@ -20,8 +20,8 @@ from medoid.readers.json_shapes import BARE
 from medoid.readers.lists import lines_of, read_list
 from medoid.readers.notes import log
 from medoid.readers.reader import Reader
-from medoid.readers.table_logs import refuse_logged_table
-from medoid.readers.typed_tables import NO_END, refuse_cut_streams
+from medoid.readers.table_logs import refuse_logged_table, table_refusal
+from medoid.readers.typed_tables import NO_END, OF_ICEBERG, refuse_cut_streams
 from medoid.rows.attributes import Column, is_text
 from medoid.rows.columns import ID_NAMES, ID_WORD, PICKS, find_id_column, is_frame_index, is_result, listed
 from medoid.rows.ids import cast_ids, refuse_mask
@@ -42,6 +42,7 @@ _NO_LISTS = {
         "a table with a header, whose name must end in .csv"
     ),
 }
+_PLAIN = {"id", "ids", ID, BARE}  # names that say no more than "the IDs"
 _KEPT = re.compile(r"(.+\.)?kept")  # as a job's verdicts have it, and so does an annotation of them
 
 
@@ -53,14 +54,17 @@ class _List(NamedTuple):
     """Its format or its writer shows that it was written to its end."""
     kept: Sequence[tuple[str, str]] = ()
     """Each value in a column of verdicts, after that column's name."""
+    column: str = ID
+    is_logged: bool = False
 
 
 def read_ids(
     path: PathLike,
     id_type: IdType,
     id_column: str | None = None,
-    attributes: Container[str] = (),
+    attributes: Collection[str] = (),
     imported: Sequence[str] | None = (),
+    is_strict: bool = False,
 ) -> pa.ChunkedArray:
     """The IDs in a file, folder or pattern, in order: a table's ID column, a 1-D array, or lines of text.
 
@@ -69,6 +73,7 @@ def read_ids(
     `id_column` is the column from which the rows took their IDs, which a list may be named after.
     `attributes` are their other columns, which a list that was cut from the same table has too.
     `imported` are the columns from which a collection's imports took theirs, or None if any may have been.
+    If it `is_strict`, no column with another name is taken, since those imports may have left it out.
     """
     if is_pipe(path):
         with reading(os.fspath(path)), open(path, encoding="utf-8-sig", newline="") as piped:
@@ -78,8 +83,16 @@ def read_ids(
         log.warning(f"left out: {listed(others)}")
     read = {file: _from_file(file, id_type, id_column, attributes, imported) for file in files}
     _refuse_verdicts(shown(path), list(read.values()))
+    for file, each in read.items():
+        if each.is_logged and file.name != shown(path):
+            raise table_refusal(file, "Iceberg", "name each list to read")
+        if is_strict and imported and each.column not in imported and each.column.lower() not in _PLAIN:
+            raise BadRequest(
+                f"{file.name}: the rows' IDs are from {listed(imported)}, and {each.column!r} may be others; "
+                f"{_advice(attributes)}"
+            )
     lists = []
-    for _, run in groupby(files, lambda file: re.sub(r"=[^/]*|[0-9a-f-]{8,}|[0-9]+", "", file.place)):
+    for _, run in groupby(files, lambda file: file.series):
         if parts := [each.ids for each in map(read.__getitem__, run) if len(each.ids) or not each.is_whole]:
             lists.append(pa.concat_arrays(parts))
     for file in (file for file in files if file.size):  # a device, or a terminal, has no version
@@ -103,19 +116,29 @@ def refuse_rivals(
     reader: Reader,
     name: str,
     id_type: IdType,
-    attributes: Container[str],
+    attributes: Collection[str],
     imported: Sequence[str] | None,
     advice: str,
 ) -> None:
     """Refuse a table if `name` may not be the column with the rows' IDs. The rest is as for `read_ids`."""
     if is_result(reader.names) or (reader.stamp and name == reader.stamp.id_column):
         return
-    if name in attributes:
+    # A column that is cut out of a struct loses its prefix, and SQL changes a name's case.
+    is_own = name.lower() in _PLAIN or name in (imported or ())
+    if name in attributes or (not is_own and name.lower() in {_leaf(each) for each in attributes}):
         raise BadRequest(f"{name!r} is also an attribute of the rows, and may be no ID; {advice}")
-    if imported and name not in imported and name.lower() in ID_NAMES - {"id", "ids"}:
+    if imported and name not in imported and name.lower() in ID_NAMES - _PLAIN:
         raise BadRequest(f"the rows' IDs are from {listed(imported)}, and {name!r} may be others; {advice}")
     for other in _rivals(reader, name, id_type, attributes, imported):
         raise BadRequest(f"the IDs could be in {listed([name, other])}; {advice}")
+
+
+def _advice(attributes: Collection[str]) -> str:
+    return f"save the IDs alone, in a .txt file or a column named {ID if 'id' in attributes else 'id'!r}"
+
+
+def _leaf(name: str) -> str:
+    return name.rpartition(".")[2].lower()
 
 
 def _refuse_verdicts(path: str, lists: Sequence[_List]) -> None:
@@ -196,7 +219,7 @@ def _is_lone_id(reader: Reader, name: str) -> bool:
 
 
 def _rivals(
-    reader: Reader, name: str, id_type: IdType, attributes: Container[str], imported: Sequence[str] | None
+    reader: Reader, name: str, id_type: IdType, attributes: Collection[str], imported: Sequence[str] | None
 ) -> Iterator[str]:
     """A list that was cut from the rows' table may have all its columns, even those that were not kept."""
     is_cut = any(each in attributes or each not in reader.kinds for each in reader.names)  # vectors are not
@@ -214,7 +237,7 @@ def _from_file(
     file: File,
     id_type: IdType,
     id_column: str | None,
-    attributes: Container[str],
+    attributes: Collection[str],
     imported: Sequence[str] | None,
 ) -> _List:
     kind = format_of(file)
@@ -241,10 +264,8 @@ def _from_file(
         if name is None and (len(names) != 1 or kind == "CSV" or not _is_lone_id(reader, names[0])):
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
-        if name != id_column:
-            free = ID if "id" in attributes else "id"
-            advice = f"save the IDs alone, in a .txt file or a column named {free!r}"
-            refuse_rivals(reader, name, id_type, attributes, imported, advice)
+        if name != id_column and not reader.is_list:  # which has no name of its own
+            refuse_rivals(reader, name, id_type, attributes, imported, _advice(attributes))
         if name not in ("id", ID, BARE, id_column):
             log.info(f"{file.name}: the IDs are taken from its column {name!r}")
         reader.id_type(name)  # refuses IDs that were rounded
@@ -254,4 +275,5 @@ def _from_file(
         table = pa.concat_tables(tables) if tables else pa.table({name: pa.array([], pa.string())})
         if FAULT in table.column_names and (row := pc.index(table[FAULT].is_valid(), True).as_py()) >= 0:
             raise BadRequest(f"row {row}: {table[FAULT][row].as_py()}")
-        return _List(cast_ids(reader.as_ids(table[name]), id_type), is_whole, _kept(reader))
+        ids, is_own = cast_ids(reader.as_ids(table[name]), id_type), reader.stamp or reader.is_list
+        return _List(ids, is_whole, _kept(reader), ID if is_own else name, OF_ICEBERG in reader.notes)

@@ -31,8 +31,8 @@ from medoid.readers.json_rows import is_json
 from medoid.readers.options import ReadOptions
 from medoid.readers.reader import Reader
 from medoid.readers.shard import Shard
-from medoid.readers.table_logs import refuse_logged_table
-from medoid.readers.typed_tables import refuse_cut_streams
+from medoid.readers.table_logs import refuse_logged_table, table_refusal
+from medoid.readers.typed_tables import OF_ICEBERG, refuse_cut_streams
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
 
@@ -94,6 +94,9 @@ class Layout:
         paired = _pair(taken, tables, spare_allowed) if tables else []
         partners = map(_sound, self._as_metadata(paired)) if paired else [None] * len(readers)
         self.shards = list(map(Shard, readers, partners))
+        for reader in (each for shard in self.shards for each in shard.readers):
+            if OF_ICEBERG in reader.notes and not options.as_given:
+                raise table_refusal(reader.file, "Iceberg", _GO_ON)
         for inside in (set(folder.files) for folder in self._folders):
             own = [shard for shard in self.shards if shard.rows and shard.vectors.file in inside]
             self.notes += folders.check_versions(own, options.id_column, pool)

@@ -120,6 +120,11 @@ def in_batches(tables: Iterable[pa.Table], rows: int, most_bytes: float = math.i
         yield pa.concat_tables(waiting)
 
 
+def as_floats(column: str) -> str:
+    """The topic of a note that holds only if the column's type was found to be float64."""
+    return f"{column}$float64"
+
+
 def widest(kinds: Iterable[AttributeType]) -> AttributeType:
     """The narrowest type that holds values of all these types."""
     distinct = set(kinds)

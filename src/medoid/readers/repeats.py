@@ -1,9 +1,10 @@
 """IDs that do not tell rows apart, as when each shard counts from 0.
 
 A later row replaces an earlier one, which suits corrections. A file that loses much is likelier a mistake.
-Its name cannot tell which, so every file of a command is judged alike.
+Its name cannot tell which, so a name never excuses that. It can only add a doubt about a small loss.
 """
 
+import re
 from collections.abc import Container, Iterable, Sequence
 from concurrent.futures import Executor
 
@@ -22,7 +23,9 @@ from medoid.rows.schema import ID, VECTOR, to_matrix
 
 _SAMPLE = 1 << 22  # of more rows than this, a share of the IDs is compared, chosen by their hashes
 _START = 8  # IDs
+_SHORT = 4  # IDs, of a whole last shard
 _ENOUGH = 64  # sampled rows, to judge a file by
+_SPLIT = re.compile(r"(?i)train(ing)?|test|eval|val(id(ation)?)?|dev")
 
 
 class Sample(Question, frozen=True):
@@ -63,18 +66,31 @@ def _loss(
         marks = vectors if with_vectors else np.arange(len(hashes))
         is_lost = marks != marks[::-1][last[places]][::-1]
         lost = np.bincount(np.repeat(np.arange(len(shards)), sizes)[is_lost], minlength=len(shards))
-        # A short last shard takes only the start of the others.
-        starts = [each[0, :_START].tobytes() if each.shape[1] >= _START else b"" for each in samples]
-        lasts = {start: at for at, start in enumerate(starts) if start}
-        takers = [lasts.get(start, at) for at, start in enumerate(starts)]
-        # So do corrections of a file's first few rows, in a file that the user has named.
-        are_few = (100 * lost < sizes) & [shards[each].vectors.file in named for each in takers]
-        restarts = (takers > np.arange(len(shards))) & ~are_few
+        files, starts = [each.vectors.file for each in shards], [each[0, :_START] for each in samples]
+        restarts = _restarts(files, starts, named, 100 * lost < sizes)
         is_mistake = (4 * lost >= sizes) | restarts
         if not len(losers := np.flatnonzero(is_mistake & (lost >= min(step, 16)))):
             return None
     share = lost[losers[0]] / sizes[losers[0]]
     return f"{shards[losers[0]].name} would lose {f'{share:.0%}' if share >= 0.01 else 'some'} of its rows"
+
+
+def _restarts(
+    files: Sequence[File], starts: Sequence[np.ndarray], named: Container[File], loses_few: np.ndarray
+) -> np.ndarray:
+    """Marks the files whose first IDs a later one begins with, as a short last shard does.
+
+    So do corrections of the first few rows. But those are named, and no shard or split of what they correct.
+    """
+    marks, in_series, is_named = np.zeros(len(files), bool), set[tuple[str, bytes]](), dict[bytes, bool]()
+    for at in reversed(range(len(files))):
+        series, ids = _SPLIT.sub("", files[at].series), starts[at]
+        marks[at] = any((series, ids[:end].tobytes()) in in_series for end in range(_SHORT, len(ids) + 1))
+        in_series.add((series, start := ids.tobytes()))
+        if len(ids) == _START:
+            marks[at] |= start in is_named and not (is_named[start] and loses_few[at])
+            is_named[start] = is_named.get(start, True) and files[at] in named
+    return marks
 
 
 def _sample(tables: Iterable[pa.Table], step: int) -> np.ndarray:

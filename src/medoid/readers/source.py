@@ -23,6 +23,7 @@ from medoid.readers.notes import log
 from medoid.readers.options import ReadOptions
 from medoid.readers.outdated import Stems
 from medoid.readers.questions import Question
+from medoid.readers.reader import as_floats
 from medoid.readers.recipe import Batch, Recipe
 from medoid.readers.shard import Shard
 from medoid.rows.attributes import merge_attributes
@@ -122,6 +123,8 @@ class Source:
         self.ignored_columns = [name for name in names if name not in attributes]
         numbered = self.id_column is None and options.id_from_path is None
         guessed = {*attributes, self.id_column} - options.types.keys()
+        new = guessed - (into.attributes.keys() if into else set())
+        guessed |= {as_floats(name) for name in attributes if name in new and attributes[name] == "float64"}
         self.notes = account.notes(
             shards, guessed, self.ignored_columns, options.attributes is None, numbered
         )

@@ -6,11 +6,12 @@ import posixpath
 import re
 from collections import defaultdict
 from collections.abc import Container, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 from urllib.parse import unquote
 
-from medoid.errors import BadRequest, Forbidden, Unavailable
+from medoid.errors import BadRequest, Error, Forbidden, Unavailable
 from medoid.readers import listing
 from medoid.readers.files import File, reading
 from medoid.readers.listed_keys import ListedKeys
@@ -19,6 +20,7 @@ _LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark str
 # Files that only such a table has, whatever its folders are called.
 _ICEBERG = re.compile(r".*/((metadata/|v)[0-9]+|[0-9]+-[0-9a-f-]{36})(\.gz)?\.metadata\.json(\.gz)?")
 _LANCE = re.compile(r".*/(_versions/[0-9]+\.manifest|_deletions/[0-9-]+\.(arrow|bin)|data/[^/]*\.lance)")
+_SITE = re.compile("https?://[^/]*")
 # Neither changes what a file without a deletion vector means.
 _DELTA_FEATURES = {"deletionVectors", "timestampNtz"}
 
@@ -33,7 +35,7 @@ def refuse_logged_table(files: Sequence[File], advice: str, named: Container[Fil
                 "Parquet, or in Python pass lance.dataset(PATH) to medoid.select or insert"
             )
         if _ICEBERG.fullmatch(file.place):
-            raise _refusal(file, "Iceberg", advice)
+            raise table_refusal(file, "Iceberg", advice)
         for folder in _folders_above(file, file in named):
             under[file.filesystem][folder].append(file)
     for filesystem, folders in under.items():
@@ -41,7 +43,7 @@ def refuse_logged_table(files: Sequence[File], advice: str, named: Container[Fil
         listing.side_by_side(filesystem, check, list(folders.items()))
 
 
-def _refusal(file: File, kind: str, advice: str) -> BadRequest:
+def table_refusal(file: File, kind: str, advice: str) -> BadRequest:
     return BadRequest(
         f"{file.name} is in a table of {kind}, whose files include deleted and outdated rows, and may lack "
         f"what only its log has; write the current rows as plain Parquet with its own library, or {advice}"
@@ -49,15 +51,16 @@ def _refusal(file: File, kind: str, advice: str) -> BadRequest:
 
 
 def _folders_above(file: File, is_named: bool) -> list[str]:
-    """Those that may be its table. Spark streams CSV and JSON too."""
+    """Those that may be its table, on either side of a link. Spark streams CSV and JSON too."""
     is_signed = is_named and file.place != file.path  # for that file alone
     if is_signed or not (file.suffix == ".parquet" or file.stem.startswith("part-")):
         return []
-    folders, folder = [], re.sub(r"(/[^/=]+(=|%3[Dd])[^/]*)+$", "", file.folder)
-    while folder.strip("/"):
-        folders.append(folder)
-        if re.fullmatch("https?:(//[^/]*)?|", folder := posixpath.dirname(folder)):
-            break  # a site's front page lists no folder above
+    folders = []
+    for own in [file.folder, posixpath.dirname(file.resolved)] if file.is_local else [file.folder]:
+        folder = re.sub(r"(/[^/=]+(=|%3[Dd])[^/]*)+$", "", own)
+        while folder.strip("/") and not re.fullmatch("https?:", folder) and folder not in folders:
+            folders.append(folder)
+            folder = posixpath.dirname(folder)
     return folders
 
 
@@ -67,9 +70,10 @@ def _check_folder(
     folder, inside = place
     if (first := inside[0]) in without_folders:
         return
+    is_top = bool(_SITE.fullmatch(folder)) and all(file.folder != folder for file in inside)
     with reading(first.name):
         try:
-            kind = _kind_around(first, folder, first in named)
+            kind = _kind_of_site(first, folder) if is_top else _kind_around(first, folder, first in named)
         except Unavailable:
             if not (listing.is_web(first.filesystem) and all(file in named for file in inside)):
                 raise
@@ -77,8 +81,16 @@ def _check_folder(
             return
         current = _current_files(first.filesystem, folder) if kind == "Delta" and first in named else ()
     for file in inside:
-        if kind and not (file in named and listing.unquoted(file.filesystem, file.path) in current):
-            raise _refusal(file, kind, advice)
+        paths = (listing.unquoted(file.filesystem, each) for each in (file.path, file.resolved))
+        if kind and not (file in named and any(each in current for each in paths)):
+            raise table_refusal(file, kind, advice)
+
+
+def _kind_of_site(file: File, top: str) -> str | None:
+    """Its front page lists no folder, and a name at its top may be any other service's."""
+    with suppress(Error, OSError):
+        return _kind_around(file, top, True)
+    return None
 
 
 def _kind_around(file: File, folder: str, is_named: bool) -> str | None:

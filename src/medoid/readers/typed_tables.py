@@ -1,5 +1,6 @@
 """Files whose columns have types: Parquet, and Arrow's own (Feather, and Hugging Face's saved data sets)."""
 
+import re
 from abc import abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
@@ -24,11 +25,12 @@ from medoid.rows.schema import AttributeType
 from medoid.rows.vector_columns import SAMPLE_ROWS, VectorColumns
 from medoid.rows.vectors import usual_length, vector_type_of
 
-NO_END = "$end"  # the topic of a note
+NO_END, OF_ICEBERG = "$end", "$iceberg"  # topics of notes
 
 _SCAN_ROWS = 1 << 16
 _TEXT_ROWS = 256  # read at a time, since nothing says beforehand how far their texts unfold
 _PIECE_BYTES = 1 << 26
+_ICEBERGS_NAME = re.compile(r"[0-9]{5}-[0-9]+-[0-9a-f-]{36}.*")
 _LONE_BATCH = "its stream has one batch and no end mark, so it may be cut short after that batch"
 
 
@@ -152,7 +154,12 @@ class ParquetReader(_TypedReader):
         self.rows = sum(footer.row_group(number).num_rows for number in range(footer.num_row_groups))
         if self.rows < footer.num_rows:
             raise BadRequest("its footer counts more rows than its row groups have; it is damaged")
-        return parquet.schema_arrow
+        # A table's files may lie anywhere, far from its metadata.
+        schema = parquet.schema_arrow
+        are_numbered = all(b"PARQUET:field_id" in (each.metadata or {}) for each in schema)
+        if are_numbered and _ICEBERGS_NAME.fullmatch(self.file.stem):
+            self.notes[OF_ICEBERG] = "it was written for a table of Iceberg, which may have deleted its rows"
+        return schema
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
         with self.file.open(in_order=False) as source:
