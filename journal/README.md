@@ -84,7 +84,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | The redesigns of 0.7.0 | |
 |---|---|
 | [folders-and-old-processes.md](folders-and-old-processes.md) | a folder for each subject; only the last release beside this one |
-| [staged-imports.md](staged-imports.md) | one turn and one commit for each import |
+| [staged-imports.md](staged-imports.md), [checking-imports.md](checking-imports.md) | one turn and one commit for each import; that rule as the tests' model |
 | [repair-under-churn.md](repair-under-churn.md) | repair that never waits for rebalancing, with any number of collections |
 | [purges-wait-for-earlier-work.md](purges-wait-for-earlier-work.md), [purges-beside-faults.md](purges-beside-faults.md) | which work holds a purge open; what made purges take minutes |
 | [recovery-location-required.md](recovery-location-required.md) | why every cluster has a recovery location, and what of the old code had to stay |
