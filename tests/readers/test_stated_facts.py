@@ -301,6 +301,16 @@ def test_a_flat_tensor_has_the_shape_that_its_writer_stated(make):
             take(make([1, 2, 6]))
 
 
+@pytest.mark.parametrize("save", [parquet, arrow])
+@pytest.mark.parametrize(("form", "named"), [("a struct", "tokens_emb.data"), ("a column", "emb")])
+def test_a_shape_counts_for_a_column_that_is_named(save, form, named):
+    save(path := f"a.{save.__name__}", **TENSORS[form]([1, 12]).to_pydict())
+    assert read(path, vector_column=named)[VECTOR] == TOKENS
+    save(path, **TENSORS[form]([2, 6]).to_pydict())
+    with pytest.raises(BadRequest, match="pool them"):
+        read(path, vector_column=named)
+
+
 def test_a_shape_counts_in_json_unless_it_is_something_elses():
     jsonl("a.jsonl", *TENSORS["a struct"]([2, 6]).to_pylist())
     with pytest.raises(BadRequest, match="pool them"):

@@ -19,6 +19,7 @@ from medoid.readers.reader import Columns, Reader
 from medoid.rows.attributes import Column, attribute_type, decoded, is_text
 from medoid.rows.class_labels import class_names, named_classes
 from medoid.rows.columns import check_distinct, flattened, has_lost_its_rows, named_ranges
+from medoid.rows.flat_tensors import shape_columns
 from medoid.rows.ids import as_id_column
 from medoid.rows.origins import origins_in
 from medoid.rows.schema import AttributeType
@@ -119,7 +120,9 @@ class _TypedReader(Reader):
 
     def _find_vectors(self, empty: pa.Table, named: str | None) -> None:
         # Columns of bytes may be whole images, and their values decide nothing.
-        names = [named] if named and named in empty.column_names else empty.column_names
+        names = empty.column_names
+        if named and named in names:
+            names = [name for name in names if name in (named, *shape_columns(named))]
         names = [name for name in names if "binary" not in str(empty[name].type)]
         sample = next((table for table in self._read(names, SAMPLE_ROWS) if len(table)), empty)
         self._vectors = VectorColumns(
