@@ -3,7 +3,7 @@
 import pytest
 
 import medoid
-from tests.readers.saving import IDS, shards, with_classes
+from tests.readers.saving import IDS, TOKENS, parquet, shards, with_classes
 
 pytestmark = pytest.mark.usefixtures("in_shared_folder")
 
@@ -24,6 +24,15 @@ def test_types_reach_whoever_reads(client, name, shared, read_by):
         client.import_files(name, shared, read_by=read_by)
     client.import_files(name, shared, read_by=read_by, types={"v": "string"})
     assert ids_where(client, name, "v = '1.50'") == IDS[6:]
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("read_by", ["nodes", "client"])
+def test_an_empty_first_shard_hides_no_doubt(client, name, shared, read_by, caplog):
+    parquet("part-0.parquet", id=[], emb=[])
+    parquet("part-1.parquet", id=IDS, emb=TOKENS)
+    client.import_files(name, shared, read_by=read_by)
+    assert "part-1.parquet: its vectors are integers" in caplog.text
 
 
 def test_a_table_is_inserted_as_its_file_is_imported(client, name, shared, caplog):

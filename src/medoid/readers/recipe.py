@@ -44,7 +44,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     def batches(
         self, shard: Shard, first_row: int = 0, doubt: Callable[[str], object] | None = None
     ) -> Iterator[Batch]:
-        """Only the input's first shard is given a `doubt`, which hears what its first rows may rather be."""
+        """Only the first shard with rows is given a `doubt`, which hears what they may rather be."""
         for check in self.checks(shard, first_row, doubt):
             yield check()
 

@@ -250,7 +250,7 @@ class Source:
 
     def _checks(self, file_index: int) -> Iterator[Callable[[], Batch]]:
         if (shard := self.files[file_index]).rows:
-            doubt = None if file_index else log.warning
+            doubt = log.warning if shard is next(each for each in self.files if each.rows) else None
             yield from self.recipe.checks(shard, self._first_rows[file_index], doubt)
 
     def _read_file(self, file_index: int) -> list[Batch]:

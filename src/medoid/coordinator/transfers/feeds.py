@@ -113,7 +113,7 @@ class Feeds:
             reach=self._reach.at(file.origin for file in files),
             recipe=self._files.recipe,
             shards=shards,
-            starts_input=shards[0] is self._files.shards[0],
+            starts_input=shards[0] is next((each for each in self._files.shards if each.rows), None),
             part_bytes=self._part_bytes,
             feed=secrets.token_hex(8),
         )
