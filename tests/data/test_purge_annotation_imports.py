@@ -9,10 +9,14 @@ import pytest
 
 from medoid.api.collections import BeginImport
 from medoid.client import file_import
+from medoid.coordinator.data.imports import bars
+from medoid.errors import Conflict
+from tests.data.helpers import copies
 from tests.support.annotating import begin_purge
 from tests.support.backups import back_up, lose_catalog
-from tests.support.importing import column, left_unfinished, sending_no_part
-from tests.support.purging import refusal
+from tests.support.cluster import eventually
+from tests.support.importing import abandon_all, column, left_unfinished, sending_no_part
+from tests.support.purging import NODES, Crowd, holders, refusal, stop_without
 from tests.support.stores import write_points
 
 pytestmark = pytest.mark.simulated
@@ -202,3 +206,42 @@ class TestAfterARestore:
         cluster.run("catalog", "restore", backup)
         load()
         assert column(client.collection(name)) == dict.fromkeys(own) | {8: 8}
+
+
+@pytest.mark.parametrize("limit", [1, 2], ids=["its own bar", "that of its entries"])
+def test_no_purge_waits_for_an_import_that_cannot_be_barred_from_more(
+    client, steward, rows, load, monkeypatch, limit
+):
+    monkeypatch.setattr(bars, "MAX_BARRED", limit)
+    (notes := rows.annotate(f"{rows.name}-notes")).insert([2], representative=[3])
+    with left_unfinished():
+        load()
+    begin_purge(rows, [1, 3])
+    steward.until()
+    with pytest.raises(Conflict, match=r"cannot be resumed.*purged"):
+        load()
+    assert column(notes, "representative") == {}
+    abandon_all(notes)
+
+
+def test_a_stage_that_is_out_of_reach_keeps_no_row_on_the_disks(start_cluster):
+    crowd = Crowd(cluster := start_cluster(nodes=3, coordinators=1))
+    notes, purged = crowd.points.annotate("notes"), crowd.names[:1]
+    crowd.points.snapshot()
+    before = set(copies(cluster))
+    import_id = notes.begin_import(BeginImport(fingerprint="one part")).import_id
+    part = pa.table({"id": crowd.names[1:3], "representative": crowd.names[:2]})
+    notes.send_rows(part, {"import_id": import_id, "part": 0})
+    bring_back = stop_without(cluster, lambda path: "-batch-" in path.name and path not in before)
+    cluster.up()
+    state = crowd.purge(purged)
+    eventually(lambda: not holders(cluster, crowd.written[purged[0]], NODES), timeout=120)
+    assert (state()["state"], state()["waits_for_annotations"]) == ("erasing", ["notes"])
+    bring_back()
+    cluster.up()
+    notes.finish_import(import_id)
+    eventually(lambda: state()["state"] == "done", timeout=150)
+    assert (column(notes, "representative"), crowd.left_of(purged)) == (
+        {crowd.names[2]: crowd.names[1]},
+        set(),
+    )

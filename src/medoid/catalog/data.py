@@ -239,7 +239,7 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     replaces: bool = False
     """It takes the IDs of other files."""
     lost_rows: bool = False
-    """Writes are lost that it may have to give way to, so it cannot be resumed."""
+    """It cannot be resumed: writes are lost that it may have to give way to, or its bars are full."""
     owed: int = 0
     """The rows of a stage that has lost files. It is not finished until it has staged as many again."""
     plan: ImportPlan | UnsetType = UNSET

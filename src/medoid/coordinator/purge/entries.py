@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -71,16 +72,20 @@ class Entries:
                 stuck.append(each.identity.name)
         return replace(purge.info, annotations=losing[:MOST_NAMED], waits_for_annotations=stuck[:MOST_NAMED])
 
-    async def step(self, stored: Stored[Purge], so_far: set[str] | None = None) -> tuple[Stored[Purge], bool]:
+    async def step(
+        self, stored: Stored[Purge], so_far: set[str] | None = None, staging: Sequence[str] = ()
+    ) -> tuple[Stored[Purge], bool]:
         """The purge's record as it is afterwards, and whether any annotation may still have such entries.
 
         No job can save an entry of the rows once their snapshots are retired and the earlier jobs have ended.
         Before that, give `so_far`. It gains the annotations that have been searched, and the record does not.
+        `staging` names those whose imports have yet to be erased.
         """
-        if not (concerned := await self._concerned(stored.record, stored.created)):
+        concerned = await self._concerned(stored.record, stored.created)
+        if not (concerned or staging or stored.record.info.waits_for_annotations):
             return stored, False
         parts = [each.record for each in await PURGES.scan(self._etcd) if each.record.part_of == stored.key]
-        left, stuck = {each.uid for each in parts if each.info.state == "erasing"}, []
+        left, stuck = {each.uid for each in parts if each.info.state == "erasing"}, [*staging]
         left &= {each.uid for each in concerned}
         for each in concerned:
             if each.uid in left or each.uid in stored.record.followed or each.uid in (so_far or ()):
@@ -98,7 +103,7 @@ class Entries:
             except Error as error:
                 log.warning("a purge must wait for the annotation %s: %s", each.identity.name, error)
                 stuck.append(each.identity.name)
-        if (stuck := sorted(stuck)[:MOST_NAMED]) != stored.record.info.waits_for_annotations:
+        if (stuck := sorted(set(stuck))[:MOST_NAMED]) != stored.record.info.waits_for_annotations:
             stored = await self._note(stored, info=replace(stored.record.info, waits_for_annotations=stuck))
         return stored, bool(left or stuck)
 

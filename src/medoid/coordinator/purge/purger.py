@@ -313,7 +313,7 @@ class Purger:
             await self._add_orphans(stored, reach)
         await Erasure(self._data, stored, wanted, reach).prepare()
 
-    async def _erase_staged(self, stored: Stored[Purge], reach: Reach) -> Stored[Purge]:
+    async def _erase_staged(self, stored: Stored[Purge], reach: Reach) -> tuple[Stored[Purge], list[str]]:
         staged, clean = Staged(self._data, await self._wanted(stored)), self._clean[stored.key]
         try:
             if stored.record.is_uncounted and stored.record.reaches_live:
@@ -323,7 +323,7 @@ class Purger:
             return await staged.erase(stored, clean)
         except Unavailable as error:
             reach.obstacle = reach.obstacle or error
-            return await PURGES.get(self._etcd, stored.key) or stored
+            return await PURGES.get(self._etcd, stored.key) or stored, []
 
     async def _add_orphans(self, stored: Stored[Purge], reach: Reach) -> None:
         if not (stored.record.erased or stored.record.part_of):
@@ -370,8 +370,7 @@ class Purger:
         jobs = await earlier_jobs(self._etcd, purge, stored.created)
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
         reach = await look.take(self._stocktaker, kept)
-        if not purge.erased:
-            stored = await self._erase_staged(stored, reach)
+        stored, stuck = (stored, []) if purge.erased else await self._erase_staged(stored, reach)
         if reach.obstacle:
             await self._erase_in_reach(stored, reach)
             raise reach.obstacle
@@ -379,8 +378,9 @@ class Purger:
             await self._count_formers(reach, purge, wanted, kept)
         stored = await self._check_lists(stored, reach, kept)
         if not (purge.erased or reach.snapshots):
-            so_far = self._clean[stored.key] if jobs else None  # they may yet save entries
-            stored, reach.in_annotations = await Entries(self._data, wanted, kept).step(stored, so_far)
+            so_far = self._clean[stored.key] if jobs or stuck else None  # they may yet add entries
+            entries = Entries(self._data, wanted, kept)
+            stored, reach.in_annotations = await entries.step(stored, so_far, stuck)
         # Last, since an annotation may be dropped while its entries wait for their turn.
         if purge.is_uncounted or not reach.in_catalog:
             await self._add_orphans(stored, reach)

@@ -184,7 +184,7 @@ class Purges:
             self._place(collection, key, most=0 if is_asked_for else math.inf) as still_claimed,
             barring(self._etcd, self._blobs, collection, key, wanted[ID]) as (none_since, bar),
         ):
-            await check_purge(self._etcd, collection, len(wanted))
+            await check_purge(self._etcd, collection, len(wanted), is_asked_for)
             yield [still_claimed, *none_since], bar
 
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:

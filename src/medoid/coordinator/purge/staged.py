@@ -1,6 +1,7 @@
 """A purge's way to what unfinished imports have staged: in its own collection, and in annotations."""
 
 import asyncio
+import logging
 import math
 from collections import defaultdict
 from typing import NamedTuple
@@ -17,9 +18,11 @@ from medoid.coordinator.data.imports.stages import drop_stray_stages, stage_of
 from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.purge.service import ids_for
-from medoid.errors import Unavailable
+from medoid.errors import Error, Unavailable
 from medoid.rows.annotating import NEAREST
 from medoid.rows.schema import ID
+
+log = logging.getLogger(__name__)
 
 
 class _Reached(NamedTuple):
@@ -51,10 +54,10 @@ class Staged:
                 found += [each.annotation.name] * await self._data.stages.naming(stage, ids, each.columns)
         return found
 
-    async def erase(self, stored: Stored[Purge], clean: set[str]) -> Stored[Purge]:
+    async def erase(self, stored: Stored[Purge], clean: set[str]) -> tuple[Stored[Purge], list[str]]:
         """Call it before the annotations are searched, into which a commit may move a stage at any moment.
 
-        `clean` gains the stages that are done, by uid.
+        `clean` gains the stages that are done, by uid. Also returns the annotations that must be tried again.
         """
         purge, eraser = stored.record, self._data.stages
         if not purge.part_of:
@@ -66,22 +69,26 @@ class Staged:
             ):
                 await eraser.erase(stage, self._wanted)
                 clean.add(stage.uid)
-        ids = self._wanted[ID]
         await self._bar_unlinked(stored)  # first, so that an import which links meanwhile meets one or both
+        stuck = []
         for each in await self._reached(purge, stored.created):
-            await bar_from_annotation(
-                self._etcd, self._data.blobs, each.annotation, each.imports, stored, ids, each.columns
-            )
-            for stage in await self._stages(each.imports, clean):
-                stored = await self._noting(stored, each.annotation)
-                if ID in each.columns:
-                    await eraser.erase(
-                        stage, await asyncio.to_thread(ids_for, ids, Identity.of(each.annotation))
-                    )
-                if each.values:
-                    await eraser.erase(stage, self._wanted.select([ID]), each.values)
-                clean.add(stage.uid)
-        return stored
+            stored = await self._noting(stored, each.annotation)
+            try:
+                await self._erase_entries(stored, each, clean)
+            except Error as error:
+                log.warning("a purge must wait for an import of %s: %s", each.annotation.name, error)
+                stuck.append(each.annotation.name)
+        return stored, stuck
+
+    async def _erase_entries(self, stored: Stored[Purge], reached: _Reached, clean: set[str]) -> None:
+        (annotation, columns, imports), ids, eraser = reached, self._wanted[ID], self._data.stages
+        await bar_from_annotation(self._etcd, self._data.blobs, annotation, imports, stored, ids, columns)
+        for stage in await self._stages(imports, clean):
+            if ID in columns:
+                await eraser.erase(stage, await asyncio.to_thread(ids_for, ids, Identity.of(annotation)))
+            if reached.values:
+                await eraser.erase(stage, self._wanted.select([ID]), reached.values)
+            clean.add(stage.uid)
 
     async def _noting(self, stored: Stored[Purge], annotation: Collection) -> Stored[Purge]:
         """So that it waits for the replaced files, which bear the annotation's name."""

@@ -13,14 +13,14 @@ import pyarrow as pa
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from medoid.catalog.data import BLOBS, COLLECTIONS, IMPORTS, Collection, Import
+from medoid.catalog.data import BLOBS, COLLECTIONS, IMPORTS, Collection, Import, forgetting
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, Aim, Bar, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.imports.earlier import refuse_purge_beside
-from medoid.coordinator.data.imports.stages import cannot_resume, id_in, still_open
+from medoid.coordinator.data.imports.stages import cannot_resume, id_in, stage_of, still_open
 from medoid.coordinator.data.replicas.blobs import Blobs
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.errors import Conflict, Unavailable
@@ -51,19 +51,28 @@ class Barred(NamedTuple):
         return any(bar.columns or may_bar(digests, prints) for bar, digests in new)
 
 
-async def check_purge(store: Etcd, collection: Collection, ids: int) -> None:
-    """Refuses a purge of so many IDs that an import could undo."""
+async def check_purge(store: Etcd, collection: Collection, ids: int, is_asked_for: bool = True) -> None:
+    """Refuses a purge of so many IDs that an import could undo.
+
+    One that follows from its parent's must not wait for the annotation's owner, so it stops the import.
+    """
     await refuse_purge_beside(store, collection)
-    if unfinished := await IMPORTS.scan(store, collection.uid + "/"):
-        oldest, held = min(unfinished, key=_number), await BARS.scan(store, collection.uid + "/")
+    under = collection.uid + "/"
+    while unfinished := [each for each in await IMPORTS.scan(store, under) if not each.record.lost_rows]:
+        oldest, held = min(unfinished, key=_number), await BARS.scan(store, under)
         binding = (
             each.record for each in held if each.record.binds(_number(oldest)) and not each.record.columns
         )
-        if ids + sum(each.ids for each in binding) > MAX_BARRED:
+        if ids + sum(each.ids for each in binding) <= MAX_BARRED:
+            return
+        if is_asked_for or not oldest.record.is_staged:
             raise Conflict(
                 f"at most {MAX_BARRED:,} IDs can be purged while import {id_in(oldest)} is unfinished: "
                 "finish or abandon that import, and purge again"
             )
+        stage, stopped = await stage_of(store, oldest.record), replace(oldest.record, lost_rows=True)
+        ops = [IMPORTS.put(oldest.key, stopped), *(forgetting(stage.record) if stage else [])]
+        await store.txn([IMPORTS.unchanged(oldest)], ops)
 
 
 @contextlib.asynccontextmanager
@@ -103,7 +112,7 @@ async def bar_from_annotation(
         if not len(own):
             continue
         if not its:
-            await check_purge(store, annotation, len(own))
+            await check_purge(store, annotation, len(own), is_asked_for=False)
         async with _bar(blobs, annotation, key, own, imports, its, if_linked_to) as (in_time, ops):
             if not (await store.txn(in_time, ops)).succeeded:
                 raise Unavailable("the digests for its unfinished imports came too late")

@@ -81,7 +81,9 @@ def cannot_resume(name: str, import_id: str, why: str) -> Conflict:
 
 def refuse_lost(collection: Collection, running: Stored[Import]) -> None:
     if running.record.lost_rows:
-        why = "writes are lost that it may have had to give way to"
+        why = (
+            "writes are lost that it may have had to give way to, or too many IDs have been purged beside it"
+        )
         raise cannot_resume(collection.name, id_in(running), why)
 
 
