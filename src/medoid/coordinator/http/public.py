@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from medoid.api.operations import ALGORITHM_HEADER, Status, StatusQuery
 from medoid.api.usage import TeamUsage, UsageQuery
@@ -14,7 +15,7 @@ from medoid.catalog import coordinators
 from medoid.catalog.member import roster
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.usage import RECORD_USAGE
-from medoid.coordinator.data.writes.overtaking import DECIDE, SUCCEED
+from medoid.coordinator.data.writes.overtaking import CALL_BACK, DECIDE, SUCCEED
 from medoid.coordinator.http import metrics, openapi
 from medoid.coordinator.http.access import Access
 from medoid.coordinator.http.backups import BackupRoutes
@@ -61,6 +62,9 @@ class PublicApi:
         serve(app, RECORD_USAGE, data.usage.record)
         serve(app, DECIDE, data.intake.overtaking.decide)
         serve(app, SUCCEED, data.intake.overtaking.succeed)
+        serve(app, CALL_BACK, data.intake.overtaking.call_back)
+        self._overtaking = data.intake.overtaking
+        app.middlewares.append(self._note_users)
         self._router.add(
             *routes,
             *access.routes,
@@ -73,6 +77,11 @@ class PublicApi:
         # These two need no token: they say nothing about this cluster's data.
         app.router.add_get("/openapi.json", self._describe)
         app.router.add_get("/ping", self._ping)
+
+    @web.middleware
+    async def _note_users(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        with self._overtaking.serving() if request.path.startswith("/v1/") else contextlib.nullcontext():
+            return await handler(request)
 
     async def run(self) -> None:
         try:

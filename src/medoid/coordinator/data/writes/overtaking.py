@@ -9,7 +9,8 @@ Hence a term lives by its leader's lease, and a coordinator that reaches no othe
 import asyncio
 import contextlib
 import secrets
-from collections.abc import Sequence
+import time
+from collections.abc import Iterator, Sequence
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -33,10 +34,12 @@ from medoid.coordinator.data.writes.write_leader import (
 )
 from medoid.errors import Error, Stale, Unavailable
 from medoid.net.loops import for_callers
+from medoid.net.peers import Unreachable
 from medoid.net.server import PING
 from medoid.net.wire import Rpc
 
 _COMMIT_WITHIN = 5.0  # seconds, since a write leader that is cut off from etcd still answers pings
+_UNCALLED_FOR = 10.0  # seconds without a user, after which a write leader asks whether others reach it
 _ATTEMPTS = 10
 _NO_CHANGE = etcd.delete("never-written")  # a write, so its task's fence and permit apply
 
@@ -49,6 +52,7 @@ class Case(msgspec.Struct, frozen=True):
 
 DECIDE: Rpc[Case, Verdict | None] = Rpc("arbitrate", Case, Verdict | None)  # type: ignore[arg-type]
 SUCCEED = Rpc("succeed-arbiter", tuple[str, int], type(None))  # a uid, and the revision of its term
+CALL_BACK = Rpc("call-back", str, bool)  # whether the coordinator at that URL answers
 
 
 class Hindered(Exception):
@@ -66,6 +70,7 @@ class Overtaking:
         self._terms: dict[str, Stored[Term]] = {}
         self._own: dict[str, WriteLeader] = {}
         self._seemed_gone: dict[str, int] = {}
+        self._requests, self._last_served = 0, time.monotonic()
         self._changing = WeakValueDictionary[str, asyncio.Task[None]]()
 
     @property
@@ -131,19 +136,52 @@ class Overtaking:
         if not (changing := self._changing.get(uid)) or changing.done():  # or it may wait for that caller
             await self._change_term(uid, revision, is_out_of_reach=False)
 
+    @contextlib.contextmanager
+    def serving(self) -> Iterator[None]:
+        """Around each request of a user, from before its upload."""
+        self._requests += 1
+        try:
+            yield
+        finally:
+            self._requests -= 1
+            self._last_served = time.monotonic()
+
+    async def call_back(self, url: str, _: object = None) -> bool:
+        return await self._context.peers.probe(url)
+
     async def resign_if_cut_off(self) -> None:
-        """One that reaches only etcd can write no rows, and its lease would keep the others from writing."""
-        members, machine = self._context.members, self._context.config.machine
+        """Its lease would keep the others from writing, though no rows come to it or get from it to nodes."""
         if not (terms := [each.term for each in self._own.values()]):
             return
-        if not (elsewhere := [each for each in members.nodes.values() if each.machine != machine]):
+        if await self._reaches_nodes() and await self._can_be_called():
             return
-        for node in (each for each in elsewhere if members.is_up(each.name)):
-            with contextlib.suppress(Error):
-                return await self._context.peers.call(node.url, PING, None)
         await self._etcd.in_batches(
             etcd.only_if([WRITE_LEADERS.unchanged(each)], [WRITE_LEADERS.delete(each.key)]) for each in terms
         )
+
+    async def _reaches_nodes(self) -> bool:
+        members, machine = self._context.members, self._context.config.machine
+        elsewhere = [each for each in members.nodes.values() if each.machine != machine]
+        for node in (each for each in elsewhere if members.is_up(each.name)):
+            with contextlib.suppress(Error):
+                await self._context.peers.call(node.url, PING, None)
+                return True
+        return not elsewhere
+
+    async def _can_be_called(self) -> bool:
+        """By a user or by another coordinator, if there is one."""
+        if self._requests or time.monotonic() - self._last_served < _UNCALLED_FOR:
+            return True
+        own = self._context.config.url
+        for url in (others := [it.url for it in await coordinators.list_all(self._etcd) if it.url != own]):
+            try:
+                if await self._context.peers.call(url, CALL_BACK, own, timeout=_COMMIT_WITHIN):
+                    return True
+            except Unreachable:
+                continue
+            except Error:  # as from release 0.6.0, which waits for no lease
+                return True
+        return not others
 
     async def _ask(self, uid: str, order: Commit | Wait, timeout: float | None) -> Verdict:
         term, is_out_of_reach, peers = None, False, self._context.peers
