@@ -10,4 +10,6 @@
 - **The whole kind, later.** An operator's backups were not covered, only one safer backup was spared, and a fallback shows only writes of rows. A snapshot or a result that is kept in the outage has two copies too, and a restore leaves out a collection that lacks one file.
   Now any backup is weak while there is a fallback or too few machines are up, and a weak one counts against no whole one that is not. I tried counting copies again, and dropped it for the reason above.
   The test is now `test_those_of_an_outage_release_none_that_the_absent_disk_can_restore`, for both kinds of backup.
+- **Just after the outage,** found by a tester (a model). A job was kept in the outage, and a backup was made when the machine was back but the job's files still had two copies. It released the safer one, and after the loss of those two disks nothing restored.
+  A backup is now also weak while a file of its kept jobs or snapshots lists too few holders (`test_one_with_a_job_from_an_outage_releases_none_until_that_is_repaired`). Holders that are down count, so a large cluster's usual absences do not matter.
 - **A limit.** A purge during the outage mends the spared backups with files that have two copies, since it must not wait with erasing. A weak backup also stays weak once its files are repaired, so a later outage's backups count against it.

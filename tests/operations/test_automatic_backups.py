@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 
 import pytest
 
@@ -113,6 +114,22 @@ def test_one_that_cannot_be_stored_is_shown_and_keeps_no_files(cluster):
     aside.rename(folder)
     assert let_pass(cluster, 600) == ""
     assert listed(cluster) == stored(cluster) and listed(cluster)[0] == good[1]
+
+
+def test_one_with_a_job_from_an_outage_releases_none_until_that_is_repaired(cluster, tmp_path):
+    (rows := cluster.client().collection("rows")).snapshot()
+    await_copies(cluster, steward := Stepper(cluster))
+    eventually(lambda: steward.do("mend") or not scan(cluster, FALLBACKS))
+    strong = back_up(cluster, file := tmp_path / "backup.json", "--keep", 1)
+    cluster.kill("node-2")
+    (job := rows.submit(k=1)).wait()
+    job.keep()
+    cluster.restart("node-2")
+    time.sleep(5)
+    weak = back_up(cluster, file, "--keep", 1)
+    assert listed(cluster, False) == [strong, weak]
+    await_copies(cluster, steward)
+    assert [back_up(cluster, file, "--keep", 1)] == listed(cluster, False)
 
 
 @pytest.mark.parametrize("automatic", [True, False])

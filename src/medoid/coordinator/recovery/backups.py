@@ -108,7 +108,7 @@ class Backups:
         needed = await asyncio.gather(*map(self._files_of, backup.collections))
         files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
         entry = HeldBackup(id=backup.id, left=asked.keep, automatic=automatic, attempt=True)
-        if await self._is_short_of_copies():
+        if await self._is_short_of_copies(backup):
             entry = replace(entry, weak=True)
         try:
             await self._hold(backup, entry, files)
@@ -131,9 +131,15 @@ class Backups:
                 await asyncio.shield(self._holds.withdraw(backup.id))
             raise
 
-    async def _is_short_of_copies(self) -> bool:
-        """In an outage, or until its writes are repaired. Not by count: some file always lacks a copy."""
-        if self._data.context.members.are_too_few():
+    async def _is_short_of_copies(self, backup: Backup) -> bool:
+        """In an outage, or until its writes are repaired.
+
+        Among the many files of rows some always lack a copy, so there only a fallback counts.
+        """
+        members = self._data.context.members
+        kept = (file for saved in backup.collections for file in saved.blobs.values())
+        usual = members.domains.safety(members.nodes)
+        if members.are_too_few() or any(members.domains.safety(file.holders) < usual for file in kept):
             return True
         return any(each.record.bases for each in await FALLBACKS.scan(self._etcd))
 
