@@ -129,6 +129,16 @@ def test_a_purge_reaches_an_import_that_has_yet_to_link_nearest(
     steward.until()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the purge erases the answer that would link it"
+)
+def test_so_it_does_if_the_answer_is_in_csv(client, name, steward, rows, others, monkeypatch, tmp_path):
+    rows.match(others.name, above=0.5).write(file := tmp_path / "leaks.csv")
+    while_examining(monkeypatch, lambda: (begin_purge(others, [11]), steward.until()))
+    client.import_files(f"{name}-leaks", file, annotates=name)
+    assert 11 not in column(client.collection(f"{name}-leaks"), "nearest").values()
+
+
 @pytest.mark.parametrize("is_of_the_dropped", [False, True])
 def test_so_does_a_purge_of_dropped_namesakes_if_the_answer_is_theirs(
     client, name, steward, rows, others, load_answer, monkeypatch, tmp_path, is_of_the_dropped
