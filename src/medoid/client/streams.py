@@ -28,6 +28,7 @@ def download(
     """An Arrow stream as tables. The first is empty, so that there is always one.
 
     The rows always come in the same order, so a stream that breaks is asked for from where it stopped.
+    The reply says where it starts, since a proxy may lose that header. Rows that come again are dropped.
     """
     delivered: int | None = None
     failures = 0  # since the last new row
@@ -45,13 +46,15 @@ def download(
             )
             with reply, transport.watching(reply, misses=1 + failures):
                 reply.auto_close = False  # type: ignore[attr-defined]
-                reader = pa.ipc.open_stream(reply)
+                reader, position = pa.ipc.open_stream(reply), int(reply.headers.get(SKIP, 0))
                 if delivered is None:
                     delivered = 0
                     yield pa.Table.from_batches([], reader.schema)
-                for batch in filter(len, reader):
-                    yield pa.Table.from_batches([batch])
-                    delivered, failures = delivered + len(batch), 0
+                for batch in reader:
+                    if position + len(batch) > delivered:
+                        yield pa.Table.from_batches([batch.slice(delivered - position)])
+                        delivered, failures = position + len(batch), 0
+                    position += len(batch)
                 reply.read()  # raises unless the body ends as it should
             return
         except (HTTPError, OSError, pa.ArrowInvalid) as error:
