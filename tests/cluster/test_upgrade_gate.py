@@ -126,7 +126,7 @@ async def as_release_3_left_it(context):
     store, node = context.etcd, context.members.nodes["node-0"]
     writes = [NODES.put(node.name, msgspec.structs.replace(node, release=3)), etcd.put(CHANGED, b"")]
     await store.txn((), [*writes, LEAST_RELEASE.delete("")])
-    await store.txn((), setting(Time("abcdef")))
+    await store.txn((), [etcd.put(TIME.prefix, records.encode(Time("abcdef")))])
     return node
 
 
@@ -148,7 +148,8 @@ async def test_a_coordinator_does_not_start_beside_release_3(idle, context, monk
     async with coordinator(idle) as data:
         with pytest.raises(Conflict, match=r"before 0.6.0 still runs on node-0, .* Stop every process"):
             await upgrade.shut_out_the_earliest(data.context, cancel := mock.AsyncMock())
-    assert (await LEAST_RELEASE.get(context.etcd, ""), cancel.called) == (None, False), "so that it goes on"
+    assert (await LEAST_RELEASE.get(context.etcd, ""), cancel.called) == (None, False)
+    assert await format_of(context.etcd, TIME) == 1  # so that release goes on
 
 
 async def test_release_3_is_shut_out_once_it_has_stopped_though_a_node_stays_away(idle, context):
@@ -159,6 +160,7 @@ async def test_release_3_is_shut_out_once_it_has_stopped_though_a_node_stays_awa
         await upgrade.shut_out_the_earliest(data.context, cancel := mock.AsyncMock())
         assert cancel.called
         assert not await upgrade.is_finished(data.context, to=RELEASE)
+    assert await format_of(context.etcd, TIME) == LAST
     assert (await LEAST_RELEASE.get(context.etcd, "")).record == LAST
 
 

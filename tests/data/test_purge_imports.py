@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from functools import partial
 
 import pyarrow as pa
 import pytest
@@ -14,8 +15,6 @@ from tests.data.helpers import Tracked, coordinator
 from tests.support.importing import column
 from tests.support.leases import lease_held
 from tests.support.purging import Crowd
-
-pytestmark = pytest.mark.simulated
 
 pytestmark = pytest.mark.simulated
 
@@ -98,19 +97,16 @@ async def test_a_purge_that_comes_in_the_middle_of_a_commit_leaves_no_byte(clust
     assert column(crowd.points).keys() == {*crowd.names, kept}
 
 
-def test_a_refusal_shows_in_the_dry_run_and_says_what_is_purged_already(cluster, monkeypatch):
-    points = cluster.client().collection(Tracked(cluster).name)
-    call, sent = points._call, []
-
-    def refuse_the_second(*arguments, **options):
-        if arguments[1:] == ("deletes",) and len(sent) == 1:
-            sent.clear()
-            raise Conflict("finish or abandon that import, and purge again")
-        sent.extend(arguments[1:2] * (arguments[1:] == ("deletes",)))
-        return call(*arguments, **options)
-
+def test_a_refusal_shows_in_the_dry_run_and_says_what_is_purged_already(cluster, world, monkeypatch):
+    with world.everywhere():
+        monkeypatch.setattr("medoid.coordinator.data.imports.bars.MAX_BARRED", 3)
+    points = Tracked(cluster)
+    name = begin(points)
+    purge = partial(cluster.client().collection(points.name).delete, purge=True)
+    with pytest.raises(Conflict, match=f"while import {name} is unfinished.*and purge again$"):
+        purge([1, 2, 7, 8], dry_run=True)
     monkeypatch.setattr("medoid.client.collection.MAX_DELETE", 2)
-    monkeypatch.setattr(points, "_call", refuse_the_second)
-    for dry_run, ending in (True, "and purge again$"), (False, "first 2 IDs are being purged already"):
-        with pytest.raises(Conflict, match=ending):
-            points.delete([1, 2, 7], purge=True, dry_run=dry_run)
+    with pytest.raises(Conflict, match="first 2 IDs are being purged already"):
+        purge([1, 2, 7, 8])
+    with pytest.raises(Conflict, match=r"and purge again$"):
+        purge([7, 8], dry_run=True)

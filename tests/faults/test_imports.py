@@ -94,7 +94,6 @@ def test_a_killed_import_resumes_and_writes_nothing_twice(target, files):
     with pytest.raises(medoid.Conflict):
         collection.snapshot("early")
 
-    # A row that is written twice looks like one written once, unless another write came in between.
     (stopped,) = collection.imports()
     assert 0 < stopped.rows < FILES * ROWS_EACH and collection.snapshot("part", partial=True).rows == 0
     changed = np.arange(STEP // 2, DISTINCT, STEP)  # one row of each file, written or not
@@ -103,6 +102,7 @@ def test_a_killed_import_resumes_and_writes_nothing_twice(target, files):
     collection.insert(changed, vectors[changed])
 
     reply = cluster.json("import", "rows", folder)
-    assert reply["resumed"] >= stopped.rows
+    assert reply["resumed"] >= stopped.rows >= 10 * ROWS_EACH
+    assert reply["gave_way"] == len(changed)
     assert reply["replaced"] == FILES * ROWS_EACH - DISTINCT
     check_rows(cluster, collection, reply, vectors)

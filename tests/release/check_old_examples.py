@@ -20,6 +20,13 @@ from tests.support.cluster import Cluster
 
 DOCS = LAST.source / "docs"
 ROWS = 120_000  # the README picks 50,000 of the half that is from the web
+# They ordered the imports of 0.6.0. The changelog names the route, and no page had the others.
+_GONE = {
+    "/v1/collections/{collection}/imports/{import_id}/turn",
+    *("CollectionInfo.imports_begun", "ImportInfo.in_place_of", "TransferInfo.may_begin_again"),
+    *("ImportPlan.excerpts", "ImportPlan.excerpts_of", "ImportsSeen.begun", "ImportsSeen.unfinished"),
+    "Collection.note_files(3: seen)",
+}
 
 pytestmark = pytest.mark.usefixtures("old")
 
@@ -164,7 +171,7 @@ def test_no_command_option_or_python_name_is_gone():
         for python in (LAST.python, sys.executable)
     )
     assert {"medoid select --where", "Collection.insert"} <= then
-    assert not then - now
+    assert not then - now - _GONE
 
 
 def test_no_route_or_field_is_gone_and_no_request_needs_more(tmp_path, start_cluster):
@@ -177,7 +184,7 @@ def test_no_route_or_field_is_gone_and_no_request_needs_more(tmp_path, start_clu
         then = described(cluster)
     now = described(start_cluster(nodes=3))
     for path, methods in then["paths"].items():
-        for method, route in methods.items():
+        for method, route in methods.items() if path not in _GONE else ():
             found = now["paths"][path][method]
             assert parameters(route) <= parameters(found), (method, path)
             assert parameters(found, required=True) <= parameters(route, required=True), (method, path)
@@ -185,8 +192,9 @@ def test_no_route_or_field_is_gone_and_no_request_needs_more(tmp_path, start_clu
         [route.get("requestBody") for each in then["paths"].values() for route in each.values()]
     )
     for name, schema in then["components"]["schemas"].items():
-        found = now["components"]["schemas"][name]
-        assert set(schema.get("properties", ())) <= set(found.get("properties", ())), name
+        found = now["components"]["schemas"].get(name, {})
+        gone = set(schema.get("properties", ())) - set(found.get("properties", ()))
+        assert {f"{name}.{field}" for field in gone} <= _GONE
         if f'/{name}"' in bodies:
             assert set(found.get("required", ())) <= set(schema.get("required", ())), name
 

@@ -138,7 +138,9 @@ class Load(Workload):
         """An upgrade from before the last release cancels the jobs that were running at this point."""
         if self.earlier is not LAST:
             *whole, _ = self._history.read_text().split("\n")  # the last line may be half written
-            self._may_be_cancelled = {json.loads(line)["op"] for line in whole}
+            records = list(map(json.loads, whole))
+            jobs = {each["op"] for each in records if each.get("kind") in ("select", "score", "refusal")}
+            self._may_be_cancelled = jobs - {each["op"] for each in records if "end" in each}
 
     def dismiss(self):
         """Or the users of a case that has failed would load the next."""

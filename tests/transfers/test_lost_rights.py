@@ -13,6 +13,7 @@ import pytest
 import medoid
 from medoid.api.jobs import Submit
 from medoid.api.transfers import ImportFiles
+from medoid.catalog.data import COLLECTIONS, PARTS
 from medoid.catalog.jobs import driving
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tokens import digest, id_of
@@ -130,8 +131,10 @@ async def test_an_export_writes_no_file_after_it_has_lost(team, right, refusal):
     assert lost and any(team.folder.rglob("part*.parquet")) == (not refusal)
 
 
-@pytest.mark.parametrize("key", ["/collections/", "/batches/", "/finished-imports/"])
-async def test_a_job_saves_nothing_after_its_token_is_revoked(team, key):
+@pytest.mark.parametrize(
+    "key, staged", [("/collections/", []), ("/batches/", [0]), ("/finished-imports/", [20])]
+)
+async def test_a_job_saves_nothing_after_its_token_is_revoked(team, key, staged):
     team.client.collection(team.name).snapshot("v1")
     asked = Submit(collection=team.name, snapshot="v1", k=3, job=team.name, save_as=f"{team.name}-picks")
     async with coordinator(team.cluster) as data:
@@ -139,9 +142,11 @@ async def test_a_job_saves_nothing_after_its_token_is_revoked(team, key):
         await data.context.etcd.txn([], [driving(team.name, team.cluster.node_url("node-0"), 0)])
         jobs = Jobs(data.context, data, executor := Executor(data.context, data))
         await jobs.submit(asked, team.name, token=digest(team.token))
-        lost = team.lose_before_commit(data.context.etcd, "token", key)
+        lost, store = team.lose_before_commit(data.context.etcd, "token", key), data.context.etcd
         async with running(executor.crews.run()):
             await job_run.Run(jobs.catalog, data, executor, jobs.requests, await jobs.record(team.name)).task
+        stages = [each.record.uid for each in await COLLECTIONS.scan(store) if each.record.stage_of]
+        assert [sum(it.record.rows for it in await PARTS.scan(store, uid)) for uid in stages] == staged
     assert lost and team.admin.job(team.name).info.state == "cancelled"
     assert asked.save_as not in [each.name for each in team.admin.collections()]
 
