@@ -91,6 +91,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [guessing-only-to-refuse.md](guessing-only-to-refuse.md) | inputs with the same bytes and two meanings; tables with a log |
 | [half-or-refused.md](half-or-refused.md), [unjudged-rows.md](unjudged-rows.md) | a least gain's list keeps half of greedy; saved verdicts know which rows they judged |
 | [simulated-cluster.md](simulated-cluster.md), [searching-histories.md](searching-histories.md) | whole clusters in one process; seeded histories on them, and the bugs that they find |
+| [test-edits-checked-0.7.md](test-edits-checked-0.7.md), [bug-scripts-at-0.7.md](bug-scripts-at-0.7.md) | an independent reading of the changed tests; which bugs' scripts hold |
 
 | Shelved | |
 |---|---|

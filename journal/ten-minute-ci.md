@@ -139,3 +139,20 @@ The recorded times now add up to 15,500 s, against 23,400. On 24 workers that is
 
 - The idle loops. No one of them makes more than an eighth of the reads, so it takes a design: a watch, or one read for all.
 - A fresh `medoid up` takes 3.7 CPU s, of which 1.4 are the imports of its three parents. Those could be forked too, but a parent is known by its command line.
+
+
+## What stands between 0.7.0 and 12 minutes
+
+The first full run with the simulator reached its last tests after 20 minutes, on 32 cores with a little other work beside it. The estimate had been 11. It had left out the tests with no recorded time, and those were also dealt last.
+One hung test accounts for 900 s of the fault tests' figure.
+
+| Tests | Seconds of a worker |
+|---|---|
+| faults | 8,400 |
+| tree | 3,500 |
+| operations, client and cluster that are still real | 6,000 |
+| data, which took 5,900 before the simulator | 1,900 |
+| all others | 2,700 |
+
+Twelve minutes on 24 workers are 17,000 s, and these add up to 22,500. The cores were 96% busy, so more workers will not help. The fault tests must stay real and unchanged, and they and the tree's tests compute rather than wait.
+What is left to try is cheaper small jobs, which both would gain from, a cheaper idle cluster, and running the two builds of `test_install.py` (350 s each under load) after the fault tests.

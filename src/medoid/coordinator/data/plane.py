@@ -64,4 +64,5 @@ class Data:
             every(RECORD_EVERY, self.usage.record),
             every(1, self.context.members.date_drains),
             every(0.5, self.sealer.seal_what_is_due),
+            every(2, self.sealer.release_strays),
         )

@@ -167,7 +167,18 @@ class Sealer:
 
     async def _unlock(self, taking: asyncio.Task[etcd.Entry | None]) -> None:
         if lock := await taking:
-            await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [etcd.delete(lock.key)])
+            await self._release(lock)
+
+    async def release_strays(self) -> None:
+        """A late request may take a lock in this coordinator's name, for which others would wait for ever."""
+        for lock in await self._etcd.scan(SEALERS.prefix):
+            own = self._locks.setdefault(lock.key.removeprefix(SEALERS.prefix), asyncio.Lock())
+            if lock.lease == self._context.lease.id and not own.locked():
+                async with own:
+                    await self._release(lock)
+
+    async def _release(self, lock: etcd.Entry) -> None:
+        await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [etcd.delete(lock.key)])
 
     async def _seal_epoch(self, collection: Collection, through: float = math.inf) -> None:
         uid = collection.uid
