@@ -382,3 +382,28 @@ An earlier try of the one-box campaign on 8-core machines had no cuts: its priva
 
 The CI run of racks and verdicts had its seed changed from 120 to 241, and its dead machines taken out, with no reason written down for the seed. Its first form was therefore run once on c50df50e, and passed.
 Seed 18017, on 52 machines, was also run again there after its bug was fixed: 11 faults, and no violation.
+
+## Purges that wait, the write leader's lease, repair and saved verdicts in 0.7.0
+
+A tester (a model) who wrote none of these listed what the manual promises of them, and tried each promise. Every run was made once.
+
+| Promise | How it was tried | Outcome |
+|---|---|---|
+| No earlier work writes a purge's IDs | 9 simulated runs with another team's imports in Parquet and CSV, four `--save-as` jobs, at most one fault, and in most a restore. The disks were searched | One run met [the CSV case](bugs/import-links-nearest-too-late.md), which is open. Reading found [two](bugs/restored-import-writes-purged-ids.md) [more](bugs/annotation-import-holds-purge.md) bugs |
+| Only a receipt tells a copy | Six copies of one purge to three coordinators, one of them paused; then the same ID for other writes, after a restore, and after the window | It held |
+| Writes are ordered, and go on, whatever befalls the write leader | Five writers, two of which give up early, through 11 kinds of cut, pause and kill of 40 s, with two and with three coordinators | No write was lost or undone. [One cut stopped all writes](bugs/unreachable-leader-keeps-its-term.md). Otherwise the longest wait was 10.4 s, with the leader cut from etcd |
+| Repair keeps every row while machines come and go | 4 simulated runs in which five machines died or were drained beside eight collections, backups, purges and open imports, and then a restore | It held. `status --safe` passed within 4 s of a removal, and within 63 s of a death |
+| No saved verdict is read for a row that was not judged | 249 jobs in 6 random histories of writes, imports, splits, purges and restores, against a model | Reading had found [three ways](bugs/unjudged-rows-slip-through.md). After their fix every count was exact |
+
+The first scripts for repair failed by their own fault. One left over a quarter of the machines dead, which needs a person. One searched the disks while a second purge of the same ID still had its list there.
+
+Four campaigns on real processes had 45 faults and no violation. All had `--scale 0.1 --pace 0.5` and four cores. The last two came after the fixes.
+
+| Seed | Workload | Faults | Inserts | Purges | Longest insert wait |
+|---|---|---|---|---|---|
+| 922 | `--governed` | 16 pauses, cuts in one or both directions, and late requests | 760 | 6 | 4.0 s |
+| 963 | `--corpus`, and a restore | 7 kills, pauses, wipes, and replaced nodes and machines | 1,214 | 3 | 4.8 s |
+| 942 | `--governed`, and a restore | 11 of both sorts | 936 | 7 | 2.7 s |
+| 1004 | `--corpus` | 11, overlapping | 293 | 2 | 15.8 s, with all machines killed |
+
+Not tried: the lease beside coordinators of 0.6.0, repair with more than a few dozen collections, and `collection copy` beside a purge.
