@@ -21,3 +21,9 @@ A tester (a model) who wrote neither change compared the four replacements with 
 | `test_a_coordinator_that_reaches_no_other_waits_for_the_leader_to_fail`, for `..._seldom_ends_their_term` | As strict. Both require a refusal and then a write. Three causes replace the timer, and each fails if the term is never given up, or always. The old timer also covered a leader that lives but that nobody can call, and nothing replaced that. It is now fixed and tested: see [the entry](bugs/unreachable-leader-keeps-its-term.md). |
 | `test_a_purge_ends_a_match_..._and_waits_for_one_that_may` | **It was a little weaker.** The old test had the innocent match outlive the whole purge, and the new one cancelled it first. Now it ends, and its answer must be the same after the second search. It fails if no job is waited for, or if a later one is. |
 | `test_so_it_does_if_the_id_is_in_a_piece_that_is_yet_to_come`, for an expected failure | Stricter. It also requires that the saved annotation and the disks lack the ID, with the job deleted or not. It lets the match return the ID while the purge is open, as the rule does. It fails if no job is waited for. |
+
+
+## A correction that was named like a shard
+
+`test_a_named_file_may_correct_the_first_few_rows` called its correction `1.parquet`, beside `0.parquet`. Those are the names of the bug in [short-last-shard-restarts-ids](bugs/short-last-shard-restarts-ids.md), so it is now `fixes.parquet`.
+A second reader (a model) found the test as strict: it asserts the same rows and the same refusal, and the old names are now among the cases that must be refused.
