@@ -65,7 +65,7 @@ def test_the_unfinished_import_of_an_old_backup_is_named_and_not_resumed(start_c
     (old,) = re.findall(r"(\S+) into arriving", " ".join(cluster.client().status().notes))
     assert (begun["import_id"] != old, begun["parts"]) == (True, [])
     assert [post(f"rows?import_id={each}&part=1", part).status for each in (old, begun["import_id"])] == [
-        404,
+        409,
         200,
     ]
     assert cluster.client().collection("arriving").snapshot().rows == 1

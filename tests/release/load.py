@@ -58,6 +58,17 @@ class _User(User):
         return super().job(request, snapshot, recompute)
 
     @contextlib.contextmanager
+    def _operation(self, kind, **fields):
+        with super()._operation(kind, **fields) as reply:
+            try:
+                yield reply
+            except Exception as error:
+                # Our client says that this passes if the import is run again. An earlier one says Conflict.
+                if self._is_old and kind == "import" and "the upgrade has abandoned import" in str(error):
+                    raise medoid.Unavailable(str(error)) from None
+                raise
+
+    @contextlib.contextmanager
     def _job_operation(self, request, *arguments, **options):
         with super()._job_operation(request, *arguments, **options) as reply:
             yield reply

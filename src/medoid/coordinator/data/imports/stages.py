@@ -12,6 +12,7 @@ from medoid.catalog.data import (
     ID_CLAIMS,
     IMPORT_ENDS,
     IMPORTS,
+    LEFT_IMPORTS,
     PARTS,
     Collection,
     Head,
@@ -124,6 +125,8 @@ async def still_open(store: Etcd, collection: Collection, import_id: str) -> Ope
         raise Unavailable(
             f"an earlier release began import {import_id}, and only its coordinators carry it on"
         )
+    if not running and await LEFT_IMPORTS.get(store, key_of(collection, import_id)):
+        raise Conflict(f"the upgrade has abandoned import {import_id}, and kept its rows so far: {NOT_WHOLE}")
     if not (running and running.record.stage):
         raise no_such_import(collection, import_id)
     refuse_lost(collection, running)
