@@ -32,6 +32,8 @@ The first version passed some 25 histories and missed most planted bugs, so thos
 
 With those changes it found a real leak within six histories: [restored-import-writes-purged-ids](bugs/restored-import-writes-purged-ids.md). A tester (a model) found the same one by reading, within minutes of it.
 
+After that fix, 165 new histories (seeds from 1,000 and from 2,000) kept every promise. They took about 30 s of a core each.
+
 ## What it lacks
 
 Annotations, drops, imports of files, two callers at once, old disks, and several faults at a time. Computing takes no simulated time, so a fault seldom meets a running task.
