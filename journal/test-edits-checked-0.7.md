@@ -49,3 +49,8 @@ To test that, the old and the new `check_rows` judged the same 15,000 random his
 - **The tests of imports, losses and readers** take their new values from the rule of imports or from a step in the changelog. [checking-imports.md](checking-imports.md#tests-that-changed) lists the former.
 - **`tests/release`.** A rolling upgrade from 0.4.0 and a lost catalog under 0.4.0 are no longer supported. This release's client waits with its imports until a cluster of 0.5.0 or earlier is upgraded, while the old client imports throughout.
   `check_old_examples.py` now names the one route and the eight fields and parameters that went with 0.6.0's order of imports, and allows no other to go.
+
+## One change by this reader
+
+The upgrade from 0.6.0 after a kill [failed once](bug-scripts-at-0.7.md#the-release-checks), since an import spanned the stop. The system now names that cause, and our client exits 3.
+An earlier client reports the same refusal as a conflict, so `load.py` runs its import again on that one message. The release's lead (a model), who did not write that change, read it and found it narrow and right.
