@@ -21,7 +21,7 @@ Not run: the rolling upgrade with `roles_apart`, upgrades from 0.4.0 and earlier
 
 ## The 28 bugs that this release set out to fix
 
-With their triggers, 27 hold. `min-gain-misses-planted-hubs` gave no result: it was stopped after 17 minutes, of which it had had about 7 on a core. With `--control`, 27 held at once.
+With their triggers, all 28 hold, `min-gain-misses-planted-hubs` by a refusal that names the least gain. With `--control`, 27 held at once.
 
 The control of `joining-machines-starve-repair` failed at first. It allows 60 s for the repair of 600 segments, and shared four cores with up to four other scripts.
 Repair went on throughout, with the single copies first, and 163 segments still had two copies at 64 s. Alone on four cores it ended in 12 s, and held.
@@ -29,7 +29,7 @@ The run with its trigger, on the same crowded cores as the first, held with 2 s 
 
 ## The 286 earlier bugs
 
-Only 50 were run to their end, and 49 of those hold. They were taken in this order: restores, losses, outages and revocations, and then quotas and exports.
+Only 52 were run to their end, and 51 of those held at their first run. They were taken in this order: restores, losses, outages and revocations, and then quotas and exports.
 Scripts that start a coordinator without `--recovery` were given one.
 
 `lost-hold-hangs-purges` had no scene in two runs. In the first, its cluster of seven machines was not healthy within 120 s, on three cores that it shared with three other scripts.
@@ -41,15 +41,16 @@ These hold:
 `backup-replaces-link`, `backup-stays-in-one-rack`, `broken-backup-is-healthy`, `describe-uses-up-readers-quota`, `etcd-bit-keeps-revoked-token`, `etcd-disk-from-before-restore`,
 `export-crashes-on-nul-name`, `export-error-keeps-purged-entry`, `export-file-by-file`, `export-filter-matches-nothing`, `export-outlasts-write-permission`,
 `exported-verdicts-delete-every-row`, `filtered-export-check-passes-wrong-file`, `full-catalog-breaks-snapshot-list`, `full-location-is-healthy`, `import-after-loss-revives-rows`,
-`location-in-delta-table-revives-rows`, `location-replaced-by-link`, `lone-rows-lost-in-mergers`, `lone-rows-lost-with-candidates`, `lost-catalog-acknowledges-transfer`,
-`lost-files-starve-repair`, `lost-large-write-serves-replaced-rows`, `lost-layout-after-restore-drops-all`, `lost-partition-wedges-collection`,
-`lost-write-acknowledged-after-restore`, `merge-takes-third-copy-away`, `narrow-vectors-pass-quota`, `neighbours-lose-whole-collections`, `no-descriptors-marks-files-lost`,
-`node-import-passes-quota`, `old-location-copy-undoes-purge`, `outage-backup-escapes-purge`, `purge-of-another-collection-blocks-restore`, `refused-import-blocks-freeing-quota`,
-`restore-overtaken-by-create`, `restore-reopens-revoked-location`, `restored-import-skips-missing-rows`, `revoked-token-saves-and-exports`, `revoked-token-transfer-writes`,
-`revoked-token-write-lands`, `second-export-erases-running-one`, `silent-store-outlasts-ten-minutes`, `two-exports-share-bucket-folder`, `wide-names-block-restore`.
+`kept-jobs-use-up-owners-quota`, `location-in-delta-table-revives-rows`, `location-replaced-by-link`, `lone-rows-lost-in-mergers`, `lone-rows-lost-with-candidates`,
+`lost-catalog-acknowledges-transfer`, `lost-files-starve-repair`, `lost-large-write-serves-replaced-rows`, `lost-layout-after-restore-drops-all`,
+`lost-partition-wedges-collection`, `lost-write-acknowledged-after-restore`, `merge-takes-third-copy-away`, `narrow-vectors-pass-quota`, `neighbours-lose-whole-collections`,
+`no-descriptors-marks-files-lost`, `node-import-passes-quota`, `old-location-copy-undoes-purge`, `outage-backup-escapes-purge`, `purge-of-another-collection-blocks-restore`,
+`refused-import-blocks-freeing-quota`, `restore-overtaken-by-create`, `restore-reopens-revoked-location`, `restored-import-skips-missing-rows`, `revoked-token-saves-and-exports`,
+`revoked-token-transfer-writes`, `revoked-token-write-lands`, `second-export-erases-running-one`, `second-restore-brings-purged-back`, `silent-store-outlasts-ten-minutes`,
+`two-exports-share-bucket-folder`, `wide-names-block-restore`.
 
-These were begun, and had not ended when this was written:
+One was stopped after 11 minutes, with no result:
 
-`kept-jobs-use-up-owners-quota`, `large-backup-cannot-be-restored`, `second-restore-brings-purged-back`.
+`large-backup-cannot-be-restored`.
 
 The rest were not run, among them most of those on imports, purges, readers and the quality of answers.
