@@ -113,7 +113,7 @@ def job(options: argparse.Namespace) -> None:
     asked = dict(getattr(data, "objective", {}), routing=options.routing, where=options.where)
 
     def run(k: int, named: str | None) -> None:
-        started, cpu = time.perf_counter(), cpu_of(options.coordinator)
+        began, started, cpu = time.time(), time.perf_counter(), cpu_of(options.coordinator)
         result = select(collection, named, k=k, snapshot=snapshot or None, **asked)
         seconds = round(time.perf_counter() - started, 2)
         time.sleep(0.3)  # for the release of its outputs
@@ -125,6 +125,7 @@ def job(options: argparse.Namespace) -> None:
             **({"where": options.where} if options.where else {}),
             points=result.points,
             partitions=result.partitions,
+            began=began,
             seconds=seconds,
             value=result.value,
             **({"of_optimum": result.value / data.optimum} if options.planted else {}),
@@ -138,7 +139,7 @@ def job(options: argparse.Namespace) -> None:
                 )
                 for s in result.trace
             },
-            times={s.name: s.times for s in result.trace if getattr(s, "times", None)},  # median, most
+            trace=result.trace,
         )
         work = sum(stage.cpu_seconds for stage in result.trace)
         say(

@@ -7,6 +7,7 @@ KIT/run time traffic once --under 'a rack down'   the same, while you cut machin
 KIT/run do --logs DIR -- NAME medoid dedup ...    any other module and its words, as a step
 KIT/run check NUMBER --logs DIR                   on each worker
 KIT/run summary --logs DIR                        with all machines' logs somewhere under DIR
+KIT/run phases --logs DIR                         and where each job's time went
 
 python -m bench.fleet KIT pack --workers 6 --rack 2 --points 300000 --partitions 24 -k 500
 KIT/run rehearse --data DIR --logs DIR            all of that on this box, with pauses for the faults
@@ -24,6 +25,7 @@ import psutil
 
 import medoid
 from bench.fleet import machine, steps
+from bench.fleet.phases import show_phases
 from bench.fleet.plan import FIRST_WORKER, Plan, pack, read_plan
 from bench.fleet.summary import summarise
 
@@ -79,14 +81,17 @@ def rehearse(plan: Plan, options: argparse.Namespace) -> bool:
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("kit", type=lambda path: Path(path).resolve())
-    parser.add_argument("verb", choices=("pack", "start", "time", "do", "check", "summary", "rehearse"))
+    verbs = "pack", "start", "time", "do", "check", "summary", "phases", "rehearse"
+    parser.add_argument("verb", choices=verbs)
     parser.add_argument("which", nargs="*", help="a machine's number, or the names of steps")
     sizes = {"workers": 800, "rack": 40, "nodes": 1, "points": 2 * 10**9, "dim": 64, "partitions": 10_000}
     for name, default in sizes.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("-k", type=int, default=50_000)
     parser.add_argument("--hosts", default="127.0.0.1")
-    parser.add_argument("--recovery", default="", help="a share or an s3:// URL; one box needs none")
+    parser.add_argument(
+        "--recovery", default="", help="a share or an s3:// URL; without one, start 0 to 2 on machine 0"
+    )
     parser.add_argument("--data", type=Path, default=Path("data"))
     parser.add_argument("--files", type=Path, help="for the generated files, if not in --data")
     parser.add_argument("--logs", type=Path, default=Path("logs"))
@@ -102,8 +107,6 @@ def parse() -> argparse.Namespace:
 def main() -> bool:
     options = parse()
     if options.verb == "pack":
-        if "{}" in options.hosts and not options.recovery:
-            sys.exit("the coordinators need a --recovery location that all three reach")
         pack(options.kit, Plan(**{name: getattr(options, name) for name in Plan.__struct_fields__}))
         return True
     plan, logs = read_plan(options.kit), options.logs
@@ -120,6 +123,8 @@ def main() -> bool:
             return steps.run_step(options.words[0], options.words[1:], logs, options.limit)
         case "summary":
             return summarise(logs)
+        case "phases":
+            show_phases(logs)
         case "rehearse":
             return rehearse(plan, options)
     return True

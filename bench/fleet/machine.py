@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -19,7 +20,7 @@ from bench.fleet.plan import CLIENT, Plan
 from bench.scale import write_file
 
 ROWS_A_FILE = 1_250_000  # about as in the public sets of image embeddings
-_METER_EVERY = 2
+_METER_EVERY = 0.5
 
 
 def commands(plan: Plan, number: int, kit: Path, data: Path) -> dict[str, list]:
@@ -62,12 +63,17 @@ async def serve_files(folder: Path, host: str, port: int) -> None:
 async def meter(log: Path, data: Path) -> None:
     """Running totals for the machine, and for each kind of process, so that any step can be looked up."""
     me = psutil.Process()
+    cpuinfo = dict(re.findall(r"^(model name|flags)\s*: (.*)", Path("/proc/cpuinfo").read_text(), re.M))
+    wide = [each for each in ("avx2", "avx512_vnni", "amx_int8") if each in cpuinfo["flags"].split()]
+    about = {"cores": psutil.cpu_count(), "cpu": " ".join([cpuinfo["model name"], *wide])}
+    log.with_suffix(".json").write_text(json.dumps(about))
     with log.open("a", buffering=1) as lines:
         while True:
             # A tunnel passes each byte through several interfaces, so only the busiest counts.
             cpu, net = psutil.cpu_times(), max(psutil.net_io_counters(pernic=True).values())
             now = {"at": time.time(), "busy": sum(cpu) - cpu.idle - cpu.iowait, "iowait": cpu.iowait}
             now |= {"sent_mb": net.bytes_sent / 1e6, "disk_mb": shutil.disk_usage(data).used / 1e6}
+            now |= {"read_mb": psutil.disk_io_counters().read_bytes / 1e6, "stolen": cpu.steal}
             now["free_mb"] = psutil.virtual_memory().available / 1e6
             for child in me.children():
                 try:
@@ -75,7 +81,7 @@ async def meter(log: Path, data: Path) -> None:
                     now[child.cmdline()[3]] = sum(sum(each.cpu_times()[:4]) for each in family)
                 except (psutil.Error, IndexError):  # it has ended
                     continue
-            print(json.dumps({name: round(value, 1) for name, value in now.items()}), file=lines)
+            print(json.dumps({name: round(value, 2) for name, value in now.items()}), file=lines)
             await asyncio.sleep(_METER_EVERY)
 
 

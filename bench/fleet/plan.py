@@ -35,7 +35,7 @@ class Plan(msgspec.Struct):
     partitions: int
     k: int
     recovery: str = ""
-    """The coordinators' recovery location. On one box it may be left out."""
+    """The coordinators' recovery location. Without one they share the first machine, and a folder there."""
 
     @property
     def data(self) -> Corpus:
@@ -53,10 +53,11 @@ class Plan(msgspec.Struct):
         return range(self.points * place // self.workers, self.points * (place + 1) // self.workers)
 
     def host(self, number: int) -> str:
-        return self.hosts.format(number)
+        return self.hosts.format(0 if number < COORDINATORS and not self.recovery else number)
 
     def port(self, number: int, service: str) -> int:
-        return _PORTS[service] + (0 if "{}" in self.hosts else number * _PORTS_EACH)
+        is_alone = "{}" in self.hosts and number >= COORDINATORS
+        return _PORTS[service] + (0 if is_alone else number * _PORTS_EACH)
 
     def address(self, number: int, service: str) -> str:
         return f"{self.host(number)}:{self.port(number, service)}"

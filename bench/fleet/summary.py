@@ -10,11 +10,11 @@ import numpy as np
 _TOTALS = ("busy", "node", "iowait", "sent_mb", "coordinator", "etcd")
 
 
-def _lines(path: Path) -> list[dict]:
+def lines_of(path: Path) -> list[dict]:
     return [json.loads(line) for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
 
 
-def _growth(meter: list[dict], name: str, began: float, ended: float) -> float | None:
+def growth(meter: list[dict], name: str, began: float, ended: float) -> float | None:
     if not (known := [(each["at"], each[name]) for each in meter if name in each]):
         return None
     before, after = np.interp([began, ended], *zip(*known, strict=True))
@@ -23,15 +23,15 @@ def _growth(meter: list[dict], name: str, began: float, ended: float) -> float |
 
 def summarise(logs: Path) -> bool:
     """Whether every step passed, equal requests got equal picks, and every checked value is right."""
-    meters = [_lines(path) for path in logs.rglob("meter-*.jsonl")]
-    steps = [step for path in logs.rglob("figures.jsonl") for step in _lines(path)]
+    meters = [lines_of(path) for path in logs.rglob("meter-*.jsonl")]
+    steps = [step for path in logs.rglob("figures.jsonl") for step in lines_of(path)]
     print("a machine's median / most; CPU seconds but for sent_mb")
     print(f"{'step':<22}{'seconds':>8}{'exit':>5}", *(f"{name:>15}" for name in _TOTALS))
     subsets = defaultdict(set)
     for step in steps:
         cells, span = [], (step["began"], step["began"] + step["seconds"])
         for name in _TOTALS:
-            grown = [value for each in meters if (value := _growth(each, name, *span)) is not None]
+            grown = [value for each in meters if (value := growth(each, name, *span)) is not None]
             cells.append(f"{np.median(grown):.1f} / {max(grown):.1f}" if grown else "")
         print(f"{step['step']:<22}{step['seconds']:>8.1f}{step['code']:>5}", *(f"{c:>15}" for c in cells))
         for job in (each for each in step["figures"] if isinstance(each, dict) and "ids" in each):

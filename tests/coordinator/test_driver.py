@@ -66,6 +66,19 @@ def test_without_faults_each_task_runs_once_and_the_root_twice():
     assert simulation.started == sum(len(stage.tasks) for stage in stages) + 1
 
 
+def test_the_trace_says_when_half_nine_tenths_and_the_last_machines_were_done():
+    simulation = Simulation(NODES, planned(1_000)[0], 0)
+    simulation.slow.update(machine_of("n0"))
+    simulation.run()
+    leaves, *_, end = simulation.driver.trace
+    assert [each.place for each in leaves.finishes] == [62, 112, 122, 123, 124]  # the slow one ended none
+    assert len({each.machine for each in leaves.finishes}) == 5
+    seconds = [each.seconds for each in leaves.finishes]
+    assert seconds == sorted(seconds) and 0 < seconds[0] < seconds[-1] <= leaves.seconds + 0.001
+    assert all(4 <= each.tasks <= 16 for each in leaves.finishes)
+    assert end.finishes == []
+
+
 def test_a_slow_machine_does_not_hold_the_job_up():
     stages, expected = planned(1_000)
     simulation = Simulation(NODES, stages, 0)

@@ -71,6 +71,17 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return "select" if self.ids is None else "score"
 
 
+class Finish(msgspec.Struct, frozen=True):
+    """When a machine ended its part of a stage, and what that part was."""
+
+    machine: str
+    place: int
+    """So many machines were done then."""
+    seconds: float
+    tasks: int
+    cpu_seconds: float
+
+
 class StageTrace(msgspec.Struct, kw_only=True):
     """One stage of a job. Round 0 is preparation."""
 
@@ -90,6 +101,8 @@ class StageTrace(msgspec.Struct, kw_only=True):
     """Where a task's seconds went, as (median, most): to `dispatch`, which is planning, queueing at the
     coordinator and messages both ways; to `pull` its inputs; to `wait` for its turn; and to `run`.
     `order` is the messages' part of `dispatch`. A box is `idle` from its last answer until the stage ends."""
+    finishes: list[Finish] = []
+    """Of ten machines or more: those with which half and nine tenths were done, and the last three."""
     picks: int = 0
     """The candidates that the level below sent to this stage."""
     demand: int = 0

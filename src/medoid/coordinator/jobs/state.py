@@ -1,6 +1,7 @@
 """What a job's driver knows: of the cluster, and of each stage, task and attempt."""
 
 import bisect
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Sequence
@@ -8,7 +9,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from functools import cached_property
 
-from medoid.api.jobs import StageTrace
+from medoid.api.jobs import Finish, StageTrace
 from medoid.coordinator.jobs.placement import Fleet, Placement
 from medoid.jobs.tasks import Pull, Task
 from medoid.protocol.nodes import NodeInfo
@@ -17,6 +18,7 @@ from medoid.protocol.tasks import Bytes, Done, Source
 _RECENT = 2  # tasks, which show a box's pace now
 _SAMPLED = 256  # tasks
 _TELLING = 0.1  # CPU seconds of a task
+_TAIL_FROM, _LAST = 10, 3  # machines
 
 
 @dataclass(frozen=True)
@@ -140,6 +142,8 @@ class StageRun:
     """Of the tasks that read a partition, by box."""
     last_answers: dict[str, float] = field(default_factory=dict)
     """When each box gave its own."""
+    work: dict[str, tuple[float, int, float]] = field(default_factory=dict)
+    """By machine: when it last answered, its tasks and their CPU seconds."""
     output_bytes: int = 0
     wanted: int = 0
 
@@ -206,6 +210,17 @@ class StageRun:
             self.last_answers[attempt.node.box], arrived = now, now - done.pull - done.wait - done.run
             dispatch, order = max(0, arrived - self.started), max(0, arrived - attempt.started)
             self.times.append((dispatch, order, done.pull, done.wait, done.run))
+            _, tasks, cpu_seconds = self.work.get(attempt.node.machine, (0, 0, 0))
+            self.work[attempt.node.machine] = now, tasks + slot.task.count, cpu_seconds + done.cpu_seconds
+
+    def _finishes(self) -> list[Finish]:
+        ranked, count = sorted(self.work, key=self.work.__getitem__), len(self.work)
+        places = {math.ceil(count / 2), math.ceil(count * 9 / 10), *range(count - _LAST + 1, count + 1)}
+        return [
+            Finish(ranked[place - 1], place, round(at - self.started, 3), tasks, round(cpu_seconds, 3))
+            for place in (sorted(places) if count >= _TAIL_FROM else ())
+            for at, tasks, cpu_seconds in [self.work[ranked[place - 1]]]
+        ]
 
     def close(self, now: float) -> list[bytes]:
         """Complete its trace, and give its reports."""
@@ -216,6 +231,7 @@ class StageRun:
             for name, times in zip(("dispatch", "order", "pull", "wait", "run", "idle"), spent, strict=False)
             if times
         }
+        self.trace.finishes = self._finishes()
         return [slot.report or b"" for slot in self.slots]
 
 
