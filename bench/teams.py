@@ -4,6 +4,7 @@
     python -m bench.teams big@v1 --seconds 90 --burst 50            and 50 more within the middle 40 s
     python -m bench.teams big@v1 --seconds 90 --burst 50 --hubs 5   of which five search for hubs
     python -m bench.teams big@v1 --at-once 8 --seconds 120          the most jobs an hour: 8 are always open
+    python -m bench.teams big@v1 --at-once 8 --mix varied           half of the unfiltered jobs have an option
 
 It needs an admin's token. Each job has its own seed, so none shares work with another. The job in the middle
 of a burst has the ID "the-peak-SEED", at which `bench.scale strike` can aim.
@@ -16,7 +17,7 @@ import sys
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import numpy as np
@@ -36,8 +37,16 @@ KINDS = {
     "main": (1, (50_000,), False),
 }
 HUBS = {"k": 1_000, "objective": "coverage", "threshold": 0.95}  # few rows have so close a neighbour
+# In the varied mix, each unfiltered job has one of these. The filter passes two thirds of the rows or more.
+OPTIONS = (None, None, None, "given", "weight", "broad filter")
 FRESH = 0.3  # the share of jobs that name no snapshot
 BURST_SECONDS = 40
+
+
+def deal(draw: random.Random, deck: Sequence) -> Iterator:
+    """From shuffled decks, so that even a short run has the usual mix."""
+    while True:
+        yield from draw.sample(deck, len(deck))
 
 
 class Load:
@@ -45,7 +54,9 @@ class Load:
         self.name, _, self.snapshot = options.target.partition("@")
         self.data = Corpus(options.points, options.dim)
         self.random = random.Random(options.seed)
-        self.kinds = self.deal_kinds()
+        self.kinds = deal(self.random, [kind for kind, (count, _, _) in KINDS.items() for _ in range(count)])
+        # With draws of their own, so that both mixes have the same jobs otherwise.
+        self.options = deal(random.Random(options.seed), OPTIONS if options.mix == "varied" else [None])
         self.waits = defaultdict(list)
         self.slowest_small = (0.0, "")
         admin = connect(None, None, None)
@@ -55,12 +66,6 @@ class Load:
         ]
         self.teams = [medoid.Client(token=token).collection(self.name) for token in tokens]
 
-    def deal_kinds(self) -> Iterator[str]:
-        """From shuffled decks, so that even a short run has the usual mix."""
-        deck = [kind for kind, (count, _, _) in KINDS.items() for _ in range(count)]
-        while True:
-            yield from self.random.sample(deck, len(deck))
-
     def draw_team(self) -> medoid.Collection:
         return self.random.choices(self.teams, [1 / rank for rank in range(1, TEAMS + 1)])[0]
 
@@ -69,27 +74,37 @@ class Load:
         _, sizes, filtered = KINDS[kind]
         rule = (draw.choice(SOURCE_NAMES), draw.randrange(DAYS * 3 // 4)) if filtered else None
         snapshot = None if draw.random() < FRESH else self.snapshot
-        return team, kind, draw.choice(sizes), rule, snapshot, draw.randrange(1 << 31)
+        option = None if filtered else next(self.options)
+        return team, kind, draw.choice(sizes), rule, option, snapshot, draw.randrange(1 << 31)
 
-    def run_job(self, team, kind, k, rule, snapshot, seed, job=None) -> None:
-        where = rule and f"source = '{rule[0]}' and day >= {rule[1]}"
+    def run_job(self, team, kind, k, rule, option, snapshot, seed, job=None) -> None:
+        draw, sources, first_day = random.Random(seed), np.arange(len(SOURCE_NAMES)), 0
+        where = given = None
+        if rule:
+            sources, first_day = np.flatnonzero(rule[0] == SOURCE_NAMES), rule[1]
+            where = f"source = '{rule[0]}' and day >= {first_day}"
+        elif option == "broad filter":
+            where = f"day >= {(first_day := draw.randrange(1, DAYS // 3))}"
+        elif option == "given":  # as if one to three batches were labelled already
+            given = draw.sample(range(len(self.data)), min(k, 5_000) * draw.randint(1, 3))
+        weight = "day" if option == "weight" else None
         started = time.perf_counter()
-        result = select(team, job, k=k, snapshot=snapshot, where=where, seed=seed)
+        result = select(team, job, k=k, snapshot=snapshot, where=where, given=given, weight=weight, seed=seed)
         self.waits[kind].append(seconds := time.perf_counter() - started)
         if kind.startswith("small"):
             self.waits[f"k <= 1,000, {'named' if snapshot else 'fresh'}"].append(seconds)
-            self.slowest_small = max(self.slowest_small, (seconds, f"k={k} {where}: {brief(result)}"))
-        self.note(kind, result, seconds, fresh=not snapshot)
+            self.slowest_small = max(
+                self.slowest_small, (seconds, f"k={k} {where or option}: {brief(result)}")
+            )
+        self.note(kind, result, seconds, fresh=not snapshot, option=option)
 
         # The inserts replace rows with themselves, so every snapshot holds exactly the corpus.
-        ids, start, stop = np.array(result.ids), 0, len(self.data)
-        if rule:
-            source = int(np.flatnonzero(rule[0] == SOURCE_NAMES)[0])
-            start, stop = self.data.source_starts[source : source + 2]
-            start += -(-rule[1] * (stop - start) // DAYS)
-        assert result.points == stop - start and start <= ids.min() and ids.max() < stop
-        assert len(set(result.ids)) == min(k, result.points)
-        assert math.isclose(math.fsum(result.gains), result.value, rel_tol=1e-9)
+        sizes, picked = np.diff(self.data.source_starts)[sources], self.data.attributes(np.array(result.ids))
+        assert result.points == (sizes * (DAYS - first_day) // DAYS).sum()
+        assert np.isin(picked["source"], SOURCE_NAMES[sources]).all() and picked["day"].min() >= first_day
+        assert len(set(result.ids) - set(given or ())) == min(k, result.points)
+        added = math.fsum(result.gains)
+        assert 0 < added < result.value if given else math.isclose(added, result.value, rel_tol=1e-9)
 
     def search_for_hubs(self, team, seed) -> None:
         started = time.perf_counter()
@@ -98,13 +113,15 @@ class Load:
         self.note("hubs", result, seconds, fresh=False)
 
     @staticmethod
-    def note(kind: str, result: medoid.Result, seconds: float, fresh: bool) -> None:
+    def note(
+        kind: str, result: medoid.Result, seconds: float, fresh: bool, option: str | None = None
+    ) -> None:
         # seconds, CPU seconds, and the longest that a task waited for its turn
         stages = {
             s.name: (round(s.seconds, 2), round(s.cpu_seconds, 1), s.times.get("wait", (0, 0))[1])
             for s in result.trace
         }
-        about = {"k": len(result.ids), "points": result.points, "fresh": fresh}
+        about = {"k": len(result.ids), "points": result.points, "fresh": fresh, "option": option}
         report(job=result.job, kind=kind, **about, seconds=round(seconds, 2), stages=stages)
 
     def keep_selecting(self, lock: threading.Lock, end: float) -> None:
@@ -162,6 +179,7 @@ def main() -> None:
     parser.add_argument("--burst", type=int, default=0)
     parser.add_argument("--hubs", type=int, default=0)
     parser.add_argument("--at-once", type=int, default=0)
+    parser.add_argument("--mix", choices=("plain", "varied"), default="plain")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     load, lock = Load(options), threading.Lock()
