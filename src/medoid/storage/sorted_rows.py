@@ -22,6 +22,7 @@ Names = Collection[str] | None
 """Some columns, or None for all."""
 
 _MANY, _MERGED_UP_TO = 1024, 8  # hashes that are looked up, and times as many rows
+_HELD_TWICE = 1 << 20  # bytes that may stay mapped beside their copy
 _MARK = 8  # bytes that start each message of an Arrow stream with its length, and that end the stream
 
 
@@ -177,6 +178,8 @@ class MappedRows(SortedRows):
         finally:
             with self._watched():
                 self._pages.verify(pages | self._under(own, {VECTOR}.intersection(own.names), only))
+            if own.full.nbytes > _HELD_TWICE:
+                self.release()
 
     def settle(self) -> None:
         pages, self._lent = self._lent, set()

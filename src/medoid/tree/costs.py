@@ -48,6 +48,11 @@ class Costs:
         greedy = min(k, 32_000) ** 0.5 * 2e-8  # as the pairs that it compares for each row
         return memory, rows * (1e-6 + greedy + self.given_rows * 1e-10) * self._width + 0.004
 
+    def lean_leaf(self, rows: int) -> int:
+        """The bytes of one that holds its share once and as int8 codes, and sends few of its rows."""
+        row = (self.stored + max(self.stored, 2.5)) * self.dim + _GRAPH_BYTES  # reading takes two copies
+        return _BASE_MEMORY + int(rows * row)
+
     def packing(self, rows: int, visits: int, output: int) -> int:
         """A leaf's bytes while it writes an output of that size, and its node copies that."""
         return _BASE_MEMORY + rows * (self.stored + 1) * self.dim + visits * _VISIT_BYTES + 2 * output

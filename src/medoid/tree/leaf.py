@@ -139,9 +139,11 @@ def coreset(
     # Under a threshold, rounding can make or break a hub, so a search for hubs needs the rows as they are.
     is_finest = problem.objective.is_finer_than_floats
     if is_finest or space is not frame.space or not (evidence.is_safe or problem.objective.smooth):
+        problem.before_copying(4 * len(sampled) * vectors.shape[1])
         floats = Space(space.unit and not is_finest, None).encode(vectors[sampled], threads)
         sample, bits = Sample(floats, Space(space.unit, None), rows), 8
     else:
+        problem.before_copying(len(sampled) * vectors.shape[1])
         sample, tried_sites = Sample(codes[sampled], space, rows), codes[spread(sites, 4096)]
         radius = evidence.radius or np.inf
         bits = _fewest_bits(trial.codes, tried_sites, radius) if problem.objective.smooth else 8

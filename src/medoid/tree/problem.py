@@ -1,5 +1,6 @@
 """What every task of one job knows."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -32,6 +33,8 @@ class Problem:
     """Whether every row that counts has the weight 1, so that some partitions can stand for all."""
     picks_count: bool = False
     """Whether every candidate is such a row."""
+    before_copying: Callable[[int], None] = lambda _: None
+    """Hears of the bytes of large codes beyond the usual int8 ones, before they are made."""
 
     def salt(self, purpose: int) -> int:
         """For one of the job's random draws."""
@@ -54,6 +57,8 @@ class Problem:
 
     def encode(self, space: Space, vectors: np.ndarray) -> Codes:
         """Rounding can carry a pair across a threshold, so there the codes keep their vectors."""
+        if space.centre is None:
+            self.before_copying(4 * vectors.size)
         is_rounded = space.centre is not None or self.objective.is_finer_than_floats
         return (space.traced if is_rounded and not self.objective.smooth else space.encode)(
             vectors, self.threads

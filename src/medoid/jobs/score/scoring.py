@@ -115,11 +115,14 @@ def _next_stage(
     share_counted = min((round.counted(job) + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
     dim, lists = job.schema.dim, eligible.id_lists(job)
     filtered = bool(job.request.where) and is_picking(job.request) and not _tries_default(job, round)
+    all_count = (filtered or not job.request.where) and not (lists or has_target(job.request))
 
     @cache  # partitions are nearly equal, so there are few sizes
     def cost(rows: int) -> tuple[int, float]:
         seconds = round.finalists * cover_seconds(int(rows * share_counted), centres, dim)
-        return _memory(job, rows, centres, others), seconds + rows * 3e-8 + 0.0002
+        # A share's second copy is gone before it is scored, unless some of its rows do not count.
+        freed = min(share_bytes(job, rows), cover_bytes(rows, centres, dim)) * all_count
+        return _memory(job, rows, centres, others) - freed, seconds + rows * 3e-8 + 0.0002
 
     def scan_task(partition: int) -> Task:
         memory, seconds = cost(job.rows[partition])

@@ -57,6 +57,7 @@ _FAR = 1e-3  # a mean score. Rows with less do not lie in the regions of their p
 _STRAY_SHARES = (0.1, 0.5)  # in a search for hubs, and otherwise
 _MOST_VISITS = 16  # of a row, unless the regions are very many
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
+_LEAN = 4  # rows for each that is sent
 _SLACK = 4  # a leaf prepares for a route unless it has so many times its part of what the route takes
 
 
@@ -229,7 +230,16 @@ def stage(job: Job, name: str = NAME) -> Stage:
     budget = sizes.budget(1 if name == AGAIN else len(job.rows))
     buckets = sizes.buckets(budget)
     order = LeafOrder(budget, buckets, sizes.whole, sizes.bare * (name == NAME))
-    cost = cache(lambda rows: costs.leaf(rows, sizes.k) if buckets else costs.sending(rows))
+    is_plain = not (
+        eligible.id_lists(job) or has_target(job.request) or job.request.avoid or must_keep_rows(job)
+    )
+
+    @cache
+    def cost(rows: int) -> tuple[int, float]:
+        memory, seconds = costs.leaf(rows, sizes.k) if buckets else costs.sending(rows)
+        is_lean = buckets and is_plain and _LEAN * (budget.picks + budget.rows) <= rows
+        return costs.lean_leaf(rows) if is_lean else memory, seconds
+
     reason = f"one task can take all {sizes.total:,} rows"
     if buckets:
         reason = (
@@ -253,7 +263,11 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         offsets = np.arange(Part.ROUTED + 2 * order.buckets + 1 if order.buckets else 2).clip(0, 1)
         return Output(wire.weighted(rows, signed), msgspec.msgpack.encode(report), offsets)
 
-    share, problem = Candidates.of(rows), problem_of(job, inputs)
+    def before_copying(size: int) -> None:
+        if _LEAN * size > len(rows) * job.schema.dim:
+            inputs.require(costs_of(job).leaf(len(rows), 0)[0])
+
+    share, problem = Candidates.of(rows), replace(problem_of(job, inputs), before_copying=before_copying)
     frame, by_hash = frame_of(job, inputs), job.request.routing == "hash"
     core = coreset(problem, share.vectors, weights, order.budget, frame, task.partition, leaves, allowed)
     sampled, roles = len(core.sample), core.sample.rows["role"]

@@ -15,7 +15,7 @@ import random
 import socket
 import time
 import zlib
-from collections.abc import AsyncIterator, Callable, Container
+from collections.abc import AsyncIterator, Callable, Container, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -46,6 +46,8 @@ _AFTER_A_CALL = 0.02
 _LENT_AFTER = 0.2  # seconds. Sooner, a task would often lose its turn for nothing
 _FULL = 0.5  # past this part, spare pages go back: arriving files take memory without asking
 _SPARE = 8 << 20  # less is not worth asking for, or giving back
+_KEEPS_PAGES_FROM = 256 << 20
+_NEXT_TASK_WITHIN = 0.5  # seconds
 _LOOK_EVERY = 10.0
 _BUSY = 0.1  # CPU seconds in that time
 _SHRINKS = 5  # connections and cached tables outlast the work by half a minute
@@ -62,6 +64,8 @@ class Need:
     """Seconds from now."""
     seconds: float = 1.0
     """For which it, and the rest of its stage, will need the box."""
+    is_task: bool = False
+    """More like it are likely to follow."""
 
 
 class Turn:
@@ -136,7 +140,7 @@ class Board:
         self._port = self._bell.getsockname()[1]
         self._seat = self._lock_any(_ROWS, ()) - _ROWS
         self._kept = self._needed = 0
-        self._next_sweep = 0.0
+        self._next_sweep = self._spare_until = 0.0
         self._next_look: asyncio.TimerHandle | None = None
         self._shrink()
 
@@ -151,7 +155,9 @@ class Board:
         try:
             self._dispatch()
             await turn.granted.wait()
-            yield turn
+            is_large_task = need.is_task and need.memory >= _KEEPS_PAGES_FROM
+            with self._keeping_pages() if is_large_task else contextlib.nullcontext():
+                yield turn
         finally:
             turn.over = True
             del self._mine[index]
@@ -162,8 +168,18 @@ class Board:
                 self._in_use.clear()
             self._dispatch()
 
+    @contextlib.contextmanager
+    def _keeping_pages(self) -> Iterator[None]:
+        """For this node's next task, if it comes soon and no other work lacks the memory."""
+        with self._heap.keeping_pages():
+            yield
+        self._spare_until = time.monotonic() + _NEXT_TASK_WITHIN
+        asyncio.get_running_loop().call_later(_NEXT_TASK_WITHIN + _AFTER_A_CALL, self._dispatch)
+
     async def grow(self, turn: Turn, memory: int) -> bool:
         """Let running work have that much memory, if the box can spare it without waiting."""
+        if not turn.over and memory <= turn.memory:
+            return True
         rows = self._rows[self._live()]
         taken = int(rows["memory"][rows["state"] != WAITING].sum()) - turn.memory
         if fits := not turn.over and taken + memory <= lane_memory(self._for_work(), quick=False):
@@ -251,22 +267,38 @@ class Board:
         live = self._live()
         rows = self._rows[live]
         admitted, short = admit(rows, self._cores, self._for_work(), is_starved(rows, time.monotonic()))
+        if short and self._start_on_spare_pages(live, admitted):
+            return self._dispatch(ring)
         ports = set[int]()
         for index in live[admitted].tolist():
             if index in self._mine:
-                self._rows["state"][index] = RUNNING
-                self._mine[index].granted.set()
+                self._grant(index)
             else:
                 ports.add(int(self._rows["port"][index]))
         if short or self._is_over(live):
             self._sweep()
             ports.update(self._ports_with_spare())
-            if self._nodes["has_spare"][self._seat]:
+            if self._nodes["has_spare"][self._seat] and (short or time.monotonic() >= self._spare_until):
                 self._shrink()
                 return self._dispatch()
         for port in ports if ring else ():
             with contextlib.suppress(OSError):
                 self._bell.sendto(b"", ("127.0.0.1", port))
+
+    def _start_on_spare_pages(self, live: np.ndarray, admitted: list[int]) -> bool:
+        """Start the next work if it is this node's, and fits once it takes over the pages that are spare."""
+        if not self._nodes["has_spare"][self._seat] or time.monotonic() >= self._spare_until:
+            return False
+        rows, spare = self._rows[live], self._held() - self._kept - self._needed
+        more = admitted or admit(rows, self._cores, self._for_work() + spare, self.is_starved()).admitted
+        if is_own := bool(more) and (index := int(live[more[0]])) in self._mine:
+            self._grant(index)
+        return is_own
+
+    def _grant(self, index: int) -> None:
+        self._rows["state"][index] = RUNNING
+        self._mine[index].granted.set()
+        self._declare()
 
     def _ports_with_spare(self) -> list[int]:
         # A copy: if another node set its flag after NumPy had counted them, NumPy would write past its array.

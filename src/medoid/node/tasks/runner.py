@@ -64,6 +64,7 @@ _QUICK_NICENESS, _LONG_NICENESS = 6, 14
 _SPARE_THREADS_FROM = 0.25
 """Seconds. A box's cores differ by half in speed, so the last tasks of a stage need those that come free."""
 _BRIEF = 0.5  # seconds of a quick task. Beside a long job no core is ever idle for its second attempt
+_MOST_OUTGROWN = 64
 _UNCLAIMED_SECONDS = 30  # for which a task, its inputs or its output wait for a caller to come back
 
 
@@ -85,6 +86,8 @@ class Runner:
         self._flights = SingleFlight[Done | Lost]()
         self._meter = Meter()
         self._computing: dict[str, asyncio.Task[int]] = {}
+        self._outgrown: dict[str, int] = {}
+        """The memory that some kinds of task have turned out to need."""
         self._callers = Counter[str]()
         self._needless: set[str] = set()
         self._inboxes: dict[str, tuple[Inbox, asyncio.TimerHandle]] = {}
@@ -179,15 +182,21 @@ class Runner:
         self, key: str, order: Order, start: Start, tell: Callable[[Copied], None]
     ) -> Done | Lost:
         planned = start.task.memory
+        # Partitions are alike, so only the first of a stage need find out.
+        kind = key if start.task.partition is None else f"{order.digest}/{order.stage}"
         with self._meter.account() as account, self._following(key, start):
             while True:
+                if (memory := self._outgrown.get(kind, 0)) > start.task.memory:
+                    task = msgspec.structs.replace(start.task, memory=memory)
+                    start = msgspec.structs.replace(start, task=task)
                 try:
                     return await self._attempt(key, order, start, tell, account, planned)
                 except Outgrown as needs:
                     # Waiting for more while holding some could deadlock a box, so the task starts over.
                     self._check_fits(order, needs.memory)
-                    task = msgspec.structs.replace(start.task, memory=needs.memory)
-                    start = msgspec.structs.replace(start, task=task)
+                    self._outgrown[kind] = max(self._outgrown.pop(kind, 0), needs.memory)
+                    if len(self._outgrown) > _MOST_OUTGROWN:
+                        del self._outgrown[next(iter(self._outgrown))]
 
     async def _attempt(
         self,
@@ -239,7 +248,7 @@ class Runner:
             memory = task.memory + bundles.extra_memory(order.unpack_job(), task)
             memory += attribute_bytes(start.partition) // (len(rows) if task.borrows else 1)
             seconds = max(order.seconds, task.seconds)
-            need = Need(memory, 0 if crews else threads, order.team, order.quick, order.due, seconds)
+            need = Need(memory, 0 if crews else threads, order.team, order.quick, order.due, seconds, True)
             turn = await stack.enter_async_context(self._board.turn(need))
             if crews:
                 pulling -= time.monotonic()
