@@ -66,7 +66,7 @@ def planned(job, reports):
 
 
 def measured(job, name, task, inputs):
-    if task.index == largest[name] and task.memory > 4e8:
+    if task.index == largest[name]:
         if not (child := os.fork()):
             ctypes.CDLL(None).malloc_trim(0)
             Path("/proc/self/clear_refs").write_text("5")
@@ -80,7 +80,8 @@ def measured(job, name, task, inputs):
             size = sum(table.nbytes for pulls in inputs.pulled.values() for pull in pulls for table in pull)
             output = run_task(job, name, task, replace(inputs, pulled=pulled, threads=1))
             assert Encoded.of(output).digest  # which reads the copy, so that its pages count
-            real = resident("VmHWM") - before + (0 if inputs.share is None else inputs.share.nbytes)
+            read = 0 if inputs.share is None else inputs.share[: task.head].nbytes
+            real = resident("VmHWM") - before + read
             print(
                 f"  {name:11} stated {max(stated) / 1e9:5.2f} GB, real {real / 1e9:5.2f}, "
                 f"pulled {size / 1e9:.2f}, output {output.table.nbytes / 1e9:.2f}",
