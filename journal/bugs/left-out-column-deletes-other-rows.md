@@ -6,4 +6,6 @@
 - **Cause.** The check compared exact names with the stored attributes. A bare list's reader calls its column `id`.
 - **Fix.** Names are compared without their case or prefix. A delete or purge takes no column but `id` or one from which an import took its IDs. A bare list has no name to doubt.
 - **Tests.** `test_a_column_that_the_import_left_out_deletes_no_rows` and the two before it, in `tests/readers/test_stated_facts.py`.
-- **Left.** A cluster does not know the columns that were left out, so `--exclude` and `--given` still take one for IDs, and say so. Refusing every other name there would strike ordinary lists such as `image_id`. The cure is to record those names with the import.
+- **The rest of its kind.** A cluster did not know the columns that were left out, so `--exclude`, `--given` and an annotation's import still took one for IDs. Refusing every other name would strike ordinary lists such as `image_id`.
+  Each import now records the names of those that could hold IDs, and they count as attributes do, which is the rule in process. Where they are unknown (an import by 0.6.0 or earlier, or over 2 KB of names), every list is held to the rule for deletes.
+  `test_nor_does_any_other_list_take_it_for_the_ids` and the next test show both.

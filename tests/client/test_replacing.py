@@ -125,7 +125,7 @@ def test_an_import_from_a_url_that_differs_only_in_what_is_hidden_is_not_closed(
 
     def begin(word):
         request = BeginImport(fingerprint=word, source=describe_input([shown(url.format(word))], {}))
-        return Import(client._transport, collection, request, [])
+        return Import(client._transport, collection, request, None)
 
     begin("cats")
     (unfinished,) = collection.imports()

@@ -10,7 +10,7 @@ import pytest
 from medoid.api.collections import BeginImport
 from medoid.client import file_import
 from medoid.coordinator.data.imports import bars
-from medoid.errors import Conflict
+from medoid.errors import BadRequest, Conflict
 from tests.data.helpers import copies
 from tests.support.annotating import begin_purge
 from tests.support.backups import back_up, lose_catalog
@@ -129,14 +129,56 @@ def test_a_purge_reaches_an_import_that_has_yet_to_link_nearest(
     steward.until()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the purge erases the answer that would link it"
-)
-def test_so_it_does_if_the_answer_is_in_csv(client, name, steward, rows, others, monkeypatch, tmp_path):
-    rows.match(others.name, above=0.5).write(file := tmp_path / "leaks.csv")
+@pytest.mark.parametrize("ending", ["csv", "jsonl"])
+@pytest.mark.parametrize("is_exported", [False, True])
+def test_so_it_does_if_the_answer_is_in_csv(
+    client, name, steward, rows, others, monkeypatch, tmp_path, ending, is_exported
+):
+    if is_exported:
+        client.export(others.name, tmp_path / "export")
+    against = tmp_path / "export" if is_exported else others.name
+    rows.match(against, above=0.5).write(file := tmp_path / f"leaks.{ending}")
     while_examining(monkeypatch, lambda: (begin_purge(others, [11]), steward.until()))
     client.import_files(f"{name}-leaks", file, annotates=name)
-    assert 11 not in column(client.collection(f"{name}-leaks"), "nearest").values()
+    assert column(client.collection(f"{name}-leaks"), "nearest") == {0: 10, 2: 12, 3: 13}
+
+
+def test_an_answer_that_an_earlier_purge_erased_is_linked_for_later_ones(
+    client, name, steward, rows, others, tmp_path
+):
+    rows.match(others.name, above=0.5).write(file := tmp_path / "leaks.csv")
+    begin_purge(rows, [0])
+    steward.until()
+    client.import_files(f"{name}-leaks", file, annotates=name)
+    begin_purge(others, [11])
+    steward.until()
+    assert column(client.collection(f"{name}-leaks"), "nearest") == {0: 10, 2: 12, 3: 13}
+
+
+def test_files_that_may_be_of_several_erased_answers_wait_for_their_link(
+    client, name, steward, rows, others, tmp_path
+):
+    rows.match(others.name, above=0.5).write(file := tmp_path / "leaks.csv")
+    rows.match(np.eye(4)[::-1], above=0.5)
+    begin_purge(rows, [0])
+    steward.until()
+    with pytest.raises(BadRequest, match=f"collection link {name}-leaks"):
+        client.import_files(f"{name}-leaks", file, annotates=name)
+    leaks = client.collection(f"{name}-leaks")
+    assert column(leaks, "nearest") == {}
+    leaks.link(others.name)
+    assert client.import_files(leaks.name, file).rows == 4
+    assert client.import_files(f"{name}-plain", file, annotates=name, as_given=True).rows == 4
+    assert client.collection(f"{name}-plain").info.linked_to is None
+
+
+def test_an_erased_answer_links_no_files_that_another_explains(client, name, steward, rows, others, tmp_path):
+    rows.match(others.name, above=0.5)
+    rows.match(np.eye(4), above=0.5).write(file := tmp_path / "leaks.csv")
+    begin_purge(others, [11])
+    steward.until()
+    client.import_files(f"{name}-leaks", file, annotates=name)
+    assert client.collection(f"{name}-leaks").info.linked_to is None
 
 
 @pytest.mark.parametrize("is_of_the_dropped", [False, True])

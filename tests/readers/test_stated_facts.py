@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
+from medoid.api.collections import BeginImport, ColumnsRead
 from medoid.errors import BadRequest, Conflict
 from medoid.readers import ReadOptions, open_source, read_ids, repeats
 from medoid.rows import foreign
@@ -103,7 +104,10 @@ def test_a_column_that_the_import_left_out_deletes_no_rows(client, name):
     client.import_files(name, "rows.parquet", id_column="doc_id", attributes=[])
     rows = client.collection(name)
     parquet("list.parquet", row_id=[2, 3])
-    with pytest.raises(BadRequest, match="from 'doc_id', and 'row_id' may be others"):
+    with pytest.raises(BadRequest, match="'row_id' is also an attribute"):
+        rows.delete("list.parquet")
+    parquet("list.parquet", image_id=[2, 3])
+    with pytest.raises(BadRequest, match="from 'doc_id', and 'image_id' may be others"):
         rows.delete("list.parquet")
     parquet("own.parquet", doc_id=[0])
     parquet("plain.parquet", id=[1])
@@ -111,6 +115,36 @@ def test_a_column_that_the_import_left_out_deletes_no_rows(client, name):
     for path in "own.parquet", "plain.parquet", "bare.json":
         rows.delete(path)
     assert sorted(rows.select(12).ids) == [2, 3, *range(5, 12)]
+
+
+@pytest.mark.simulated
+@pytest.mark.parametrize("by", ["client", "nodes", "copy"])
+def test_nor_does_any_other_list_take_it_for_the_ids(client, name, by):
+    parquet("rows.parquet", doc_id=NUMBERS, row_id=NUMBERS[::-1], emb=ROWS)
+    if by == "nodes":
+        client.allow_location(Path.cwd().as_uri(), team="admin")
+    how = {"id_column": "doc_id", "attributes": [], "read_by": "nodes" if by == "nodes" else "client"}
+    client.import_files(name, "rows.parquet", **how)
+    if by == "copy":
+        client.copy_collection(name, name := f"{name}-copy")
+    rows = client.collection(name)
+    parquet("list.parquet", row_id=[2, 3])
+    for option in "exclude", "given", "candidates_ids":
+        with pytest.raises(BadRequest, match="'row_id' is also an attribute"):
+            rows.select(2, **{option: "list.parquet"})
+    parquet("list.parquet", image_id=[2, 3])
+    assert sorted(rows.select(12, exclude="list.parquet").ids) == [0, 1, *range(4, 12)]
+
+
+@pytest.mark.simulated
+def test_where_the_columns_left_out_are_unknown_a_list_must_name_the_ids(client, name):
+    (rows := client.create_collection(name, len(ROWS[0]))).insert(NUMBERS, ROWS)
+    rows.finish_import(rows.begin_import(BeginImport(fingerprint="a"), ColumnsRead(["doc_id"])).import_id)
+    parquet("list.parquet", row_id=[2, 3])
+    with pytest.raises(BadRequest, match="from 'doc_id', and 'row_id' may be others"):
+        rows.select(2, exclude="list.parquet")
+    parquet("list.parquet", doc_id=[2, 3])
+    assert len(rows.select(12, exclude="list.parquet").ids) == 10
 
 
 @pytest.mark.parametrize(

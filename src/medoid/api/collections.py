@@ -99,9 +99,13 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Seconds for which a ticket is good."""
     id_columns: list[str] | None = None
     """The columns from which its imports took their IDs. None if any import did not say."""
+    left_out_columns: list[str] | None = None
+    """Those of its imports' files that could hold IDs, and were not stored. None if any did not say."""
     annotates: str | None = None
     """For an annotation, its parent."""
     annotates_uid: str | None = None
+    linked_to: str | None = None
+    """The collection whose IDs an annotation's `nearest` holds."""
 
 
 class Find(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -221,6 +225,13 @@ class MadeIds(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 class Original(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     collection: Name
     snapshot: Name
+
+
+class ColumnsRead(msgspec.Struct, frozen=True):
+    """What tells whether a later list of IDs is of the right column. Each is None if it is not known."""
+
+    ids: list[str] | None = None
+    left_out: list[str] | None = None
 
 
 class ImportPlan(msgspec.Struct, frozen=True):

@@ -16,8 +16,10 @@ ID_COLUMNS = "Medoid-Id-Columns"
 """With the beginning of an import: a JSON list of the columns that its IDs were taken from.
 
 It is no field of the message, which release 0.3.0 would refuse."""
-MAX_ID_COLUMNS = 1024
-"""Bytes of JSON, past which the columns count as unknown."""
+LEFT_OUT_COLUMNS = "Medoid-Left-Out-Columns"
+"""Likewise, the columns of its files that it does not store. A list of IDs must not be cut from those."""
+MAX_NOTED_COLUMNS = 2048
+"""Bytes of JSON in each of the two, past which the columns count as unknown."""
 
 SENT = "Medoid-Sent"
 """With the end of an import: `Sent`, as JSON. The import stays unfinished if the cluster lacks any of it."""

@@ -147,6 +147,9 @@ class JobInfo(msgspec.Struct, kw_only=True):
     reads: list[Cited] | UnsetType = UNSET
     given_where: str | UnsetType = UNSET
     against_pieces: int | UnsetType = UNSET
+    exported_from: str | UnsetType = UNSET
+    """The collection of which those pieces are an export."""
+    exported_uid: str | UnsetType = UNSET
     save_as: str | UnsetType = UNSET
     state: State
     submitted: float

@@ -73,6 +73,7 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
     """How many were ever begun."""
     noted_id_columns: list[str] | None = None
     """An earlier release drops this when it rewrites the record."""
+    noted_left_out: list[str] | None = None
     annotates: Relative | UnsetType = UNSET
     matched_against: Relative | UnsetType = UNSET
     judged: Judged | UnsetType = UNSET
@@ -101,9 +102,15 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
         """As in CollectionInfo."""
         return self.noted_id_columns if self.imports else []
 
+    @property
+    def left_out_columns(self) -> list[str] | None:
+        """As in CollectionInfo."""
+        return self.noted_left_out if self.imports else []
+
     def in_turn(self, turn: int) -> Self:
         """Once an import has taken that one."""
-        return msgspec.structs.replace(self, imports=turn, turn=turn, noted_id_columns=self.id_columns)
+        noted = {"noted_id_columns": self.id_columns, "noted_left_out": self.left_out_columns}
+        return msgspec.structs.replace(self, imports=turn, turn=turn, **noted)
 
     def partitions_of(self, record: _Splittable) -> int:
         return self.partitions << record.splits
@@ -252,6 +259,7 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     job: str = ""
     """The job whose verdicts it saves. Its commit then creates the `draft`."""
     id_columns: list[str] | None = None
+    left_out_columns: list[str] | None = None
     used: int = 0
     """The cluster's clock when it was last seen at work, give or take an hour."""
     superseded: bool = False

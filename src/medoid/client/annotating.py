@@ -17,6 +17,7 @@ from medoid.readers.files import reading
 from medoid.readers.id_files import refuse_rivals
 from medoid.readers.source import Source
 from medoid.rows.annotating import NEAREST
+from medoid.rows.columns import MATCHES, listed
 from medoid.rows.schema import Schema
 
 _OPTIONS = ("id_column", "attributes", "types", "on_bad_row", "as_given", "expected_rows")
@@ -46,7 +47,8 @@ def import_entries(
             _refuse_other_ids(source, parent.info)
         found = annotation or _create_or_join(transport, name, parent, source.schema)
         if NEAREST in source.schema.attributes:
-            _link(found, links_of(transport, source, parent.name))
+            links = links_of(transport, source, parent.name)
+            _link(found, links.sure or _by_erased(links.erased, source, found, bool(given["as_given"])))
         return found
 
     with (files := FileImport(transport, name, annotation)).in_turn(parent.name):
@@ -68,11 +70,32 @@ def _require_parent(annotation: Collection, parent: Collection) -> None:
         raise BadRequest(f"{annotation.name!r} exists, and is no annotation of {parent.name!r}{but}")
 
 
+def _by_erased(
+    erased: list[frozenset[Link]], source: Source, annotation: Collection, as_given: bool
+) -> set[Link]:
+    """No answer shows whose the files are, but a purge has taken some. Unlinked, they would keep its IDs."""
+    names = sorted({link.to for links in erased for link in links})
+    if not names or as_given or annotation.refresh().linked_to:
+        return set()
+    is_answer = all(set(shard.columns) >= MATCHES for shard in source.files if shard.rows)
+    if not (is_answer and all(erased) and len(names) == 1):
+        raise BadRequest(
+            f"these files may be from a match against {listed(names)}, whose answer is gone. If `{NEAREST}` "
+            f"holds IDs of a collection, run `medoid collection link {annotation.name} COLLECTION`, and "
+            "import again. If it does not, add --as-given"
+        )
+    logging.getLogger(__name__).warning(
+        f"`{NEAREST}` is linked to {names[0]!r}, since the answer of a match against it is gone, and no "
+        "other fits these files"
+    )
+    return {link for links in erased for link in links}
+
+
 def _link(annotation: Collection, links: set[Link]) -> None:
     for each in links:
         with contextlib.suppress(NotFound):  # the files are from another cluster
             annotation.link(each.to, uid=each.uid)
-    if not links:
+    if not (links or annotation.info.linked_to):
         logging.getLogger(__name__).warning(
             f"if `{NEAREST}` holds IDs of a collection, its purges reach them only after "
             f"`medoid collection link {annotation.name} COLLECTION`"
@@ -82,7 +105,8 @@ def _link(annotation: Collection, links: set[Link]) -> None:
 def _refuse_other_ids(source: Source, parent: CollectionInfo) -> None:
     """As for a list of IDs, but a column is not doubted just because the rows lack it."""
     name, imported, schema = source.id_column or "", parent.id_columns or [], parent.schema
+    others = {*schema.attributes, *(parent.left_out_columns or ())}
     for reader in (shard.vectors for shard in source.files if shard.rows and imported != [name]):
         with reading(reader.file.name):
             advice = "name the column with the rows' IDs, with --id-column"
-            refuse_rivals(reader, name, schema.id_type, schema.attributes, imported, advice)
+            refuse_rivals(reader, name, schema.id_type, others, imported, advice)

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, Literal, Self, Unpack
 
-from medoid.api.collections import BeginImport, CollectionInfo, CreateCollection, Original
+from medoid.api.collections import BeginImport, CollectionInfo, ColumnsRead, CreateCollection, Original
 from medoid.api.export import Stamp
 from medoid.api.importing import check_placing, new_placing
 from medoid.api.jobs import JobInfo
@@ -357,8 +357,8 @@ class Client:
             return ((table, ()) for table in in_even_pieces(tables))
 
         feeds = [partial(feed, partition) for partition in range(info.partitions)]
-        id_columns = original.refresh().id_columns
-        return Import(self._transport, target, begin, id_columns).run(feeds, info.rows, progress)
+        columns = ColumnsRead(original.refresh().id_columns, original.info.left_out_columns)
+        return Import(self._transport, target, begin, columns).run(feeds, info.rows, progress)
 
     def _find(self, name: str) -> Collection | None:
         try:

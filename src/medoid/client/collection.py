@@ -23,6 +23,7 @@ from medoid.api.collections import (
     PART_WAITS,
     BeginImport,
     CollectionInfo,
+    ColumnsRead,
     CreateCollection,
     CreateSnapshot,
     Delete,
@@ -34,7 +35,7 @@ from medoid.api.collections import (
     SnapshotInfo,
     Written,
 )
-from medoid.api.headers import COLLECTION, ID_COLUMNS, MAX_ID_COLUMNS, SENT
+from medoid.api.headers import COLLECTION, ID_COLUMNS, LEFT_OUT_COLUMNS, MAX_NOTED_COLUMNS, SENT
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
@@ -315,7 +316,9 @@ class Collection:
 
     def _read_ids(self, path: str, is_strict: bool = False) -> pa.ChunkedArray:
         info = self.refresh()  # an import may have brought other columns since
-        return read_ids(path, info.schema.id_type, None, info.schema.attributes, info.id_columns, is_strict)
+        is_strict = (is_strict and bool(info.id_columns)) or info.left_out_columns is None
+        others = {*info.schema.attributes, *(info.left_out_columns or ())}
+        return read_ids(path, info.schema.id_type, None, others, info.id_columns, is_strict)
 
     def _await_purge(self, info: PurgeInfo, progress: Callable[[PurgeInfo], None] | None) -> PurgeInfo:
         while info.state in ("erasing", "collecting"):
@@ -401,10 +404,11 @@ class Collection:
         """The unfinished imports."""
         return self._call("GET", "imports", reply=list[ImportInfo])
 
-    def begin_import(self, begin: BeginImport, id_columns: list[str] | None = None) -> ImportInfo:
+    def begin_import(self, begin: BeginImport, columns: ColumnsRead | None = None) -> ImportInfo:
         """For `send_rows` in parts. Most callers want `Client.import_files`."""
-        columns = json.dumps(id_columns)
-        headers = {ID_COLUMNS: columns} if len(columns) <= MAX_ID_COLUMNS else {}
+        noted = {ID_COLUMNS: columns.ids, LEFT_OUT_COLUMNS: columns.left_out} if columns else {}
+        texts = {name: json.dumps(names) for name, names in noted.items()}
+        headers = {name: text for name, text in texts.items() if len(text) <= MAX_NOTED_COLUMNS}
         return self._call("POST", "imports", reply=ImportInfo, message=begin, headers=headers)
 
     def delete_during(self, import_id: str, ids: list[int | str], patience: float, request_id: str) -> None:

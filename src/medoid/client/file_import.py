@@ -88,7 +88,7 @@ class FileImport:
             turn=self.turn,
         )
         running = Import(
-            self.transport, target(source), begin, source.id_columns, source.files[0].vectors.file
+            self.transport, target(source), begin, source.columns_read, source.files[0].vectors.file
         )
         self.is_turn_used = True
         if len(source.files) <= MAX_FILES:

@@ -20,7 +20,7 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
-from medoid.api.collections import BeginImport, ImportInfo, Sent
+from medoid.api.collections import BeginImport, ColumnsRead, ImportInfo, Sent
 from medoid.api.importing import (
     NOT_WHOLE,
     NOTHING_WRITTEN,
@@ -104,14 +104,14 @@ class Import:
         transport: Transport,
         collection: Collection,
         begin: BeginImport,
-        id_columns: list[str] | None,
+        columns: ColumnsRead | None,
         first: File | None = None,
     ) -> None:
         self._transport = transport
         self._collection = collection
         # Loading machines may keep different shares under one path, which must not pass for one input.
         source = f"{begin.source} (on {socket.gethostname()}) {_place_of(first)}"
-        self._info = collection.begin_import(msgspec.structs.replace(begin, source=source), id_columns)
+        self._info = collection.begin_import(msgspec.structs.replace(begin, source=source), columns)
         self._landed = set(self._info.parts)
         self._senders = min(_IN_FLIGHT * len(transport.urls), _MOST_IN_FLIGHT)
         self._window = Window(self._senders)

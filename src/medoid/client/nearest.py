@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import islice
+from typing import NamedTuple
 
 import msgspec
 import pyarrow as pa
@@ -34,7 +35,13 @@ def exported_from(source: Source) -> dict[str, str]:
     )
 
 
-def links_of(transport: Transport, source: Source, parent: str) -> set[Link]:
+class Links(NamedTuple):
+    sure: set[Link]
+    erased: list[frozenset[Link]]
+    """Unless some answer fits the files: those of each match whose answer is gone, latest first."""
+
+
+def links_of(transport: Transport, source: Source, parent: str) -> Links:
     """By the files' own word, or else by the recent match that they agree with."""
     try:
         noted = [
@@ -45,35 +52,45 @@ def links_of(transport: Transport, source: Source, parent: str) -> set[Link]:
     except msgspec.DecodeError as error:
         raise BadRequest(f"a file's record of its job is damaged: {error}") from None
     if not noted:
-        return set(_agreeing(transport, source, parent))
-    return {link for figures in noted for link in _links(figures)}
+        return _agreeing(transport, source, parent)
+    return Links({link for figures in noted for link in _links(figures)}, [])
 
 
-def _links(figures: Verdicts) -> Iterator[Link]:
-    yield from (Link(to=each.collection, uid=each.uid) for each in figures.reads if each.role == "against")
-    if figures.exported_from:
-        yield Link(to=figures.exported_from, uid=figures.exported_uid)
+def _links(job: Verdicts | JobInfo) -> Iterator[Link]:
+    yield from (Link(to=each.collection, uid=each.uid) for each in job.reads or () if each.role == "against")
+    if job.exported_from:
+        yield Link(to=job.exported_from, uid=job.exported_uid or "")
 
 
-def _agreeing(transport: Transport, source: Source, parent: str) -> frozenset[Link]:
+def _agreeing(transport: Transport, source: Source, parent: str) -> Links:
     """What the matches ran against that gave all of the files' rows, if only one thing fits."""
     batches = (rows for index in range(len(source.files)) for rows, _ in source.batches(index))
     own = dict(_pairs((rows for rows in batches if NEAREST in rows.column_names), ID))
     given, exact = defaultdict[frozenset[Link], set[str]](set), set[frozenset[Link]]()
+    erased, is_unlinked = list[frozenset[Link]](), False
     for info in transport.call("GET", "/v1/jobs", list[JobInfo], query={"limit": 1_000}):
-        if (info.kind, info.collection, info.state) == ("match", parent, "done"):
+        if (info.kind, info.collection) == ("match", parent) and _had_answer(info):
             try:
                 answer = Job(transport, info).wait()
                 its = _if_agreeing(_pairs(answer.tables(), "id"), own)
             except NotFound:
+                erased.append(frozenset(_links(info)))
                 continue
+            is_unlinked |= its >= own.keys() and not any(_links(answer))
             if (both := its.intersection(own)) and (links := frozenset(_links(answer))):
                 given[links].update(own if len(its) == _COMPARED else both)  # the others may come later
                 exact.update([links] * (its == own.keys()))
     fitting = exact or {links for links, rows in given.items() if len(rows) == len(own)}
     # The purge of a collection also reaches its dropped namesakes, so the latest match stands for all.
     is_one_name = len({link.to for links in fitting for link in links}) == 1
-    return next(filter(fitting.__contains__, given)) if is_one_name or len(fitting) == 1 else frozenset()
+    if is_one_name or len(fitting) == 1:
+        return Links(set(next(filter(fitting.__contains__, given))), [])
+    return Links(set(), [] if fitting or is_unlinked else erased)
+
+
+def _had_answer(info: JobInfo) -> bool:
+    """One that was erased or lost is refused as not found."""
+    return info.state == "done" or bool(info.failure and info.failure.status == NotFound.status)
 
 
 def _pairs(tables: Iterable[pa.Table], ids: str) -> Iterator[tuple[str, str]]:

@@ -86,9 +86,11 @@ def read_ids(
     for file, each in read.items():
         if each.is_logged and file.name != shown(path):
             raise table_refusal(file, "Iceberg", "name each list to read")
-        if is_strict and imported and each.column not in imported and each.column.lower() not in _PLAIN:
+        is_named = imported is None or each.column in imported or each.column.lower() in _PLAIN
+        if is_strict and not is_named:
+            origin = listed(imported) if imported else "no column"
             raise BadRequest(
-                f"{file.name}: the rows' IDs are from {listed(imported)}, and {each.column!r} may be others; "
+                f"{file.name}: the rows' IDs are from {origin}, and {each.column!r} may be others; "
                 f"{_advice(attributes)}"
             )
     lists = []
@@ -126,7 +128,9 @@ def refuse_rivals(
     # A column that is cut out of a struct loses its prefix, and SQL changes a name's case.
     is_own = name.lower() in _PLAIN or name in (imported or ())
     if name in attributes or (not is_own and name.lower() in {_leaf(each) for each in attributes}):
-        raise BadRequest(f"{name!r} is also an attribute of the rows, and may be no ID; {advice}")
+        raise BadRequest(
+            f"{name!r} is also an attribute of the rows or their files, and may be no ID; {advice}"
+        )
     if imported and name not in imported and name.lower() in ID_NAMES - _PLAIN:
         raise BadRequest(f"the rows' IDs are from {listed(imported)}, and {name!r} may be others; {advice}")
     for other in _rivals(reader, name, id_type, attributes, imported):

@@ -50,6 +50,7 @@ class Input(msgspec.Struct, frozen=True, kw_only=True):
     ignored_columns: list[str]
     notes: list[str]
     plan: ImportPlan | None = None
+    left_out_columns: list[str] | None = None
 
 
 class Examined(msgspec.Struct, frozen=True):

@@ -75,6 +75,12 @@ class Reader(ABC):
             raise BadRequest(self.not_ids[name])
         return "string" if name in self.not_integers or self.kinds.get(name) == "string" else "int64"
 
+    def may_hold_ids(self, name: str) -> bool:
+        try:
+            return self.id_type(name) == "string" or self.kinds.get(name) in ("int64", "float64")
+        except BadRequest:
+            return name in self.not_ids
+
     def note_rounded(self, name: str, examples: Iterable[object]) -> None:
         """`examples` are those of a column's values that have been floats too large to tell IDs apart."""
         for example in islice(examples, 1):

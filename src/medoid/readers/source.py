@@ -12,7 +12,7 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
-from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, MadeIds
+from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, ColumnsRead, MadeIds
 from medoid.errors import BadRequest
 from medoid.pool import Pool
 from medoid.readers import account, common_schema, erasing, repeats
@@ -121,6 +121,10 @@ class Source:
             known = _OF_A_MATCH | (into.attributes if into else {})
             attributes = {name: known[name] for name in self._wanted(names) if name in known} | attributes
         self.ignored_columns = [name for name in names if name not in attributes]
+        scalars = {
+            name for shard in shards for name, reader in shard.columns.items() if reader.may_hold_ids(name)
+        }
+        self._may_hold_ids = [name for name in self.ignored_columns if name in scalars]
         numbered = self.id_column is None and options.id_from_path is None
         guessed = {*attributes, self.id_column} - options.types.keys()
         new = guessed - (into.attributes.keys() if into else set())
@@ -178,10 +182,11 @@ class Source:
         return account.summary(self.files, self.schema, self.id_column, self.options.id_from_path)
 
     @property
-    def id_columns(self) -> list[str] | None:
-        """As in CollectionInfo. An export does not say from which column its IDs first came."""
+    def columns_read(self) -> ColumnsRead:
+        """An export does not say from which column its IDs first came."""
         is_export = any(shard.vectors.stamp for shard in self.files)
-        return None if is_export else [] if self.id_column is None else [self.id_column]
+        ids = None if is_export else [] if self.id_column is None else [self.id_column]
+        return ColumnsRead(ids, self._may_hold_ids)
 
     @property
     def placing(self) -> dict[str, int]:

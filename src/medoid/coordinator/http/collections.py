@@ -14,7 +14,7 @@ from msgspec import UNSET, UnsetType
 from xxhash import xxh3_64_hexdigest
 
 from medoid.api import collections as api
-from medoid.api.headers import ID_COLUMNS, SENT
+from medoid.api.headers import ID_COLUMNS, LEFT_OUT_COLUMNS, SENT
 from medoid.api.jobs import ARROW
 from medoid.api.losses import AcceptedLoss, AcceptLoss
 from medoid.api.purges import PurgeInfo
@@ -374,8 +374,8 @@ class _Handlers:
         collection = (await self._find_own(call)).record
         if not call.body.turn:  # or a late copy would take a new one
             call.means(f"{IMPORT_ENDS.prefix}{collection.uid}/")
-        id_columns = _header(call, ID_COLUMNS, list[str], "list of names")
-        return await self._data.imports.begin(collection, call.body, id_columns, call.concluding)
+        noted = (_header(call, name, list[str], "list of names") for name in (ID_COLUMNS, LEFT_OUT_COLUMNS))
+        return await self._data.imports.begin(collection, call.body, api.ColumnsRead(*noted), call.concluding)
 
     async def list_imports(self, call: Call) -> list[api.ImportInfo]:
         """List a collection's unfinished imports."""
@@ -442,7 +442,9 @@ class _Handlers:
             ticket=await self._data.clock.now(),
             request_window=self._data.context.config.request_ttl,
             id_columns=collection.id_columns,
+            left_out_columns=collection.left_out_columns,
             annotates=collection.annotates.name if collection.annotates else None,
+            linked_to=collection.matched_against.name if collection.matched_against else None,
             annotates_uid=collection.annotates.uid if collection.annotates else None,
         )
 

@@ -123,4 +123,5 @@ def _import_of(record: JobRecord) -> Import:
         is_staged=True,
         job=job,
         id_columns=[],
+        left_out_columns=[],
     )

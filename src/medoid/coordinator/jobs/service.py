@@ -351,7 +351,8 @@ class Jobs:
         rows, picking = (snapshot.uid, snapshot.epoch, snapshot.digest), replace(request, columns=())
         contents |= {each.uid: digest_of(each.epoch, each.digest) for each in annotations}
         sources = *snapshot.sources(ID), *(one for each in against for one in each.sources(NEAREST))
-        sources += (*await sent_source(self._context.etcd, own),)
+        for sent in await sent_source(self._context.etcd, own):
+            sources, info.exported_from, info.exported_uid = (*sources, sent), sent.name, sent.uid
         record = JobRecord(
             sources=sources,
             info=info,

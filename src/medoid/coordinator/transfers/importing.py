@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 from medoid.api import importing
 from medoid.api.collections import (
     BeginImport,
+    ColumnsRead,
     CreateCollection,
     ImportInfo,
     Sent,
@@ -201,7 +202,9 @@ class _Import:
             plan=files.plan,
             turn=self._request.turn,
         )
-        begun = await self._data.imports.begin(collection, begin, files.id_columns)
+        begun = await self._data.imports.begin(
+            collection, begin, ColumnsRead(files.id_columns, files.left_out_columns)
+        )
         self._info.notes += [importing.restaged_note(begun.import_id)] * begun.restaged
         part_bytes = importing.part_bytes_in(begun.fingerprint)
         return _Plan(collection.uid, begun.import_id, part_bytes, begun.rows, begun.outdated)

@@ -9,7 +9,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from medoid.api.collections import ImportInfo, Sent
-from medoid.api.headers import MAX_ID_COLUMNS
+from medoid.api.headers import MAX_NOTED_COLUMNS
 from medoid.api.importing import is_same_source, lacks_rows
 from medoid.catalog.answers import Concluding
 from medoid.catalog.backups import no_restore
@@ -246,7 +246,12 @@ class Commits:
             raise NotFound(f"collection {collection.name!r} has been dropped")
         old = stored.record if stored else collection
         schema = _with_attributes(old.schema, open_one.stage.record.schema)
-        new = replace(old, schema=schema, noted_id_columns=_united(old.id_columns, running.id_columns))
+        new = replace(
+            old,
+            schema=schema,
+            noted_id_columns=_united(old.id_columns, running.id_columns),
+            noted_left_out=_united(old.left_out_columns, running.left_out_columns),
+        )
         put = COLLECTIONS.put(new.name, new)
         if stored:
             return new, COLLECTIONS.unchanged(stored), [put] * (new != old)
@@ -275,4 +280,4 @@ def _with_attributes(schema: Schema, staged: Schema) -> Schema:
 
 def _united(earlier: list[str] | None, more: list[str] | None) -> list[str] | None:
     noted = None if earlier is None or more is None else sorted({*earlier, *more})
-    return noted if len(msgspec.json.encode(noted)) <= MAX_ID_COLUMNS else None
+    return noted if len(msgspec.json.encode(noted)) <= MAX_NOTED_COLUMNS else None

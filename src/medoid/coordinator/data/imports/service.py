@@ -6,7 +6,7 @@ import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from medoid.api.collections import BeginImport, ImportInfo, MadeIds, Original
+from medoid.api.collections import BeginImport, ColumnsRead, ImportInfo, MadeIds, Original
 from medoid.api.importing import files_in
 from medoid.catalog.answers import Concluding
 from medoid.catalog.clock import Clock
@@ -53,7 +53,7 @@ class Imports:
         self,
         collection: Collection,
         request: BeginImport,
-        id_columns: list[str] | None = None,
+        columns: ColumnsRead | None = None,
         concluding: Concluding = lambda _: [],
     ) -> ImportInfo:
         """Give the request's turn a stage, or join the unfinished import of the same files.
@@ -69,7 +69,7 @@ class Imports:
             async with self.turns.one_by_one(name):
                 while True:
                     if info := await self._begin(
-                        collection, request, turn, with_rows, id_columns, concluding
+                        collection, request, turn, with_rows, columns or ColumnsRead(), concluding
                     ):
                         return info
         except Error:
@@ -101,7 +101,7 @@ class Imports:
         request: BeginImport,
         turn: str,
         with_rows: set[str],
-        id_columns: list[str] | None,
+        columns: ColumnsRead,
         concluding: Concluding,
     ) -> ImportInfo | None:
         """None if the catalog has changed meanwhile."""
@@ -143,7 +143,8 @@ class Imports:
                     plan=request.plan or UNSET,
                     stage=stages.stage_name(collection, turn),
                     draft=UNSET,
-                    id_columns=id_columns,
+                    id_columns=columns.ids,
+                    left_out_columns=columns.left_out,
                 ),
             )
             ops += taking.ops()
