@@ -55,7 +55,7 @@ def keys(segments):
 
 def share_of(segments, epoch, schema, span=None):
     def odd(rows):
-        return np.array([int(each[-1]) % 2 for each in rows[ID].to_pylist()], bool)
+        return np.array([each and int(each[-1]) % 2 for each in rows[ID].to_pylist()], bool)
 
     share = (live := Live([SortedRows(each) for each in segments], span or Span(), epoch)).table(schema)
     assert live.where(schema, [ID], odd).table(schema) == share.filter(odd(share))

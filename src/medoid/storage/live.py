@@ -1,8 +1,7 @@
 """The rows of a span that were live at an epoch, out of the segments that have their versions."""
 
-import contextlib
 import copy
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
 
 import numpy as np
@@ -12,7 +11,7 @@ import pyarrow.compute as pc
 from medoid.rows import ragged
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
-from medoid.rows.schema import HASH, ID, Schema
+from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import segment
 from medoid.storage.sorted_rows import Names, SortedRows
 
@@ -57,16 +56,17 @@ class Live:
         return kept
 
     def where(self, schema: Schema, columns: Names, passes: Callable[[pa.Table], np.ndarray]) -> "Live":
-        """Those that pass a test on some columns. It sees every live row, in any order."""
+        """Those that pass a test on some columns. It sees every live row, in any order, and rows of nulls."""
         if not len(self):
             return self
         fields, kept = _fields(schema, columns), copy.copy(self)
         versions = ragged.join([each.lent(rows, fields.names) for each, rows in self._cuts])
-        if len(self) == len(versions):
-            kept._is_live = passes(_as_table(versions, fields))
-        else:
-            kept._is_live = self._is_live.copy()
-            kept._is_live[self._is_live] = passes(_as_table(versions, fields).filter(self._is_live))
+        table = _as_table(versions, fields)
+        if len(self) < len(versions):
+            table = pa.Table.from_arrays(
+                [_blanked(each, self._is_live) for each in table.columns], schema=fields
+            )
+        kept._is_live = self._is_live & passes(table)
         return kept
 
     def table(self, schema: Schema, columns: Names = None, rows: np.ndarray | None = None) -> pa.Table:
@@ -74,49 +74,78 @@ class Live:
         fields = _fields(schema, columns)
         if not len(places := self._places() if rows is None else self._places()[rows]):
             return pa.Table.from_arrays([pa.array([], field.type) for field in fields], schema=fields)
-        return _as_table(self._gathered(fields.names, places), fields)
+        if len(self._cuts) == 1 and len(places) == self._ends[-1]:
+            ((only, own),) = self._cuts
+            return _as_table(only.lent(own, fields.names), fields)
+        found = self._gathered([name for name in fields.names if name != VECTOR], places)
+        if VECTOR in fields.names:
+            vectors = np.empty((len(places), schema.dim), schema.vector_type)
+            for each, own, only, to in self._by_segment(places):
+                each.copy_vectors(own, only, vectors, to)
+            found = Ragged(found.full.append_column(VECTOR, from_matrix(vectors)), found.sparse)
+        return _as_table(found, fields)
 
     def _places(self) -> np.ndarray:
         places = np.flatnonzero(self._is_live)
         if len(self._cuts) > 1:
-            places = places[np.argsort(np.concatenate(self._hashes)[places], kind="stable")]
+            owns = np.split(places, places.searchsorted(self._ends[1:-1]))
+            hashes = [each[own - end] for each, own, end in zip(self._hashes, owns, self._ends, strict=False)]
+            places = places[np.argsort(np.concatenate(hashes), kind="stable")]
             if len(self._tied):  # different IDs may have one hash
-                places[np.isin(places, self._tied, kind="table")] = self._tied[self._is_live[self._tied]]
+                places[np.isin(places, self._tied)] = self._tied[self._is_live[self._tied]]
         return places
 
     def _gathered(self, names: list[str], places: np.ndarray) -> Ragged:
-        if len(self._cuts) > 1:
-            return (self._few if _FEW * len(places) < self._ends[-1] else self._most)(names, places)
-        ((only, own),) = self._cuts
-        return only.lent(own, names) if len(places) == self._ends[-1] else only.copied(own, names, places)
+        if _FEW * len(places) >= self._ends[-1]:
+            return ragged.join([each.lent(rows, names) for each, rows in self._cuts]).gather(places)
+        owns = list(self._by_segment(places))
+        parts = [each.lent(rows, names, only).gather(only) for each, rows, only, _ in owns]
+        if len(self._cuts) == 1 and (places[1:] > places[:-1]).all():
+            return parts[0]
+        return ragged.join(parts).gather(np.argsort(np.concatenate([to for *_, to in owns])))
 
-    def _most(self, names: list[str], places: np.ndarray) -> Ragged:
-        with contextlib.ExitStack() as stack:
-            parts = [stack.enter_context(each.copying(rows, names)) for each, rows in self._cuts]
-            return ragged.join(parts).gather(places)
-
-    def _few(self, names: list[str], places: np.ndarray) -> Ragged:
-        rising = np.sort(places)
-        shares = np.split(rising, rising.searchsorted(self._ends[1:-1]))
-        parts = [
-            each.copied(rows, names, own - start)
-            for (each, rows), start, own in zip(self._cuts, self._ends, shares, strict=False)
-            if len(own)
-        ]
-        return parts[0] if len(parts) == 1 else ragged.join(parts).gather(rising.searchsorted(places))
+    def _by_segment(self, places: np.ndarray) -> Iterator[tuple[SortedRows, slice, np.ndarray, np.ndarray]]:
+        """Each that has some of these versions, its rows of the span, those among them, and their order."""
+        if _FEW * len(places) < self._ends[-1]:
+            rising = places[order := np.argsort(places)]
+        else:
+            order = np.full(self._ends[-1], -1)
+            order[places] = np.arange(len(places))
+            order = order[rising := np.flatnonzero(order >= 0)]
+        ends = rising.searchsorted(self._ends).tolist()
+        for (each, rows), start, first, stop in zip(self._cuts, self._ends, ends, ends[1:], strict=False):
+            if stop > first:
+                yield each, rows, rising[first:stop] - start, order[first:stop]
 
 
 def _tied(hashes: Sequence[np.ndarray]) -> np.ndarray:
     """The places of those that occur more than once, in sorted runs that are put end to end."""
-    ordered = hashes[0] if len(hashes) == 1 else np.concatenate([np.zeros(0, np.uint64), *hashes])
-    if len(hashes) > 1:  # a merge sort is the quicker one only if a run has nearly all
-        ordered.sort(kind="stable" if max(map(len, hashes)) > 0.9 * len(ordered) else None)
-    if not len(twice := np.unique(ordered[1:][ordered[1:] == ordered[:-1]])):
+    runs = sorted([np.zeros(0, np.uint64), *hashes], key=len)
+    # Searching the longest run for the others is quicker than sorting, if it has nearly all.
+    longest = runs.pop() if len(runs[-1]) > 0.9 * sum(map(len, runs)) else runs[0]
+    others = np.sort(np.concatenate(runs))
+    found = [run[1:][run[1:] == run[:-1]] for run in (longest, others)]
+    if len(longest):
+        found.append(others[longest[longest.searchsorted(others).clip(max=len(longest) - 1)] == others])
+    if not len(twice := np.sort(np.concatenate(found))):
         return np.zeros(0, np.int64)
     own = (
         segment.places_with(each.searchsorted(twice), each.searchsorted(twice, "right")) for each in hashes
     )
     return np.concatenate(list(map(np.add, own, accumulate(map(len, hashes), initial=0))))
+
+
+def _blanked(column: pa.ChunkedArray, shown: np.ndarray) -> pa.ChunkedArray:
+    """With nulls in the other rows. Leaving those out would copy the values."""
+    chunks, ends = [], list(accumulate(map(len, column.chunks)))
+    for chunk, own in zip(column.chunks, np.split(shown, ends[:-1]), strict=True):
+        valid = own & chunk.is_valid().to_numpy(zero_copy_only=False) if chunk.null_count else own
+        bits = np.packbits(np.append(np.zeros(chunk.offset % 8, bool), valid), bitorder="little")
+        bitmap = pa.py_buffer(np.append(np.zeros(chunk.offset // 8, np.uint8), bits))
+        chunks.append(
+            pa.Array.from_buffers(chunk.type, len(chunk), [bitmap, *chunk.buffers()[1:]], -1, chunk.offset)
+        )
+    return pa.chunked_array(chunks, column.type)
 
 
 def _marks(column: pa.ChunkedArray) -> np.ndarray | np.bool_:

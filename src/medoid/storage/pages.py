@@ -11,12 +11,14 @@ import pyarrow as pa
 from xxhash import xxh3_64_digest
 
 from medoid.storage.container import BLOCK, Bytes, Container, Damaged, padded
+from medoid.storage.drafts import Mapped
 
 PAGE = 32 << 10
 READ_WHOLE = 256 << 10
 """A file up to this size is read and verified at once."""
 _DIGEST = 8
-_AT_ONCE = BLOCK // PAGE // 4  # so that what was read is hashed from the cache
+_AT_ONCE = 2 * BLOCK // PAGE
+_FEW = 3  # pages in a run, for which the mapping would read too much of the disk around them
 
 Rows = np.ndarray | None
 """Some of an array's places, or None for all."""
@@ -46,12 +48,17 @@ def with_digests(
 class Pages:
     """The pages of a mapped file. In one without their digests, each section is a page."""
 
-    def __init__(self, container: Container, mapped: memoryview, sections: int) -> None:
-        self._container = container
-        self._address, self._size = pa.py_buffer(mapped).address, len(mapped)
+    def __init__(self, container: Container, mapped: Mapped, sections: int) -> None:
+        self._container, self._mapped = container, mapped
+        self._address, self._size = mapped.address, len(mapped.data)
+        self._verified: set[int] = set()
         extents = [container.extent(index) for index in range(sections)]
         self._starts, self._end = [each.start for each in extents], padded(extents[-1].stop)
         self._digests = container.section(sections) if container.count > sections else None
+
+    @property
+    def are_small(self) -> bool:
+        return self._digests is not None
 
     def between(self, start: int, stop: int) -> range:
         """Those that have these bytes of the file."""
@@ -62,6 +69,11 @@ class Pages:
                 sum(start >= each for each in self._starts) - 1, sum(stop > each for each in self._starts)
             )
         return range((start - self._starts[0]) // PAGE, (stop - 1 - self._starts[0]) // PAGE + 1)
+
+    def extent(self, pages: range) -> tuple[int, int]:
+        """The first byte of a run of small ones, and its end."""
+        first, stop = (min(self._starts[0] + page * PAGE, self._end) for page in (pages.start, pages.stop))
+        return first, stop
 
     def under(self, array: pa.Array, rows: Rows = None) -> set[int]:
         """Those that hold the rows. Text is found by its offsets, so those are verified here."""
@@ -75,7 +87,7 @@ class Pages:
                 buffers[2], kind.list_size * kind.value_type.byte_width, array, rows
             )
         if pa.types.is_large_string(kind):
-            self.verify(offsets := self._of_bytes(buffers[1], 8 * first, 8 * (first + count + 1)))
+            self.ensure(offsets := self._of_bytes(buffers[1], 8 * first, 8 * (first + count + 1)))
             ends = np.frombuffer(buffers[1], np.int64, count + 1, 8 * first)
             if rows is None:
                 return found | offsets | self._of_bytes(buffers[2], int(ends[0]), int(ends[-1]))
@@ -86,8 +98,14 @@ class Pages:
             else found | self._of_items(buffers[1], kind.byte_width, array, rows)
         )
 
-    def verify(self, pages: Iterable[int]) -> None:
-        """From the file, and not through the mapping, under which an I/O error would end the process."""
+    def ensure(self, pages: Iterable[int]) -> None:
+        """Verify those that have not been."""
+        if new := set(pages) - self._verified:
+            self.verify(new)
+            self._verified |= new
+
+    def verify(self, pages: Iterable[int], are_touched: bool = False) -> None:
+        """Bytes that `are_touched` have just been read through the mapping."""
         if self._digests is None:
             return self._container.verify(sorted(pages))
         runs: list[list[int]] = []
@@ -97,8 +115,11 @@ class Pages:
             else:
                 runs.append([page, page + 1])
         for first, stop in runs:
-            start = self._starts[0] + first * PAGE
-            data = self._container.unverified(start, max(min((stop - first) * PAGE, self._end - start), 0))
+            start, end = self.extent(range(first, stop))
+            is_mapped = are_touched or (stop - first > _FEW and self._mapped.load(start, end))
+            data = (
+                self._mapped.data[start:end] if is_mapped else self._container.unverified(start, end - start)
+            )
             found = b"".join([xxh3_64_digest(data[at : at + PAGE]) for at in range(0, len(data), PAGE)])
             if not found or found != self._digests[_DIGEST * first : _DIGEST * stop]:
                 raise Damaged(f"a page between bytes {start} and {start + len(data)} has the wrong digest")
@@ -122,7 +143,11 @@ class Pages:
             return set()
         if self._digests is None:
             return self._of_bytes(buffer, int(starts.min()), int(stops.max()))
-        firsts, lasts = (starts + at - self._starts[0]) // PAGE, (stops - 1 + at - self._starts[0]) // PAGE
+        return self.of_ranges(starts + at, stops + at)
+
+    def of_ranges(self, starts: np.ndarray, stops: np.ndarray) -> set[int]:
+        """The small ones that have these bytes of the file."""
+        firsts, lasts = (starts - self._starts[0]) // PAGE, (stops - 1 - self._starts[0]) // PAGE
         steps = range(int((lasts - firsts).max()) + 1)
         pages = np.concatenate([np.minimum(firsts + step, lasts) for step in steps])
         return set(pages[np.diff(pages, prepend=-1) != 0].tolist())

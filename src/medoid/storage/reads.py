@@ -1,19 +1,42 @@
 """Reading from the node's disk, in such a way that a read which never ends is noticed."""
 
+import contextlib
+import ctypes
+import errno
 import os
 import threading
 import time
+from collections.abc import Iterator
 
 _HUNG_AFTER = 20.0  # seconds, beyond what the bytes take at the slowest rate
 _SLOWEST = 1e6
 _due: dict[int, float] = {}
 """When each thread's read should have ended."""
+_POPULATE_READ = 22  # since Linux 5.14
+_madvise = ctypes.CDLL(None, use_errno=True).madvise  # that of `mmap` would hold the GIL
+_madvise.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
 
 
 def read_into(descriptor: int, buffer: memoryview, offset: int) -> int:
-    _due[thread := threading.get_ident()] = time.monotonic() + _HUNG_AFTER + len(buffer) / _SLOWEST
-    try:
+    with _timed(len(buffer)):
         return os.preadv(descriptor, [buffer], offset)
+
+
+def populate(address: int, size: int) -> bool:
+    """Read those pages of a mapped file, if the system can do so without a signal for an I/O error."""
+    with _timed(size):
+        if not _madvise(address, size, _POPULATE_READ):
+            return True
+    if ctypes.get_errno() in (errno.EFAULT, errno.EIO):
+        raise OSError(errno.EIO, "it is cut short, or cannot be read")
+    return False
+
+
+@contextlib.contextmanager
+def _timed(size: int) -> Iterator[None]:
+    _due[thread := threading.get_ident()] = time.monotonic() + _HUNG_AFTER + size / _SLOWEST
+    try:
+        yield
     finally:
         del _due[thread]
 

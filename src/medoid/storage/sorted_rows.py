@@ -9,20 +9,24 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 import numpy as np
 import pyarrow as pa
 
+from medoid.rows.digest import checksums
 from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Cells, Ragged
-from medoid.rows.schema import HASH, ID, VECTOR
+from medoid.rows.schema import HASH, ID, VECTOR, from_matrix, to_matrix
 from medoid.storage.container import Container, Damaged
 from medoid.storage.drafts import Mapped
-from medoid.storage.pages import Pages, Rows
-from medoid.storage.segment import ALL_KEYS, EPOCH, places_with, read_segment, with_widths
+from medoid.storage.pages import PAGE, Pages, Rows
+from medoid.storage.segment import ALL_KEYS, CHECKSUM, EPOCH, places_with, read_segment, with_widths
 
 Names = Collection[str] | None
 """Some columns, or None for all."""
 
 _MANY, _MERGED_UP_TO = 1024, 8  # hashes that are looked up, and times as many rows
-_HELD_TWICE = 1 << 20  # bytes that may stay mapped beside their copy
+_BLOCK = 512 << 10  # bytes that are copied, and then hashed from the core's cache
+_SPARSE = 5  # under one row in so many, checksums of rows cost less than digests of pages
+_PAGES_A_CALL = 16  # take as long to verify as a column of a few rows does
+_LONG_RUN = 16 << 10  # bytes, which as one piece are copied twice as fast as by rows
 _MARK = 8  # bytes that start each message of an Arrow stream with its length, and that end the stream
 
 
@@ -79,8 +83,11 @@ class SortedRows:
         first, stop = (int(places[0]), int(places[-1]) + 1) if len(places) else (0, 0)
         return self.copied(slice(first, stop), ALL_KEYS, places - first).full
 
-    def lent(self, rows: slice, names: Names = None) -> Ragged:
-        """Without a copy. Nothing that is computed from them may be used until `settle` has returned."""
+    def lent(self, rows: slice, names: Names = None, only: Rows = None) -> Ragged:
+        """Without a copy, for the use of all or `only` some of them.
+
+        Nothing that is computed from them may be used until `settle` has returned.
+        """
         return self._some(names)[rows]
 
     @contextlib.contextmanager
@@ -91,6 +98,13 @@ class SortedRows:
     def copied(self, rows: slice, names: Names, only: np.ndarray) -> Ragged:
         with self.copying(rows, names, only) as own:
             return own.gather(only)
+
+    def copy_vectors(self, rows: slice, only: np.ndarray, into: np.ndarray, places: np.ndarray) -> None:
+        """Those of `only` some rising rows, none a tombstone, to these places of a matrix."""
+        with self.copying(rows, [VECTOR], only) as own:
+            vectors, cells = _vectors_of(own, only)
+            for block in _blocks(into, len(only)):
+                _copy(vectors, cells[block], into, places[block])
 
     def settle(self) -> None:
         """Raise Damaged if anything that was lent has changed since."""
@@ -123,8 +137,11 @@ class ShiftedRows(SortedRows):
         self._staged, self._shift = staged, shift
         self._rows, self._hashes = staged._rows, staged._hashes
 
-    def lent(self, rows: slice, names: Names = None) -> Ragged:
-        return self._shifted(self._staged.lent(rows, names))
+    def lent(self, rows: slice, names: Names = None, only: Rows = None) -> Ragged:
+        return self._shifted(self._staged.lent(rows, names, only))
+
+    def copy_vectors(self, rows: slice, only: np.ndarray, into: np.ndarray, places: np.ndarray) -> None:
+        self._staged.copy_vectors(rows, only, into, places)
 
     @contextlib.contextmanager
     def copying(self, rows: slice, names: Names = None, only: Rows = None) -> Iterator[Ragged]:
@@ -153,17 +170,16 @@ class MappedRows(SortedRows):
     ) -> None:
         self._container, self._mapped, self._noted = container, mapped, watched
         self._has_all = is_batch
-        self._verified: set[int] = set()
         self._lent: set[int] = set()
         with self._watched():
-            self._pages = Pages(container, mapped.data, 1 if is_batch else 2)
+            self._pages = Pages(container, mapped, 1 if is_batch else 2)
             first = decode_table(self._stream(0))
         super().__init__(Ragged(first if is_batch else with_widths(first, len(mapped.data))))
 
-    def lent(self, rows: slice, names: Names = None) -> Ragged:
+    def lent(self, rows: slice, names: Names = None, only: Rows = None) -> Ragged:
         with self._watched():
             own = self._cut(rows, names)
-            self._verify(pages := self._under(own, own.names, None))
+            self._pages.ensure(pages := self._under(own, own.names, only))
         self._lent |= pages
         return own
 
@@ -172,14 +188,52 @@ class MappedRows(SortedRows):
         with self._watched():
             own = self._cut(rows, names)
             # A wrong offset could crash the copy, and a wrong vector cannot.
-            self._verify(pages := self._under(own, [name for name in own.names if name != VECTOR], only))
+            self._pages.ensure(
+                pages := self._under(own, [name for name in own.names if name != VECTOR], only)
+            )
         try:
             yield own
         finally:
             with self._watched():
                 self._pages.verify(pages | self._under(own, {VECTOR}.intersection(own.names), only))
-            if own.full.nbytes > _HELD_TWICE:
-                self.release()
+
+    def copy_vectors(self, rows: slice, only: np.ndarray, into: np.ndarray, places: np.ndarray) -> None:
+        """Each byte comes from memory once, and is verified after its copy."""
+        if not self._pages.are_small:
+            return super().copy_vectors(rows, only, into, places)
+        with self._watched():
+            vectors, cells = _vectors_of(self._cut(rows, [VECTOR]), only)
+            width, base = into.strides[0], vectors.ctypes.data - self._mapped.address
+            starts = base + width * cells.astype(np.int64)
+            if _SPARSE * len(cells) < cells[-1] - cells[0] + 1 or len(cells) == 1:
+                self._mapped.expect(starts.tolist(), width)
+                into[places] = found = vectors[cells]
+                pages = self._pages.of_ranges(starts, starts + width)
+                if not self._have_checksums(rows, only, found, len(pages)):
+                    self._pages.verify(pages)
+            else:
+                for block in _blocks(into, len(only)):
+                    start, stop = int(starts[block][0]), int(starts[block][-1]) + width
+                    pages_between = self._pages.between(start, stop)
+                    is_loaded = self._mapped.load(*self._pages.extent(pages_between))
+                    _copy(vectors, cells[block], into, places[block])
+                    self._pages.verify(pages_between, is_loaded)
+        if len(only) > _MANY:  # or a task would hold its share twice
+            self.release()
+
+    def _have_checksums(self, rows: slice, only: np.ndarray, vectors: np.ndarray, pages: int) -> bool:
+        """Whether the rows' own checksums prove these vectors, if that takes less than so many pages."""
+        attributes = [name for name in self._rows.names if not name.startswith("$")]
+        names = [*attributes, HASH, CHECKSUM]
+        beside = len(self._mapped.data) - len(self._hashes) * vectors.strides[0]
+        beside = beside * (rows.stop - rows.start) // len(self._hashes)
+        if not _checksums_pay(pages, len(only), len(names), beside):
+            return False
+        own = self._cut(rows, names)
+        self._pages.ensure(self._under(own, attributes, only))  # a wrong offset could crash the copy
+        found = own.gather(only)
+        found = Ragged(found.full.append_column(VECTOR, from_matrix(vectors)), found.sparse)
+        return np.array_equal(checksums(found), found.full[CHECKSUM].to_numpy())
 
     def settle(self) -> None:
         pages, self._lent = self._lent, set()
@@ -203,10 +257,10 @@ class MappedRows(SortedRows):
         extent, data = self._container.extent(index), self._mapped.data
         at = extent.start
         for _ in "schema", "record batch":
-            self._verify(self._pages.between(at, at + _MARK))
+            self._pages.ensure(self._pages.between(at, at + _MARK))
             stop = at + _MARK + int.from_bytes(data[at + 4 : at + _MARK], "little")
-            self._verify(self._pages.between(at, at := min(stop, extent.stop)))
-        self._verify(self._pages.between(extent.stop - _MARK, extent.stop))
+            self._pages.ensure(self._pages.between(at, at := min(stop, extent.stop)))
+        self._pages.ensure(self._pages.between(extent.stop - _MARK, extent.stop))
         self._lent |= {*self._pages.between(extent.start, at)}
         return data[extent]
 
@@ -242,10 +296,37 @@ class MappedRows(SortedRows):
     def _prove(self, places: np.ndarray) -> None:
         beside = np.clip(np.append(places - 1, places), 0, len(self._hashes) - 1)
         with self._watched():
-            self._verify(pages := self._under(self._rows, [HASH], beside))
+            self._pages.ensure(pages := self._under(self._rows, [HASH], beside))
         self._lent |= pages
 
-    def _verify(self, pages: Collection[int]) -> None:
-        if new := set(pages) - self._verified:
-            self._pages.verify(new)
-            self._verified |= new
+
+def _checksums_pay(pages: int, rows: int, columns: int, size: int) -> bool:
+    """They cover all of a row, so its other columns, of that size, must be read too."""
+    return _PAGES_A_CALL * (columns + 2) + min(rows * columns, size // PAGE) < pages
+
+
+def _vectors_of(rows: Ragged, only: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """All that they have, and the places of some rows' among those."""
+    if cells := rows.sparse.get(VECTOR):
+        return to_matrix(cells.values), cells.places.searchsorted(only)
+    return to_matrix(rows.full[VECTOR]), only
+
+
+def _blocks(like: np.ndarray, rows: int) -> Iterator[slice]:
+    step = max(_BLOCK // like.strides[0], 1)
+    return (slice(start, start + step) for start in range(0, rows, step))
+
+
+def _copy(matrix: np.ndarray, rising: np.ndarray, into: np.ndarray, places: np.ndarray) -> None:
+    first, stop = int(rising[0]), int(rising[-1]) + 1
+    if _SPARSE * len(rising) < stop - first:
+        into[places] = matrix[rising]
+        return
+    if len(rising) < stop - first:  # a row that is not wanted lands where the next one overwrites it
+        places = places[rising.searchsorted(np.arange(first, stop))]
+    starts = [0, *((places[1:] - places[:-1] != 1).nonzero()[0] + 1).tolist()]
+    if len(starts) * _LONG_RUN > into.strides[0] * len(places):
+        into[places] = matrix[first:stop]
+        return
+    for at, start, end in zip(places[starts].tolist(), starts, [*starts[1:], len(places)], strict=True):
+        into[at : at + end - start] = matrix[first + start : first + end]
