@@ -75,8 +75,8 @@ class Live:
         if not len(places := self._places() if rows is None else self._places()[rows]):
             return pa.Table.from_arrays([pa.array([], field.type) for field in fields], schema=fields)
         if len(self._cuts) == 1 and len(places) == self._ends[-1]:
-            ((only, own),) = self._cuts
-            return _as_table(only.lent(own, fields.names), fields)
+            ((whole, own),) = self._cuts
+            return _as_table(whole.lent(own, fields.names), fields)
         found = self._gathered([name for name in fields.names if name != VECTOR], places)
         if VECTOR in fields.names:
             vectors = np.empty((len(places), schema.dim), schema.vector_type)
