@@ -125,7 +125,7 @@ async def measure(job: Job, urls: dict[str, str], certs: Path, options: argparse
 
     async with Peers(load_security(certs, True)) as peers:
         members = SimpleNamespace(
-            nodes=nodes, is_rush=False, down=lambda: [by_url[url] for url in peers.down()]
+            nodes=nodes, workers=nodes, is_rush=False, down=lambda: [by_url[url] for url in peers.down()]
         )
         crews = Crews(
             context := SimpleNamespace(peers=peers, members=members, config=SimpleNamespace(url=""))

@@ -11,7 +11,7 @@ def cluster_of(machines, monkeypatch):
     state = SimpleNamespace(down=set(), silent=set(), now=0)
     monkeypatch.setattr(crews, "time", SimpleNamespace(monotonic=lambda: state.now))
     nodes = make_nodes(machines, 1)
-    members = SimpleNamespace(nodes=nodes, down=lambda: [nodes[name] for name in state.down])
+    members = SimpleNamespace(workers=nodes, down=lambda: [nodes[name] for name in state.down])
     made = crews.Crews(SimpleNamespace(members=members, peers=state, config=SimpleNamespace(url="")))
     made.fleet()
     return made, state

@@ -28,6 +28,8 @@ class Process(msgspec.Struct, kw_only=True):
     draining: bool = False
     spare: bool = False
     """An etcd machine without a seat. It holds no data."""
+    compute_only: bool = False
+    """A node that holds no copies. The cluster is healthy without it."""
     pid: int | None = None
     """Known, like `data_dir`, only to the command line of a local cluster."""
     data_dir: str | None = None
@@ -71,7 +73,7 @@ STILL_LOOKING = f"{UNREAD}: timed out"
 
 class Status(msgspec.Struct, kw_only=True):
     healthy: bool
-    """It is safe, and every process is up."""
+    """It is safe, and every process is up, but for compute-only nodes."""
     safe: bool = False
     """It serves, every file has three copies within reach, and nothing needs a person."""
     needs_person: list[str] = []
@@ -129,6 +131,7 @@ class NodeState(msgspec.Struct, kw_only=True):
     copies_to_move: int
     """Of a draining node: it may be removed at 0."""
     drained: bool = False
+    compute_only: bool = False
 
 
 DEFAULT_KEEP, MOST_BACKUPS = 2, 100

@@ -99,7 +99,7 @@ def drain(names: tuple[str, ...], timeout: float | None) -> None:
             raise Unavailable(f"{stopped.name} has been told to stop draining")
         if not (left := sum(node.copies_to_move for node in states)):
             return click.echo(f"Drained {len(draining)} nodes. Next: medoid nodes remove {' '.join(names)}")
-        silent = [node.name for node in everyone if not (node.up or node.draining)]
+        silent = [node.name for node in everyone if not (node.up or node.draining or node.compute_only)]
         cause = f" (not answering: {some_of(silent)})" * bool(silent)
         if timeout is not None and time.monotonic() - began > timeout:
             raise Unavailable(f"{left:,} copies are yet to move; the drain goes on{cause}")
@@ -133,7 +133,8 @@ def remove(names: tuple[str, ...], not_restored: bool) -> None:
     processes = cluster.call("GET", "/v1/status", Status, query={"brief": True}).processes
     removable = [process for process in processes if process.role != "etcd"]
     local = not os.environ.get("MEDOID_URL")
-    spares = [each for each in look().processes if each.spare] if local else []
+    # The cluster may have forgotten a dead compute-only node already.
+    spares = [each for each in look().processes if each.spare or each.compute_only] if local else []
     removable += spares
     if unknown := set(names) - {each.name for each in removable} - {each.machine for each in removable}:
         raise NotFound(f"there is no node, coordinator or machine {min(unknown)!r}")
@@ -147,10 +148,11 @@ def remove(names: tuple[str, ...], not_restored: bool) -> None:
     removed.sort(key=lambda name: (name in coordinators, name))
     if local:
         removed += [each.name for each in spares if {each.name, each.machine} & set(names)]
+        removed = list(dict.fromkeys(removed))
         lifecycle.retire(Home(), removed)
     click.echo(f"Removed {', '.join(removed) or 'nothing'}")
 
 
 def _state(node: NodeState) -> str:
     draining = f", draining: {node.copies_to_move:,} copies to move" if node.copies_to_move else ", drained"
-    return ("up" if node.up else "down") + (draining if node.draining else "")
+    return ("up" if node.up else "down") + draining * node.draining + ", compute-only" * node.compute_only

@@ -4,12 +4,12 @@ The servers are imported inside the commands, after `prepare_process` has set up
 """
 
 import asyncio
+import dataclasses
 import functools
 import re
 import signal
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +20,7 @@ from medoid.catalog.member.config import MEMBERS, QUOTA, TAKEOVER_AFTER, MemberC
 from medoid.cli.launcher import box
 from medoid.cli.launcher.forks import supervise
 from medoid.cli.launcher.logs import start_logging
-from medoid.cli.launcher.names import take_folders
+from medoid.cli.launcher.names import refuse_unserved_files, take_folders
 from medoid.cli.options import F, together
 from medoid.cli.settings import Size, box_options, retention_options, take_retention
 from medoid.errors import BadRequest
@@ -35,7 +35,7 @@ _FOLDER = click.Path(file_okay=False, path_type=Path, resolve_path=True)
 _PORT = click.IntRange(1, 65_000)
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class _Place:
     address: Address
     bind: Address
@@ -228,6 +228,13 @@ def coordinator(
     "--name",
     help="The nodes are called NAME-0, NAME-1 and so on.  [default: as their folders, or --machine]",
 )
+@click.option("--compute-only", is_flag=True, help="Run tasks, and hold no copy of any file.")
+@click.option(
+    "--cache",
+    type=Size(),
+    help="With --compute-only: memory for fetched rows, beside --memory.  [default: half of the rest, and "
+    "at most --memory]",
+)
 @box_options
 def node(
     coordinators: str, data_dir: Path, count: int, tls: bool | None, machine: str | None, **options: Any
@@ -241,7 +248,9 @@ def node(
     place = _take_place(options)
     if max(place.address.port, place.bind.port) + count > 65_536:
         raise BadRequest(f"there is no room for {count} ports from there on: lower --port")
-    machine = _label(machine or place.address.host)
+    if options["cache"] and not options["compute_only"]:
+        raise BadRequest("--cache goes with --compute-only")
+    machine, memory = _label(machine or place.address.host), options["memory"] or box.default_memory()
     given = options["name"] and _label(options["name"])
     make_config = functools.partial(
         NodeConfig,
@@ -253,7 +262,7 @@ def node(
         ),
         security=load_security(options["credentials"], place.encrypts(tls)),
         cores=options["cores"] or box.default_cores(),
-        memory=options["memory"] or box.default_memory(),
+        memory=memory,
     )
 
     def configure(prefix: str, number: int) -> NodeConfig:
@@ -270,15 +279,29 @@ def node(
         make_private_folder(config.box_dir)
         uvloop.run(run_node(config, place.bind.plus(number).listen()))
 
+    def compute(number: int) -> None:
+        config = configure(given or f"compute-{place.address.host}-{place.address.port}", number)
+        cache = (options["cache"] or box.default_cache(memory)) // count
+        start_logging(config.name)
+        make_private_folder(folder := data_dir / "compute" / config.name)
+        config = dataclasses.replace(config, data_dir=folder, cache=cache)
+        uvloop.run(run_node(config, place.bind.plus(number).listen()))
+
     # Find out now, once, what would otherwise make every child fail for ever.
     make_private_folder(data_dir / "box")
     for number in range(count):
         place.bind.plus(number).listen().close()
     start_logging(given or machine)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # it may wait long for a coordinator
-    unique = "-".join(dict.fromkeys([machine, place.address.host, str(place.address.port)]))
-    folders = take_folders(
-        data_dir, count, given, machine, lambda: asyncio.run(reserve(configure(machine, 0), machine, unique))
-    )
+    if options["compute_only"]:
+        refuse_unserved_files(data_dir)
+    else:
+        unique = "-".join(dict.fromkeys([machine, place.address.host, str(place.address.port)]))
+        first = configure(machine, 0)
+        folders = take_folders(
+            data_dir, count, given, machine, lambda: asyncio.run(reserve(first, machine, unique))
+        )
     box.preload()
-    supervise([functools.partial(run, number) for number in range(count)])
+    supervise(
+        [functools.partial(compute if options["compute_only"] else run, number) for number in range(count)]
+    )

@@ -13,6 +13,11 @@ from medoid.client.layout import Home
 @click.command()
 @click.option("--nodes", type=click.IntRange(max=10_000), help=f"[default: {DEFAULT_NODES}]")
 @click.option(
+    "--compute-nodes",
+    type=click.IntRange(0, 10_000),
+    help="Nodes that hold no copies. Together they get --cores and --memory once more.  [default: 0]",
+)
+@click.option(
     "--machines", type=int, help="Deal the processes over this many machine labels.  [default: one a node]"
 )
 @click.option("--coordinators", type=click.IntRange(1, 100), help=f"[default: {DEFAULT_COORDINATORS}]")
@@ -28,10 +33,11 @@ def up(timeout: float, **options: Any) -> None:
     """
     home, retention = Home(), take_retention(options)
     layout, started = lifecycle.up(home, Wishes(**options, retention=retention), timeout)
-    nodes, coordinators = layout.of("node"), layout.of("coordinator")
+    nodes, coordinators = layout.nodes(compute_only=False), layout.of("coordinator")
+    more = f"and {count} compute-only " if (count := len(layout.nodes(compute_only=True))) else ""
     click.echo(
         f"Ready in {home.folder}: {len(nodes)} nodes on {len({node.machine for node in nodes})} machines "
-        f"({started} of {len(layout.slots)} processes started now)\n"
+        f"{more}({started} of {len(layout.slots)} processes started now)\n"
         f"Coordinators: {','.join(map(layout.url, coordinators))}"
     )
 

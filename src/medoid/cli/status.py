@@ -14,7 +14,13 @@ from medoid.client.layout import Home, Layout
 from medoid.client.status import WAIT, ask, unreachable, until_healthy
 from medoid.errors import BadRequest, Unavailable
 
-_PLURALS = {"etcd": "etcd members", "spare": "etcd spares", "coordinator": "coordinators", "node": "nodes"}
+_PLURALS = {
+    "etcd": "etcd members",
+    "spare": "etcd spares",
+    "coordinator": "coordinators",
+    "node": "nodes",
+    "compute": "compute-only nodes",
+}
 
 
 @click.command()
@@ -50,7 +56,7 @@ def look(nodes: int | None = None) -> Status:
         found = unreachable(str(error))
     if layout:
         found.processes = _local_processes(home, layout, found.processes)
-        found.healthy &= all(process.up for process in found.processes)
+        found.healthy &= all(process.up or process.compute_only for process in found.processes)
     return found
 
 
@@ -71,6 +77,7 @@ def _local_processes(home: Home, layout: Layout, seen: list[Process]) -> list[Pr
                 up=bool(running) and answers,
                 draining=bool(process and process.draining),
                 spare=slot.role == "etcd" and bool(seated) and layout.url(slot) not in seated,
+                compute_only=slot.compute_only,
                 pid=running[-1] if running else None,
                 data_dir=str(home.data_dir(slot)),
             )
@@ -87,17 +94,24 @@ def describe(found: Status) -> str:
             "  It is serving, with all data safe." if found.safe else "  Nothing needs a person yet."
         )
     for role, plural in _PLURALS.items():
-        if of_role := [each for each in found.processes if role == ("spare" if each.spare else each.role)]:
+        if of_role := [each for each in found.processes if role == _kind(each)]:
             lines.append(f"  {sum(process.up for process in of_role):,} of {len(of_role):,} {plural} up")
     draining = [process.name for process in found.processes if process.draining]
     sections = {
-        "Problems": [*_outages(found.processes), *dict.fromkeys(found.needs_person + found.problems)],
+        "Problems": [
+            *_outages([each for each in found.processes if not each.compute_only]),
+            *dict.fromkeys(found.needs_person + found.problems),
+        ],
         "Notes": [*([f"draining: {some_of(draining)}"] if draining else []), *found.notes],
     }
     for title, sentences in sections.items():
         if sentences:
             lines += [f"{title}:", *(f"  - {sentence}" for sentence in sentences)]
     return "\n".join(lines)
+
+
+def _kind(process: Process) -> str:
+    return "spare" if process.spare else "compute" if process.compute_only else process.role
 
 
 def _outages(processes: list[Process]) -> list[str]:

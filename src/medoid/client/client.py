@@ -143,7 +143,8 @@ class Client:
         """
         found = until_healthy(partial(ask, self._transport, nodes), timeout if wait else 0, safe)
         if wait and not found.is_well(safe):
-            silent = [f"{each.name} does not answer" for each in found.processes if not each.up]
+            needed = (each for each in found.processes if not each.compute_only)
+            silent = [f"{each.name} does not answer" for each in needed if not each.up]
             raise Unavailable(f"the cluster is not healthy: {some_of([*found.problems, *silent])}")
         return found
 

@@ -13,13 +13,14 @@ from medoid.net.addresses import LOOPBACK, Address
 FORMAT = 1
 
 
-class Slot(msgspec.Struct, frozen=True):
+class Slot(msgspec.Struct, frozen=True, omit_defaults=True):
     """One process's lasting identity."""
 
     name: str
     role: Literal["node", "coordinator", "etcd"]
     machine: str
     port: int
+    compute_only: bool = False
 
     @property
     def address(self) -> Address:
@@ -39,6 +40,9 @@ class Layout(msgspec.Struct, kw_only=True):
 
     def of(self, role: str) -> list[Slot]:
         return [slot for slot in self.slots if slot.role == role]
+
+    def nodes(self, compute_only: bool) -> list[Slot]:
+        return [slot for slot in self.of("node") if slot.compute_only == compute_only]
 
     def url(self, slot: Slot) -> str:
         return slot.address.url(self.tls or slot.role == "etcd")

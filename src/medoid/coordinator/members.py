@@ -16,19 +16,21 @@ from medoid.catalog.clock import TIME
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.least_release import LEAST_RELEASE
 from medoid.catalog.placement import ABSENCES, TRIPLES, Absences, Triples
-from medoid.catalog.tables import InBackup, Stored, Table
+from medoid.catalog.tables import InBackup, Mirror, Stored, Table
 from medoid.catalog.turns import Turns
 from medoid.coordinator.safety import Domains
 from medoid.errors import Conflict, Error, NotFound
 from medoid.net.loops import all_of
 from medoid.net.peers import Peers, Unreachable
 from medoid.net.server import PING
+from medoid.protocol.compute import ComputeInfo
 from medoid.protocol.copies import COPIES
 from medoid.protocol.crews import MANY_NODES, roll_call
 from medoid.protocol.nodes import WHO, Join, NodeInfo
 from medoid.protocol.release import LEAST_BESIDE
 
 T = TypeVar("T")
+N = TypeVar("N", bound=NodeInfo)
 
 KEEP_CONNECTIONS = 600.0
 NODES = Table("nodes/", NodeInfo, InBackup.REBUILT)
@@ -38,6 +40,8 @@ CHANGED = Table("nodes-changed", bytes, InBackup.REBUILT).prefix
 _REMOVED = Table("nodes-removed", bytes, InBackup.DROPPED).prefix
 RECORDS = "nodes"
 """How all three kinds of key start."""
+COMPUTE_NODES = Table("compute-nodes/", ComputeInfo, InBackup.REBUILT)
+COMPUTE_CHANGED = Table("compute-nodes-changed", bytes, InBackup.REBUILT).prefix
 REFUSED = Table("refused-nodes/", str, InBackup.DROPPED)  # why, for as long as the process goes on asking
 _REFUSAL_LASTS = 10  # seconds
 _MOST_DOUBTS = 8
@@ -69,6 +73,13 @@ class Members:
         self._stored: list[Stored[NodeInfo]] = []
         self._reading = Turns()
         self.nodes: dict[str, NodeInfo] = {}
+        """Those that store files."""
+        self._compute_mirror, self._compute_revision = Mirror(store, COMPUTE_NODES), 0
+        self.compute_records: list[Stored[ComputeInfo]] = []
+        self.compute: dict[str, ComputeInfo] = {}
+        """The compute-only nodes, but for any whose name a storage node has taken since."""
+        self.workers: dict[str, NodeInfo] = {}
+        """Both kinds."""
         self.answering: set[str] = set()
         """The nodes that answered when `status` last asked."""
         self.triples = Stored("", Triples(), 0, 0)
@@ -95,14 +106,20 @@ class Members:
         ]
 
     async def refresh(self) -> None:
-        reads = [etcd.read(CHANGED), LEAST_RELEASE.read("")]
+        reads = [etcd.read(CHANGED), etcd.read(COMPUTE_CHANGED), LEAST_RELEASE.read("")]
         reads += [TRIPLES.read_newer(self.triples.revision), ABSENCES.read_newer(self.absences.revision)]
-        changed, least, triples, absences = (await self._etcd.txn((), reads)).reads
+        changed, compute, least, triples, absences = (await self._etcd.txn((), reads)).reads
         self.least_release = max([self.least_release, *(LEAST_RELEASE.decode(each).record for each in least)])
         if changed and changed[0].revision > self._revision:
             async with self._reading:  # while machines join by the hundred, one reading serves many callers
                 if changed[0].revision > self._revision:
                     await self._read_nodes()
+        if compute and compute[0].revision > self._compute_revision:
+            async with self._reading:
+                if compute[0].revision > self._compute_revision:
+                    self.compute_records = await self._compute_mirror.refresh()
+                    self._compute_revision = compute[0].revision
+                    self._index_workers()
         self.triples = _latest(self.triples, *map(TRIPLES.decode, triples))
         self.absences = _latest(self.absences, *map(ABSENCES.decode, absences))
 
@@ -121,14 +138,21 @@ class Members:
             count, until = self._rush
             self._rush = joined + count * (time.monotonic() < until), time.monotonic() + _RUSH_LASTS
         self.nodes = {each.key: self._as_used(each.record) for each in self._stored}
-        crews, self._by_url = defaultdict[int, list[str]](list), {}
+        self._by_url = {}
         for node in self.nodes.values():
             self._by_url.setdefault(node.url, []).append(node)
+        self._index_workers()
+
+    def _index_workers(self) -> None:
+        records = (each for each in self.compute_records if each.key not in self.nodes)
+        self.compute = {each.key: self._as_used(each.record) for each in records}
+        self.workers, crews = {**self.nodes, **self.compute}, defaultdict[int, list[str]](list)
+        for node in self.workers.values():
             crews[node.crew].append(node.url)
         self._peers.kin = {url: crew for crew in crews.values() for url in crew}
-        self._kept_warm = [*(map(min, crews.values()) if len(self.nodes) > MANY_NODES else self._peers.kin)]
+        self._kept_warm = [*(map(min, crews.values()) if len(self.workers) > MANY_NODES else self._peers.kin)]
 
-    def _as_used(self, node: NodeInfo) -> NodeInfo:
+    def _as_used(self, node: N) -> N:
         """One of too early a release counts as down."""
         return replace(node, url="") if node.release < max(self.least_release, LEAST_BESIDE) else node
 

@@ -27,6 +27,7 @@ from medoid.keeper.originals import open_catalog
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled, serve
+from medoid.protocol.compute import IS_MEMBER, JOIN_COMPUTE
 from medoid.protocol.coordinators import NAME
 from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN
 from medoid.protocol.release import WHICH_RELEASE, tell_release
@@ -60,6 +61,8 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         serve(app, JOIN, members.join)
         serve(app, FORMER_NAME, members.former_name)
         serve(app, IS_DISPLACED, members.is_displaced)
+        serve(app, JOIN_COMPUTE, steward.compute_nodes.join)
+        serve(app, IS_MEMBER, steward.compute_nodes.is_member)
         serve(app, PROGRESS, jobs.progress)
         routes = [
             *collection_routes(data, executor.frame, steward.purger.dry_run, steward.acceptor.accept),

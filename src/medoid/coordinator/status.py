@@ -46,7 +46,7 @@ class Prober:
         deadline = time.monotonic() + seconds
         while True:
             began, found = time.monotonic(), await self.probe(checks)
-            if (joined := sum(each.role == "node" for each in found.processes)) < nodes:
+            if (joined := sum(map(_has_joined, found.processes))) < nodes:
                 problems = [*found.problems, f"{joined:,} of {nodes:,} nodes have joined"]
                 found = replace(found, healthy=False, safe=False, problems=problems)
             if found.is_well(safe) or (now := time.monotonic()) >= deadline:
@@ -63,17 +63,18 @@ class Prober:
             self._etcd(), self._processes(ask_nodes)
         )
         parts, processes = [etcd_health, catalog_health], [*members, *others]
+        needed = [each for each in processes if not each.compute_only]
         if not catalog_health.problems:
-            basis = self._context.members.nodes, others
+            basis = self._context.members.nodes, [each for each in others if not each.compute_only]
             parts += await all_of(self._looks(check).take(basis, _CHECK_PATIENCE) for check in checks)
         problems = [line for part in parts for line in part.problems]
-        machines = {each.machine for each in others if each.role == "node"}
+        machines = {each.machine for each in needed if each.role == "node"}
         if len(machines) < COPIES and not catalog_health.problems:
             problems.append(f"nodes have joined from {len(machines)} machines, and copies need {COPIES}")
-        outages = margins(processes)
+        outages = margins(needed)
         passing = {line for part in (*parts, outages) for line in part.passing}
         return Status(
-            healthy=all(process.up for process in processes) and not problems,
+            healthy=all(process.up for process in needed) and not problems,
             safe=not (problems or outages.problems),
             needs_person=[line for line in outages.problems + problems if line not in passing],
             problems=problems + outages.passing,
@@ -92,7 +93,8 @@ class Prober:
                 )
         except (Error, TimeoutError):
             health.problems.append("the catalog does not answer: two etcd members must be up and trusted")
-        nodes, peers = list(context.members.nodes.values()), context.peers
+        nodes, peers = list(context.members.workers.values()), context.peers
+        compute = context.members.compute
         coordinating, heard = await asyncio.gather(
             all_of(map(self._coordinator, self._coordinators)), self._heard(nodes, ask_nodes)
         )
@@ -104,6 +106,7 @@ class Prober:
                 url=node.origin,
                 up=node.url in heard,
                 draining=node.draining,
+                compute_only=node.name in compute,
             )
             for node in nodes
         ]
@@ -112,8 +115,8 @@ class Prober:
         late = sorted((name for name in delays if delays[name] > limit), key=lambda name: -delays[name])
         slow = [f"{name} ({delays[name]:.1f} s)" for name in late]
         slow += [n.name for n in nodes if n.url in heard and peers.is_ailing(n.url) and n.name not in late]
-        other = [node.name for node in context.members.nodes.values() if node.algorithm != ALGORITHM_VERSION]
-        if other and len(other) == len(context.members.nodes):
+        other = [node.name for node in nodes if node.algorithm != ALGORITHM_VERSION]
+        if other and len(other) == len(nodes):
             health.problems.append(
                 f"no node runs the algorithm of {context.config.name}, so its jobs cannot run: upgrade nodes"
             )
@@ -134,11 +137,13 @@ class Prober:
         return Process(name=known.name, role="coordinator", machine=known.machine, url=known.url, up=up)
 
     async def _heard(self, nodes: list[NodeInfo], ask: bool) -> dict[str, float | None]:
+        members, peers = self._context.members, self._context.peers
         if ask:
-            heard = await roll_call(self._context.peers, nodes)
-            self._context.members.answering = {node.name for node in nodes if node.url in heard}
+            heard = await roll_call(peers, nodes)
+            members.answering = {name for name, node in members.nodes.items() if node.url in heard}
             return heard
-        away = self._context.members.absences.record.since
+        away = {*members.absences.record.since}
+        away.update(name for name, node in members.compute.items() if not peers.is_up(node.url))
         return {node.url: None for node in nodes if node.url and node.name not in away}
 
     async def _etcd(self) -> tuple[list[Process], Health]:
@@ -187,6 +192,10 @@ class Prober:
             if await asyncio.wait_for(store.is_echo(url), _ETCD_PATIENCE):
                 reply["isEcho"] = True  # like a learner, it cannot stand in for another member
         return reply
+
+
+def _has_joined(process: Process) -> bool:
+    return process.role == "node" and (process.up or not process.compute_only)
 
 
 def _spare(address: Address) -> Process:

@@ -15,6 +15,7 @@ from medoid.catalog.backups import RUN_AGAIN, is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
 from medoid.catalog.tables import InBackup, Mirror, Table
 from medoid.catalog.turns import Turns
+from medoid.coordinator.compute_nodes import ComputeNodes
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.losses.accepting import Acceptor
 from medoid.coordinator.losses.fallbacks import FallbackKeeper
@@ -58,6 +59,7 @@ _DUTY_NAMES = {
     "_migrate": "migrating",
     "_take_precautions": "keeping spare layouts and lists of outdated rows",
     "_identify": "checking the digests of copies",
+    "_forget_compute_nodes": "forgetting compute-only nodes",
 }
 
 
@@ -89,6 +91,7 @@ class Steward:
         self._precautions = Precautions(data)
         self._health_losses = LossWatch(data, self._health_survey)
         self.acceptor = Acceptor(data, Survey(context, clock, layouts, blobs, held=None))
+        self.compute_nodes = ComputeNodes(context)
         self._reporter = Reporter(context.etcd)
         self._failures = Failures(context.etcd, clock, context.config.name, lambda: self.elected)
         self._ticked = time.monotonic()
@@ -111,6 +114,7 @@ class Steward:
             (5, self._migrate),
             (2, self._take_precautions),
             (20, self._identify),
+            (5, self._forget_compute_nodes),
         ]
 
     async def health(self) -> Health:
@@ -265,6 +269,9 @@ class Steward:
     async def _identify(self) -> None:
         if self.elected:
             await self._identities.check()
+
+    async def _forget_compute_nodes(self) -> None:
+        await self.compute_nodes.forget_silent(self.elected)
 
     async def _purge(self) -> None:
         start = time.monotonic()

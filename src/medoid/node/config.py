@@ -28,6 +28,8 @@ class NodeConfig:
     """Cores for tasks, for the whole box."""
     memory: int
     """Bytes for tasks and their outputs, for the whole box."""
+    cache: int | None = None
+    """Bytes of fetched rows that this node may keep, if it is compute-only."""
 
     @property
     def url(self) -> str:

@@ -18,6 +18,7 @@ from medoid.errors import Conflict, Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.peers import Peers
 from medoid.node.config import NodeConfig
+from medoid.protocol.compute import FORGOTTEN_AFTER, IS_MEMBER, JOIN_COMPUTE, ComputeInfo
 from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN, Join
 from medoid.protocol.release import RELEASE
 from medoid.storage.private import write_private
@@ -27,6 +28,7 @@ T = TypeVar("T")
 
 _ASK_AGAIN = 2.0  # seconds
 _CHECK_EVERY = 10.0
+_DOUBT_FOR = FORGOTTEN_AFTER - 3 * _CHECK_EVERY
 _SLOW = 1.0
 _SKIPPED = 30  # checks in a row, while surveys show that it is on record. Its rack may not be
 
@@ -49,6 +51,30 @@ async def stay_joined(
             allowed *= 4
         else:
             allowed = 1.5 * _CHECK_EVERY
+
+
+async def stay_a_compute_node(
+    config: NodeConfig, peers: Peers, process: str, drop_rows: Callable[[], Awaitable[None]]
+) -> None:
+    """A purge reaches only members, so it drops all rows whenever it may have ceased to be one."""
+    fields = {name: getattr(config, name) for name in ("name", "machine", "box", "cores", "memory", "url")}
+    own = ComputeInfo(
+        **fields, cache=config.cache or 0, process=process, algorithm=ALGORITHM_VERSION, release=RELEASE
+    )
+    is_member, refusal = False, ""
+    while True:
+        try:
+            async with asyncio.timeout(_DOUBT_FOR):
+                if not (is_member and await _ask_any(config, lambda url: peers.call(url, IS_MEMBER, own))):
+                    await drop_rows()
+                    await _ask_any(config, lambda url: peers.call(url, JOIN_COMPUTE, own))
+            is_member = True
+        except (Conflict, TimeoutError) as error:
+            await drop_rows()
+            is_member = False
+            if isinstance(error, Conflict) and str(error) != refusal:
+                log.error("%s", refusal := str(error))
+        await asyncio.sleep(_CHECK_EVERY * random.uniform(0.5, 1.5) if is_member else _ASK_AGAIN)
 
 
 async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool:

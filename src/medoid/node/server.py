@@ -5,21 +5,25 @@ import socket
 import sys
 from functools import partial
 
-from medoid.net.loops import running
+from aiohttp import web
+
+from medoid.net.loops import every, running
 from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled, serve, serve_line
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.crew import Crew
+from medoid.node.fetched import Fetched
 from medoid.node.files import Files
 from medoid.node.generations import Fence
-from medoid.node.joining import disk_id, stay_joined
+from medoid.node.joining import disk_id, stay_a_compute_node, stay_joined
 from medoid.node.naming import naming
 from medoid.node.storing import save, store
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
 from medoid.node.transfers.routes import add_transfer_routes
 from medoid.protocol.annotations import NAMING
+from medoid.protocol.compute import EVICT
 from medoid.protocol.dispatch import Dispatcher
 from medoid.protocol.nodes import DISK, WHO
 from medoid.protocol.release import WHICH_RELEASE, tell_release
@@ -36,29 +40,43 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
     async def who(_: None, __: memoryview) -> str:
         return process
 
-    async def disk(_: None, __: memoryview) -> str:
-        return disk_id(config)
-
     async with Peers(config.security, _KEEP_CONNECTIONS) as peers:
         app = make_app(config.security, config.name)
         serve(app, WHO, who)
         serve(app, WHICH_RELEASE, tell_release)
-        serve(app, DISK, disk)
         board = Board(config.box_dir, config.cores, config.memory)
         files = Files(config, peers, board, lambda: runner.spills.size)
-        Fence(config.name, config.data_dir, config.security, config.coordinators).guard(app)
         runner: Runner = Runner(config, peers, files, board)
         app.on_response_prepare.append(board.notice)
-        files.add_routes(app)
         crew = Crew(config.url, peers, files.inventory)
         crew.add_routes(app)
         runner.add_routes(app)
         serve(app, STORE, partial(store, files.shelf, runner.outputs))
         serve(app, SAVE, partial(save, files.shelf, runner.outputs))
-        serve(app, NAMING, partial(naming, files.shelf))
-        add_transfer_routes(app, config, files.shelf, board)
         neighbours = Dispatcher(peers)
         serve_line(app, LINE, lambda line: Desk(config.url, runner, neighbours).serve(line))
-        work = board.run(), files.background(), runner.background(), neighbours.run()
-        async with running(*work, stay_joined(config, peers, process, crew.unasked_for)):
+        if config.cache is None:
+            _serve_files(app, config, files, board)
+            own = files.background(), stay_joined(config, peers, process, crew.unasked_for)
+        else:
+            files.shelf.fetched = fetched = Fetched(peers, config.cache)
+            serve(app, EVICT, fetched.evict)
+
+            async def drop_rows() -> None:
+                runner.release_all()
+                await fetched.clear()
+
+            own = every(60, fetched.expire), stay_a_compute_node(config, peers, process, drop_rows)
+        async with running(board.run(), runner.background(), neighbours.run(), *own):
             await run_until_signalled(app, listener)
+
+
+def _serve_files(app: web.Application, config: NodeConfig, files: Files, board: Board) -> None:
+    async def disk(_: None, __: memoryview) -> str:
+        return disk_id(config)
+
+    serve(app, DISK, disk)
+    Fence(config.name, config.data_dir, config.security, config.coordinators).guard(app)
+    files.add_routes(app)
+    serve(app, NAMING, partial(naming, files.shelf))
+    add_transfer_routes(app, config, files.shelf, board)

@@ -12,6 +12,7 @@ from medoid.errors import Unavailable
 from medoid.net.peers import Peers
 from medoid.net.wire import SLICE, Arriving
 from medoid.node.config import NodeConfig
+from medoid.node.fetched import Fetched
 from medoid.protocol.copies import Copier, copies_of, send_copy
 from medoid.protocol.fetching import deadline, fetch
 from medoid.protocol.files import READ_PART, FileRef, Put, ReadPart, Spread, Target
@@ -32,6 +33,8 @@ class Shelf:
         self.peers = peers
         self.slices: dict[object, SortedRows] = {}
         """Small ranges of other nodes' files that were fetched lately."""
+        self.fetched: Fetched | None = None
+        """In place of those, on a compute-only node."""
         self._name = config.name
         self._copier = Copier(peers)
         # Threads of their own, so that an insert's fsync never queues behind a merge or a task.

@@ -43,7 +43,16 @@ def default_cores() -> int:
 
 def default_memory() -> int:
     """Half of the machine's memory: the rest is for the page cache and the processes themselves."""
-    total = psutil.virtual_memory().total
+    return _all_memory() // 2
+
+
+def default_cache(memory: int) -> int:
+    """For compute-only nodes whose tasks have that much. It takes the place of the page cache."""
+    return max(min(memory, (_all_memory() - memory) // 2), 0)
+
+
+def _all_memory() -> int:
+    total: int = psutil.virtual_memory().total
     with contextlib.suppress(OSError, ValueError):
         total = min(total, int((_CGROUP / "memory.max").read_text()))
-    return total // 2
+    return total

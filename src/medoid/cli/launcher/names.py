@@ -59,11 +59,27 @@ def take_folders(
         return Folders(data_dir, prefix, count)
 
 
-def _choose(data_dir: Path, given: str | None, label: str) -> str:
+def refuse_unserved_files(data_dir: Path) -> None:
+    """Compute-only nodes would leave them behind, where neither a job nor a purge reaches them."""
+    with locked(data_dir):
+        for folder in itertools.chain.from_iterable(_by_prefix(data_dir).values()):
+            if _has_files(folder) and not _is_taken(folder):
+                raise Conflict(
+                    f"{folder} holds a node's files, and --compute-only would not serve them. Start without "
+                    "it and drain that node, then delete its folder; or use another --data-dir"
+                )
+
+
+def _by_prefix(data_dir: Path) -> dict[str, list[Path]]:
     found = defaultdict[str, list[Path]](list)
     for folder in sorted(data_dir.iterdir()):
         if (match := _FOLDER.fullmatch(folder.name)) and (folder / "files").is_dir():
             found[match[1]].append(folder)
+    return found
+
+
+def _choose(data_dir: Path, given: str | None, label: str) -> str:
+    found = _by_prefix(data_dir)
     if (wanted := given or label) in found:
         return wanted
     idle = [prefix for prefix, folders in found.items() if not any(map(_is_taken, folders))]

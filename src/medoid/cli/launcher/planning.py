@@ -17,6 +17,7 @@ from medoid.storage.private import write_private
 DEFAULT_NODES = 4  # the fewest that can get back to three copies after losing one
 DEFAULT_COORDINATORS = 3
 _FEWEST_MACHINES = 3
+_COMPUTE = "compute"
 _SPARES = 3  # enough to outlive every member
 
 
@@ -25,6 +26,7 @@ class Wishes:
     """The options of `up`. What is not given stays as it was."""
 
     nodes: int | None = None
+    compute_nodes: int | None = None
     machines: int | None = None
     coordinators: int | None = None
     tls: bool | None = None
@@ -47,25 +49,39 @@ def plan(home: Home, wishes: Wishes) -> Layout:
     layout.tls = layout.tls if wishes.tls is None else wishes.tls
     layout.cores, layout.memory = wishes.cores or layout.cores, wishes.memory or layout.memory
     layout.retention |= wishes.retention
-    counts: dict[Literal["node", "coordinator", "etcd"], int] = {
-        "etcd": len(layout.of("etcd")) or MEMBERS,
-        "coordinator": wishes.coordinators or len(layout.of("coordinator")) or DEFAULT_COORDINATORS,
-        "node": wishes.nodes or len(layout.of("node")) or max(DEFAULT_NODES, layout.machines or 0),
+    has = {role: len(layout.of(role)) for role in ("etcd", "coordinator")} | {
+        "node": len(layout.nodes(False))
     }
-    machines = layout.machines or counts["node"] + sum(not name.startswith("etcd") for name in layout.retired)
+    counts: dict[Literal["node", "coordinator", "etcd"], int] = {
+        "etcd": has["etcd"] or MEMBERS,
+        "coordinator": wishes.coordinators or has["coordinator"] or DEFAULT_COORDINATORS,
+        "node": wishes.nodes or has["node"] or max(DEFAULT_NODES, layout.machines or 0),
+    }
+    machines = layout.machines or counts["node"] + sum(
+        not name.startswith(("etcd", _COMPUTE)) for name in layout.retired
+    )
     with choosing_ports(home) as ports:
         for role, count in counts.items():
-            if (missing := count - len(layout.of(role))) < 0:
-                raise Conflict(
-                    f"the cluster in {home.folder} has {len(layout.of(role))} {role}s, and `up` only adds: "
-                    "see `medoid nodes --help`"
-                )
-            for number in itertools.islice(_unused_numbers(layout, role), missing):
+            for number in _new_numbers(home, layout, role, has[role], count):
                 label = _emptiest(layout) if role == "node" and layout.machines else f"m{number % machines}"
                 layout.slots.append(Slot(f"{role}-{number}", role, label, ports.take(role)))
+        if wishes.compute_nodes is not None:
+            for number in _new_numbers(home, layout, _COMPUTE, len(layout.nodes(True)), wishes.compute_nodes):
+                layout.slots.append(
+                    Slot(f"{_COMPUTE}-{number}", "node", f"c{number}", ports.take("node"), True)
+                )
         _offer_spares(layout, ports)
         record(home, layout)
     return layout
+
+
+def _new_numbers(home: Home, layout: Layout, kind: str, has: int, wanted: int) -> Iterator[int]:
+    if wanted < has:
+        plural = "compute-only nodes" if kind == _COMPUTE else f"{kind}s"
+        raise Conflict(
+            f"the cluster in {home.folder} has {has} {plural}, and `up` only adds: see `medoid nodes --help`"
+        )
+    return itertools.islice(_unused_numbers(layout, kind), wanted - has)
 
 
 def _emptiest(layout: Layout) -> str:
@@ -77,7 +93,7 @@ def _emptiest(layout: Layout) -> str:
 def _offer_spares(layout: Layout, ports: Ports) -> None:
     """On machines that have nodes and no etcd."""
     taken = {slot.machine for slot in layout.of("etcd")}
-    free = dict.fromkeys(slot.machine for slot in layout.of("node") if slot.machine not in taken)
+    free = dict.fromkeys(slot.machine for slot in layout.nodes(False) if slot.machine not in taken)
     missing = max(0, MEMBERS + _SPARES - len(layout.of("etcd")))
     for machine, number in zip(list(free)[:missing], _unused_numbers(layout, "etcd"), strict=False):
         layout.slots.append(Slot(f"etcd-{number}", "etcd", machine, ports.take("etcd")))

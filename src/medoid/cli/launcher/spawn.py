@@ -118,6 +118,7 @@ def _nodes(home: Home, layout: Layout) -> Runner:
     security = load_security(home.credentials, layout.tls)
     coordinators = tuple(map(layout.url, layout.of("coordinator")))
     cores, memory = layout.cores or box.default_cores(), layout.memory or box.default_memory()
+    compute_memory = layout.memory or memory // 4  # the storage nodes have half of this machine's
 
     def run(slot: Slot, _: Claim) -> None:
         config = NodeConfig(
@@ -125,11 +126,12 @@ def _nodes(home: Home, layout: Layout) -> Runner:
             machine=slot.machine,
             origin=layout.url(slot),
             data_dir=home.data_dir(slot),
-            box_dir=home.folder / "box",
+            box_dir=home.folder / "box" / ("compute" if slot.compute_only else ""),
             coordinators=coordinators,
             security=security,
             cores=cores,
-            memory=memory,
+            memory=compute_memory if slot.compute_only else memory,
+            cache=box.default_cache(compute_memory) // len(layout.nodes(True)) if slot.compute_only else None,
         )
         uvloop.run(run_node(config, slot.address.listen()))
 

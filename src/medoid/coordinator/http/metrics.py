@@ -23,7 +23,9 @@ prometheus_client.disable_created_metrics()
 
 class _Cluster(Collector):
     def __init__(self, status: Status) -> None:
-        counts = Counter((process.role, process.up) for process in status.processes)
+        counts = Counter(
+            ("compute" if each.compute_only else each.role, each.up) for each in status.processes
+        )
         self._gauges = [
             Gauge("healthy", status.healthy),
             Gauge("safe", status.safe),
@@ -31,7 +33,7 @@ class _Cluster(Collector):
             *(
                 Gauge(name, counts[role, up], {"role": role})
                 for name, up in (("processes_up", True), ("processes_down", False))
-                for role in ("etcd", "coordinator", "node")
+                for role in ("etcd", "coordinator", "node", "compute")
             ),
             *status.gauges,
         ]

@@ -7,6 +7,7 @@ from functools import partial
 from medoid.api.operations import NodeNames, NodeState, Removal
 from medoid.catalog import coordinators
 from medoid.coordinator import members
+from medoid.coordinator.compute_nodes import ComputeNodes
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.generations import unseat
 from medoid.coordinator.http.routes import Call, Route
@@ -42,7 +43,7 @@ class NodeRoutes:
     async def _list(self, _: Call | None = None) -> list[NodeState]:
         """List the nodes, and how much each draining one has yet to hand over."""
         await self._members.refresh()
-        nodes = list(self._members.nodes.values())
+        nodes, compute = list(self._members.workers.values()), self._members.compute
         heard = await roll_call(self._context.peers, nodes)
         gauges = (await self._data_health()).gauges if any(node.draining for node in nodes) else []
         left = {
@@ -58,6 +59,7 @@ class NodeRoutes:
                 draining=node.draining,
                 copies_to_move=int(left.get(node.name, node.draining)),
                 drained=left.get(node.name) == 0,
+                compute_only=node.name in compute,
             )
             for node in nodes
         ]
@@ -83,6 +85,9 @@ class NodeRoutes:
         call.means(members.RECORDS)
         names, as_of = set(call.body.names), (await self._context.etcd.txn((), ())).revision
         nodes = [node for node in await self._list() if names & {node.name, node.machine}]
+        # They hold nothing, so they need no drain. One that still runs joins again.
+        compute = [node for node in self._members.compute.values() if names & {node.name, node.machine}]
+        nodes = [node for node in nodes if not node.compute_only]
         for node in nodes:
             if node.up and (node.copies_to_move or not node.draining):
                 raise Conflict(f"{node.name} is up and not yet drained: run `medoid nodes drain` first")
@@ -98,7 +103,7 @@ class NodeRoutes:
             await unseat(self._context, {node.name for node in nodes})
         elif nodes:
             await call.confirm()
-        gone = [*(node.name for node in nodes), *dead]
+        gone = [*(node.name for node in nodes), *(node.name for node in compute), *dead]
         for node in nodes:
             if not await self._members.remove(node.name, as_of, call.concluding(gone) * (node is nodes[-1])):
                 raise Conflict(f"{node.name} has just been started or undrained, and is not yet drained")
@@ -106,6 +111,7 @@ class NodeRoutes:
         if nodes:  # if they had a file's last copies, its collection takes no writes from now on
             with contextlib.suppress(Unavailable, TimeoutError):
                 await asyncio.wait_for(asyncio.ensure_future(self._data_health()), _LOOK_FOR)
+        await ComputeNodes(self._context).forget(compute)
         for name in dead:
             await coordinators.forget(self._context.etcd, name)
         return gone
@@ -114,5 +120,7 @@ class NodeRoutes:
         await self._members.refresh()
         nodes, wanted = self._members.nodes.values(), set(names)
         if unknown := wanted - {node.name for node in nodes} - {node.machine for node in nodes}:
+            if any(min(unknown) in (node.name, node.machine) for node in self._members.compute.values()):
+                raise Conflict(f"{min(unknown)} is compute-only, so it has no copies to move: just stop it")
             raise NotFound(f"there is no node or machine {min(unknown)[:200]!r}")
         return {node.name: node for node in nodes if wanted & {node.name, node.machine}}

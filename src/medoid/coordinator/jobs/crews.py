@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from medoid.coordinator.context import Context
+from medoid.coordinator.jobs.offloading import Warmth
 from medoid.coordinator.jobs.placement import Fleet
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
@@ -34,6 +35,7 @@ class Crews:
         self._down_since: dict[str, float] = {}
         self.paces: dict[str, float] = {}
         """The slowest boxes of the last job that showed any difference."""
+        self.warmth = Warmth()
         self.cancel = self._dispatcher.cancel
         self.move = self._dispatcher.move
 
@@ -42,8 +44,9 @@ class Crews:
 
     def fleet(self) -> Fleet:
         """The nodes that run this algorithm."""
-        if self._known is not self._members.nodes:
-            self._known = self._members.nodes
+        if self._known is not self._members.workers:
+            self._known = self._members.workers
+            self.warmth.keep_only(self._known)
             nodes = {name: n for name, n in self._known.items() if n.algorithm == ALGORITHM_VERSION}
             self._fleet = Fleet(nodes, self._known.values())
             self._few = max(1, int(_FEW * len({node.machine for node in self._known.values()})))
@@ -70,12 +73,12 @@ class Crews:
         return down
 
     def answers(self, name: str) -> bool:
-        if not (node := self._members.nodes.get(name)) or not self._peers.is_up(node.url):
+        if not (node := self._members.workers.get(name)) or not self._peers.is_up(node.url):
             return False
         return node.url not in self._peers.silent or name not in self.silent()
 
     def is_ailing(self, name: str) -> bool:
-        node = self._members.nodes.get(name)
+        node = self._members.workers.get(name)
         return bool(node and self._peers.is_ailing(node.url))
 
     def remember(self, paces: Mapping[str, float]) -> None:

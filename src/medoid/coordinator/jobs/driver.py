@@ -6,7 +6,7 @@ pure, so any attempt's answer will do, and running one again can only cost time.
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from functools import cache, partial
 
 from msgspec.structs import replace
@@ -183,7 +183,7 @@ class Driver:
             self._next_review = now + _REVIEW_EVERY
             if now >= self._next_recall:
                 self._recall(now)
-            for stolen in self._queues.steal(self._world.holders, now):
+            for stolen in self._queues.steal(self._readers, now):
                 self._wanted.move(stolen, State.UNPLACED)
         # The rounds of this loop walk back from a task to the lost outputs that it needs, and to theirs.
         seen: set[Slot] = set()
@@ -203,6 +203,12 @@ class Driver:
     @property
     def _current(self) -> StageRun:
         return next(reversed(self._stages.values()))
+
+    def _readers(self, partition: int) -> Sequence[str]:
+        """The nodes that need not fetch it."""
+        holders, share = self._world.holders(partition), self._world.share
+        warm = share(range(partition, partition + 1)).warm if share else None
+        return (*holders, warm.name) if warm else holders
 
     def _follow_members(self) -> None:
         """Every stage does, since one that has ended may have to make an output again."""
@@ -238,7 +244,7 @@ class Driver:
             fleet, self._world.is_up, self._world.is_ailing, salt, len(planned.tasks), paces
         )
         if planned.tasks[0].partition is not None:
-            placement.even_out(planned.tasks, self._world.holders)
+            placement.even_out(planned.tasks, self._world.holders, self._world.share)
         pulls = Counter(pull for task in planned.tasks for pull in task.pulls if pull.buckets is None)
         stage = self._stages[planned.name] = StageRun(
             name=planned.name,
@@ -399,7 +405,7 @@ class Driver:
         if now - since > STUCK_SECONDS:
             raise Stuck(f"gave up after {STUCK_SECONDS:.0f} s: {reason}")
         if self._current.placement.is_levelled and not self._wanted.count(State.QUEUED):
-            for slot in self._queues.overtakers(self._wanted.slots(State.RUNNING), self._world.holders, now):
+            for slot in self._queues.overtakers(self._wanted.slots(State.RUNNING), self._readers, now):
                 yield from self._back_up(slot, (), now)
         if not silent and not any(may_be_late(stage, now) for stage in self._stages.values()):
             return

@@ -124,7 +124,11 @@ class Execution:
         self.waited: float | None = None
         """Seconds, if it was not admitted at once."""
         world = World(
-            crews.fleet, crews.answers, lambda index: self._partitions[index].holders, crews.is_ailing
+            crews.fleet,
+            crews.answers,
+            lambda index: self._partitions[index].holders,
+            crews.is_ailing,
+            lambda some: crews.warmth.share(self._partitions[some.start : some.stop]),
         )
         self.driver = Driver(
             lambda reports: self._bundler.next_stage(reports), world, work.digest, work.paces
@@ -297,6 +301,8 @@ class Execution:
             return self.driver.copied(*news.output)
         del self._slips[attempt]
         if isinstance(news, Done):
+            some = attempt.task.partitions
+            self._crews.warmth.note(attempt.node, self._partitions[some.start : some.stop])
             return self._end(attempt, news)
         self._checks.add(check := in_background(self._look_into(attempt, news)))
         check.add_done_callback(self._checks.discard)

@@ -11,13 +11,13 @@ from functools import cache, partial
 from xxhash import xxh3_64_intdigest
 
 from medoid.coordinator.data.replicas.levelling import level
+from medoid.coordinator.jobs.offloading import LEAST_GAIN, Share, offload
 from medoid.jobs.tasks import Stage, Task
 from medoid.protocol.grid import Grid
 from medoid.protocol.memory import fits, never_fits
 from medoid.protocol.nodes import NodeInfo
 
 _MANY_BOXES = 16  # from this many on, a stage can spare a few
-_LEAST_GAIN = 0.02  # seconds, for which a task leaves the node that has just read its partition
 _LEVELLED_FROM = 0.25  # seconds of each core
 _SET_ASIDE = 2  # boxes: one for a lone task, and one for its twin
 _LEAST_PACE = 0.25  # a box that seemed faster still had little to do, as under a filter
@@ -117,12 +117,19 @@ class Placement:
         """Whether it is still as it was."""
         return self._nodes.get(node.name) == node
 
-    def even_out(self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]) -> None:
-        """Choose other holders for some tasks, so that no box ends long after the others."""
+    def even_out(
+        self,
+        tasks: Sequence[Task],
+        holders: Callable[[int], Sequence[str]],
+        share: Callable[[range], Share] | None = None,
+    ) -> None:
+        """Choose other nodes for some tasks, so that no box ends long after the others."""
         is_long = sum(task.seconds for task in tasks) >= _LEVELLED_FROM * self._usual_cores * len(self._crews)
         self.is_levelled = self.is_wide and is_long
         if self.is_levelled or (is_long and 1 < len(self._crews) < len(tasks) / self._usual_cores):
             self._level(tasks, holders)
+        if share and (takers := self._takers(tasks, holders)):
+            self._offload(tasks, holders, takers, share)
         if any(pace != 1 for pace in self.paces.values()):
             self._relieve_slow_boxes(tasks, holders)
 
@@ -134,6 +141,37 @@ class Placement:
         self._moved = {
             task.index: nodes[box] for task, nodes, box in zip(tasks, able, boxes, strict=True) if box
         }
+
+    def _takers(
+        self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]
+    ) -> dict[str, list[NodeInfo]]:
+        """The nodes that are well on each box that holds none of the partitions, if the stage could gain."""
+        names = set[str]().union(*{tuple(holders(task.partition or 0)) for task in tasks})
+        cores = {node.box: node.cores for name in names if (node := self._nodes.get(name))}
+        if sum(task.seconds for task in tasks) < LEAST_GAIN * sum(cores.values()):
+            return {}
+        takers = {
+            box: sorted(
+                (node for crew in crews for node in crew if not node.draining and self._is_well(node)),
+                key=lambda node: node.name,
+            )
+            for box, crews in self._crews.items()
+            if box not in cores
+        }
+        return {box: nodes for box, nodes in takers.items() if nodes}
+
+    def _offload(
+        self,
+        tasks: Sequence[Task],
+        holders: Callable[[int], Sequence[str]],
+        takers: Mapping[str, Sequence[NodeInfo]],
+        share: Callable[[range], Share],
+    ) -> None:
+        before = self._moved
+        self._level(tasks, holders)  # another holder is better than a taker
+        placed = [(task, self._moved[task.index]) for task in tasks if task.index in self._moved]
+        moved = offload(placed, takers, self.paces, share) if placed else {}
+        self._moved = self._moved | moved if moved else before
 
     def _relieve_slow_boxes(self, tasks: Sequence[Task], holders: Callable[[int], Sequence[str]]) -> None:
         """Give tasks of the box that would end last to other holders, for as long as the stage gains."""
@@ -160,7 +198,7 @@ class Placement:
                 (task, node) for task in given[last] for node in nodes_of(task)[1:] if self._is_well(node)
             )
             move = min(moves, key=end_with, default=None)
-            if not move or end_with(move) > ends[last] - _LEAST_GAIN:
+            if not move or end_with(move) > ends[last] - LEAST_GAIN:
                 return
             task, node = move
             given[last].remove(task)

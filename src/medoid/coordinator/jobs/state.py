@@ -10,6 +10,7 @@ from enum import IntEnum, auto
 from functools import cached_property
 
 from medoid.api.jobs import Finish, StageTrace
+from medoid.coordinator.jobs.offloading import Share
 from medoid.coordinator.jobs.placement import Fleet, Placement
 from medoid.jobs.tasks import Pull, Task
 from medoid.protocol.nodes import NodeInfo
@@ -32,6 +33,8 @@ class World:
     """The nodes that have a partition, first choice first."""
     is_ailing: Callable[[str], bool] = lambda name: False
     """It is up, but lossy or slow."""
+    share: Callable[[range], Share] | None = None
+    """Of some partitions. Without it, their tasks stay on their holders."""
 
 
 class State(IntEnum):

@@ -32,6 +32,7 @@ from medoid.catalog.purges import (
 )
 from medoid.catalog.segment_names import is_anothers_segment
 from medoid.catalog.tables import Stored
+from medoid.coordinator.compute_nodes import ComputeNodes
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.purge.reach import strangers
@@ -78,12 +79,15 @@ class Remnants:
         """The last listing's files, and its revision."""
         self._replaced: dict[str, int] = {}
         """For each file that has left the catalog since but not the disks, the last revision that had it."""
+        self._uncleared: list[str] | None = None
+        """The compute-only nodes that may have unlisted files' rows, if they were asked in this round."""
 
     def note(self, purges: Sequence[Stored[Purge]], listing: Listing | None) -> None:
         """Call it in each round. A file that is listed once the rows are erased does not have them.
 
         So a purge need not wait for what other writes replace meanwhile.
         """
+        self._uncleared = None
         if listing is None:
             self._erased_by, self._listed, self._replaced = {}, (set(), 0), {}
             return
@@ -138,14 +142,17 @@ class Remnants:
             ops = [BLOBS.delete(ids.key), *map(ERASED_BY.put, new, new.values())]
         elif ids:
             left.discard(ids_file)
+        # Only now that no node in reach gives the old files, or a task could fetch them again.
+        computing = [] if left or ops else await self._clear_caches()
         kept_by = [LOST_CATALOG + name for name in others] + sorted(backups)
         unread = {collection for name in left for collection in listing.may_have_missed(name)}
+        must_wait = kept_by or away or computing or is_needed
         info = replace(
             purge.info,
-            state="collecting" if left or ops else "waiting" if kept_by or away or is_needed else "done",
+            state="collecting" if left or ops else "waiting" if must_wait else "done",
             waits_for_backups=kept_by[:MOST_NAMED],
             waits_for_collections=sorted(unread)[:MOST_NAMED],
-            waits_for_nodes=sorted(away)[:MOST_NAMED],
+            waits_for_nodes=sorted(away + computing)[:MOST_NAMED],
         )
         if info.state == "done" and await self._may_be_undone(stored):
             silent = sorted(name for name, held in self._survey.holdings.items() if not held.answers)
@@ -158,6 +165,11 @@ class Remnants:
         if not ids:  # nothing reads it, so it needs no grace
             await asyncio.gather(*(self._remove(node, ids_file) for node in self._survey.holdings))
         return is_ending and watch.last_steps <= _LAST_STEPS
+
+    async def _clear_caches(self) -> list[str]:
+        if self._uncleared is None:
+            self._uncleared = await ComputeNodes(self._context).evict_all_but(self._listed[0])
+        return self._uncleared
 
     async def _dropped(self, stored: Stored[Purge]) -> list[str]:
         """The uids of the dropped namesakes and annotations that it reaches. Their segments go as garbage."""

@@ -121,6 +121,9 @@ class Cache:
             entry.jobs.discard(job)
         self._entries = {key: entry for key, entry in self._entries.items() if entry.jobs}
 
+    def clear(self) -> None:
+        self._entries, self._expiry = {}, {}
+
     async def expire(self) -> None:
         for job in [job for job, expiry in self._expiry.items() if expiry < time.monotonic()]:
             self.release(job)

@@ -92,6 +92,7 @@ class Runner:
         self._needless: set[str] = set()
         self._inboxes: dict[str, tuple[Inbox, asyncio.TimerHandle]] = {}
         self.release = self._cache.release
+        self.release_all = self._cache.clear
         self.spills = self._cache.spills
         self.outputs = self._exchange.of_crew
         self.greet = self._exchange.greet
