@@ -8,7 +8,7 @@ import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
@@ -23,7 +23,7 @@ _CALLS = 0.01  # seconds of a fetch, however small
 _PASSING = 0.05  # of the rows, which a filter may keep. A taker fetches the others too
 LEAST_GAIN = 0.02
 """Seconds, for which a task leaves the node that has just read its partition."""
-_POINTS = 32  # of each box on the ring
+_POINTS, _STEPS = 32, 3  # of each box on the ring; and how many of those a task tries
 
 
 class Share(NamedTuple):
@@ -90,19 +90,23 @@ def offload(
 ) -> dict[int, NodeInfo]:
     """The new node of each task that moves. `placed` has their holders, and `takers` the nodes by box."""
     loads = _Loads(placed, takers, paces)
-    if max(loads.ends.values()) - loads.even < LEAST_GAIN:
+    if max(loads.ends.values()) - (even := loads.even_end(0)) < LEAST_GAIN:
         return {}
     tasks = [
         _Movable(task, node, share_of(task.partitions), _lot(str(task.partition))) for task, node in placed
     ]
     tasks.sort(key=lambda each: each.lot)
-    loads.fill(tasks, loads.warm_node)
+    loads.fill(tasks, loads.warm_node, even)
     # Then to where other coordinators put them, since the rows may be there.
     if caching := tuple(sorted(box for box, nodes in takers.items() if isinstance(nodes[0], ComputeInfo))):
         points, boxes = _ring(caching)
-        loads.fill(
-            tasks, lambda each: loads.node_on(boxes[bisect.bisect(points, each.lot) % len(boxes)], each)
-        )
+
+        def on_ring(step: int, each: _Movable) -> NodeInfo:
+            return loads.node_on(boxes[(bisect.bisect(points, each.lot) + step) % len(boxes)], each)
+
+        even = loads.even_end(sum(each.share.size for each in tasks) / len(tasks))
+        for step in range(_STEPS):
+            loads.fill(tasks, partial(on_ring, step), even)
     loads.relieve_last(tasks)
     return loads.moved
 
@@ -120,25 +124,38 @@ class _Loads:
         self.ends = dict.fromkeys(self._slowness, 0.0)
         for task, node in placed:
             self.ends[node.box] += task.seconds * self._slowness[node.box]
-        total = sum(task.seconds for task, _ in placed)
-        self._usual = total / len(placed)
-        self.even = total / sum(1 / each for each in self._slowness.values()) * (1 + 1e-9)
-        """When all would end if fetching cost nothing."""
+        self._usual = sum(task.seconds for task, _ in placed) / len(placed)
+        self._given = Counter[str]()
         self.moved: dict[int, NodeInfo] = {}
+
+    def even_end(self, size: float) -> float:
+        """When all could end together, if each further task that moves fetches so many bytes."""
+        taking, giving = self._usual + size * _FETCH, max(self._usual - size * _SERVE, 1e-9)
+        # The tasks that each box can take, or must give, for each second by which its end changes.
+        rates = {
+            box: 1 / its / (taking if box in self._takers else giving) for box, its in self._slowness.items()
+        }
+        return sum(rates[box] * end for box, end in self.ends.items()) / sum(rates.values()) * (1 + 1e-9)
 
     def warm_node(self, each: _Movable) -> NodeInfo | None:
         node = each.share.warm
         return node if node and node in self._takers.get(node.box, ()) else None
 
     def node_on(self, box: str, each: _Movable) -> NodeInfo:
+        """Each has a cache of its own, so none may get far more than the others."""
         nodes = self._takers[box]
-        return nodes[(each.task.partition or 0) // each.task.count % len(nodes)]
+        first, least = each.lot % len(nodes), min(self._given[node.name] for node in nodes)
+        return next(
+            node for node in (*nodes[first:], *nodes) if self._given[node.name] <= least + (least > 0)
+        )
 
-    def fill(self, tasks: Sequence[_Movable], taker_of: Callable[[_Movable], NodeInfo | None]) -> None:
-        """Give each its own taker, while that has less than an even part and its holder more."""
+    def fill(
+        self, tasks: Sequence[_Movable], taker_of: Callable[[_Movable], NodeInfo | None], even: float
+    ) -> None:
+        """Give each its own taker, while that ends by then and its holder does not."""
         for each in tasks:
-            if each.task.index not in self.moved and self.ends[each.holder.box] > self.even:
-                self._move(each, taker_of(each), self.even)
+            if each.task.index not in self.moved and self.ends[each.holder.box] > even:
+                self._move(each, taker_of(each), even)
 
     def relieve_last(self, tasks: Sequence[_Movable]) -> None:
         """From the box that would end last to the one that would end first, while the stage gains."""
@@ -174,6 +191,7 @@ class _Loads:
             return False
         self.ends[giver] -= (task.seconds - serving) * self._slowness[giver]
         self.ends[node.box], self.moved[task.index] = end, node
+        self._given[node.name] += 1
         return True
 
 
