@@ -23,7 +23,7 @@ HASHES = np.sort(np.random.default_rng(0).integers(2**64, size=50_000, dtype=np.
 def shelf(monkeypatch):
     """Of a node that has no files."""
     shelf = SimpleNamespace(disk=SimpleNamespace(has=lambda _: False), peers=None, work=asyncio.to_thread)
-    shelf.slices, shelf.fetched, shelf.may_answer = {}, [], asyncio.Event()
+    shelf.cache, shelf.slices, shelf.fetched, shelf.may_answer = None, {}, [], asyncio.Event()
 
     async def fetch_slices(peers, wanted, columns, size):
         await shelf.may_answer.wait()

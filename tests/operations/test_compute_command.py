@@ -5,7 +5,6 @@ import subprocess
 
 import numpy as np
 
-import medoid
 from medoid.cli.launcher.ports import choosing_ports
 from tests.support.cluster import MEDOID, eventually
 from tests.support.compute_nodes import cached_at
@@ -29,20 +28,20 @@ def running(cluster, folder, port, *more):
 
 def test_a_machine_joins_takes_tasks_within_its_cache_and_goes(start_cluster, tmp_path):
     cluster = start_cluster(nodes=3, coordinators=1, cores=1)
-    client, vectors = cluster.client(), np.random.default_rng(0).normal(size=(120_000, 32)).astype("f4")
-    points = client.create_collection("points", 32, partitions=6)
+    client, vectors = cluster.client(), np.random.default_rng(0).normal(size=(120_000, 64)).astype("f2")
+    points = client.create_collection("points", 64, vector_type="float16", partitions=6)
     points.insert(np.arange(len(vectors)), vectors)
-    expected = medoid.select(vectors, 200, partitions=6)
+    expected = points.select(2000)
     with choosing_ports(cluster.home) as ports:
         port, other = ports.take("node"), ports.take("node")
     with running(cluster, tmp_path / "spot", port, "--name", "spot", "--cores", 2, "--cache", "8M"):
         client.status(wait=True, nodes=4)
-        result = points.select(200)
+        result = points.select(2000, recompute=True)
         assert (result.ids, result.value) == (expected.ids, expected.value)
         assert 0 < sum(cached_at(cluster, [f"http://127.0.0.1:{port}/spot-0"]).values()) <= 8 << 20
         with running(cluster, tmp_path / "twin", other, "--name", "spot"):
             eventually(lambda: "has that name" in (tmp_path / f"{other}.log").read_text())
-    assert points.select(200, recompute=True).ids == expected.ids
+    assert points.select(2000, recompute=True).ids == expected.ids
     cluster.wait_healthy()
 
 

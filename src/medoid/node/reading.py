@@ -110,8 +110,8 @@ class Reading:
             each.release()
 
     async def _fetch(self, wanted: dict[FileRef, tuple[Span, ...]]) -> None:
-        if self._shelf.fetched:
-            cached = await self._shelf.fetched.slices(wanted, self._columns)
+        if self._shelf.cache:
+            cached = await self._shelf.cache.slices(wanted, self._columns)
             return self._fetched.update(zip((file.name for file in wanted), cached, strict=True))
         kept, columns = self._shelf.slices, self._columns and tuple(self._columns)
         for file, spans in list(wanted.items()):

@@ -59,7 +59,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
             _serve_files(app, config, files, board)
             own = files.background(), stay_joined(config, peers, process, crew.unasked_for)
         else:
-            files.shelf.fetched = fetched = Fetched(peers, config.cache)
+            files.shelf.cache = fetched = Fetched(peers, config.cache)
             serve(app, EVICT, fetched.evict)
 
             async def drop_rows() -> None:

@@ -33,7 +33,7 @@ class Shelf:
         self.peers = peers
         self.slices: dict[object, SortedRows] = {}
         """Small ranges of other nodes' files that were fetched lately."""
-        self.fetched: Fetched | None = None
+        self.cache: Fetched | None = None
         """In place of those, on a compute-only node."""
         self._name = config.name
         self._copier = Copier(peers)
