@@ -137,10 +137,10 @@ struct Source {
   }
 
   // The rows at `places` as codes of each of the rising `widths`, with a step that is `coarser` than the grid's.
-  Codes ladder(const Axes& axes, const Rows& places, const Rows& widths, float coarser, int box, int threads) const {
+  Rungs ladder(const Axes& axes, const Rows& places, const Rows& widths, float coarser, int box, int threads) const {
     constexpr int64_t kRows = 64;
     const int64_t count = places.size();
-    Codes rungs(gridded.count(), widths, gridded.step * coarser, box);
+    Rungs rungs(gridded.count(), widths, gridded.step * coarser, box);
     parallel(divide_up(count, kRows), threads, [&](Tasks& tasks) {
       Padded<int16_t> spare(kRows, axes.dim);
       Matrix projected(kRows, axes.width);
@@ -154,7 +154,7 @@ struct Source {
   }
 
  private:
-  MEDOID_INLINE void round(const Axes& axes, float* row, int32_t place, float coarser, Codes& rungs) const {
+  MEDOID_INLINE void round(const Axes& axes, float* row, int32_t place, float coarser, Rungs& rungs) const {
     round_row(row, rungs.code(place), rungs.width, rungs.box);
     std::fill(rungs.code(place) + rungs.width, rungs.code(place + 1), 0);
     const float projecting = (gridded.lengths[place] * axes.error() + Grid::kReadError) / coarser + 1e-3f;

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <unordered_set>
 
+#include "opening.h"
 #include "sketch.h"
 
 MEDOID_BEGIN
@@ -24,6 +25,7 @@ struct Pass {
   int32_t* nearest;
   double* scores;
   std::vector<Sum> gains = std::vector<Sum>(picks.count);
+  std::vector<uint8_t> opened = std::vector<uint8_t>(points.count);  // past kSketchFrom picks, and in no stage yet
   std::mutex gains_mutex{};
 
   static constexpr size_t kFewPicks = 8;        // that float64 decides faster than the points are put on a grid
@@ -76,14 +78,29 @@ struct Pass {
           expect(places[later.lane], later.pick);
           return std::pair(points[places[hit.lane]], picks[hit.pick]);
         });
+      int changes = 0;
+      settle(
+          reinterpret_cast<const double*>(measured), count,
+          [&](int i) MEDOID_LAMBDA { return std::pair(points[places[hits[i].lane]], picks[hits[i].pick]); },
+          [&](int i, bool nearer) MEDOID_LAMBDA { changed[changes] = hits[i].lane, changes += nearer; });
+      return changes;
+    }
+
+    MEDOID_INLINE void decide(int32_t place, const int32_t* pick_places, const double* measured, int count) {
+      const int32_t point = points[place];
+      settle(measured, count, [&](int i) MEDOID_LAMBDA { return std::pair(point, picks[pick_places[i]]); }, [](int, bool) {});
+    }
+
+    template <class Pair, class Note>
+    MEDOID_INLINE void settle(const double* measured, int count, Pair pair, Note note) {
       if (waiting + count > int(std::size(steps))) flush();
-      int changes = 0, waits = waiting;
+      int waits = waiting;
       // Copies, since the compiler cannot tell that no store changes them.
       const auto [closeness, scores, nearest, weights, in_turn] =
           std::tuple(pass.closeness, pass.scores, pass.nearest, pass.weights, pass.in_turn);
       for (int i = 0; i < count; i++) {
-        const int32_t point = points[places[hits[i].lane]], pick = picks[hits[i].pick];
-        const double close = reinterpret_cast<const double*>(measured)[i], best = closeness[point];
+        const auto [point, pick] = pair(i);
+        const double close = measured[i], best = closeness[point];
         const bool nearer = close > best;
         if (pass.kind == Score::kRbf && !nearer) continue;  // only its score costs more than a branch
         const double rise = pass.score(close), before = scores[point];
@@ -93,11 +110,9 @@ struct Pass {
         closeness[point] = std::max(best, close);
         nearest[point] ^= (nearest[point] ^ pick) & -int32_t(nearer);
         scores[point] = std::max(rise * nearer, before);
-        changed[changes] = hits[i].lane;
-        changes += nearer;
+        note(i, nearer);
       }
       waiting = waits;
-      return changes;
     }
 
     void flush() {
@@ -138,6 +153,7 @@ struct Pass {
         int32_t places[kRows], changed[kRows * kFewPicks], pairs = 0;
         Hit hits[kRows * kFewPicks];
         std::iota(places, places + count, first);
+        for (int32_t lane = 0; lane < count; lane++) points.factor(point_rows[first + lane]);
         for (int32_t pick = 0; pick < int32_t(pick_rows.size()); pick++)
           for (int32_t lane = 0; lane < count; lane++) hits[pairs++] = {lane, pick};
         judge.visit(places, hits, pairs, changed);
@@ -145,11 +161,26 @@ struct Pass {
     });
   }
 
-  void scan(const Rows& point_rows, const Rows& pick_rows, int threads) {
-    if (point_rows.empty() || pick_rows.size() <= kFewPicks) return judge_all(point_rows, pick_rows, threads);
+  Grid grid_for(const Rows& point_rows, const Rows& pick_rows) const {
     Rows nearby(pick_rows.begin(), pick_rows.begin() + std::min<size_t>(pick_rows.size(), 16));
     if (nearest[point_rows[0]] >= 0) nearby.push_back(nearest[point_rows[0]]);
-    const Grid grid(points, point_rows, picks, nearby);
+    return Grid(points, point_rows, picks, nearby);
+  }
+
+  void scan(Rows point_rows, const Rows& pick_rows, int threads) {
+    const Rows first(pick_rows.begin(), int64_t(pick_rows.size()) < 2 * kSketchFrom ? pick_rows.end() : pick_rows.begin() + kSketchFrom);
+    if (first.size() > kFewPicks && opening_pays(point_rows.size(), first.size(), points.dim)) {
+      open_with(grid_for(point_rows, first), points, point_rows, picks, first, in_turn, opened.data(), threads,
+                [&] { return Judge(*this, point_rows, first); });
+      if (first.size() == pick_rows.size())
+        point_rows.erase(std::remove_if(point_rows.begin(), point_rows.end(), [&](int32_t point) { return opened[point]; }), point_rows.end());
+    }
+    scan_in_stages(point_rows, pick_rows, threads);
+  }
+
+  void scan_in_stages(const Rows& point_rows, const Rows& pick_rows, int threads) {
+    if (point_rows.empty() || pick_rows.size() <= kFewPicks) return judge_all(point_rows, pick_rows, threads);
+    const Grid grid = grid_for(point_rows, pick_rows);
     const Gridded gridded = grid.encode(points, point_rows, threads);
 
     Rows open, far;
@@ -158,13 +189,17 @@ struct Pass {
     if (int64_t(far.size()) < kSmallestGroup || open.size() < far.size() / 4)
       open = rows_between(0, point_rows.size());
     else
-      scan(rows_at(gridded, far), pick_rows, threads);
+      scan_in_stages(rows_at(gridded, far), pick_rows, threads);
+    const auto first_waiting = std::stable_partition(open.begin(), open.end(), [&](int32_t place) { return !opened[point_rows[place]]; });
+    Rows waiting(first_waiting, open.end());
+    open.erase(first_waiting, open.end());
+    for (int32_t place : waiting) opened[point_rows[place]] = false;
 
     const Gridded gridded_picks = grid.encode(picks, pick_rows, threads);
     const int64_t count = pick_rows.size();
     const auto judge = [&] { return Judge(*this, point_rows, pick_rows); };
     std::unique_ptr<Sketch> sketch;
-    for (int64_t first = 0, last = kFirstStop; first < count && !open.empty(); first = last, last *= 4) {
+    for (int64_t first = 0, last = kFirstStop; first < count && open.size() + waiting.size(); first = last, last *= 4) {
       if (2 * last > count) last = count;
       if (first == kSketchFrom && in_turn)
         sketch = Sketch::if_worthwhile<Stored>(axes, {grid, points, gridded}, open, {grid, picks, gridded_picks}, first,
@@ -173,6 +208,11 @@ struct Pass {
         sketch->screen_all(open, first, last, threads, judge);
       else
         screen(gridded, open, gridded_picks, first, last, threads, judge);
+      if (last == kSketchFrom) {
+        const auto joined = open.insert(open.end(), waiting.begin(), waiting.end());
+        std::inplace_merge(open.begin(), joined, open.end());
+        waiting.clear();
+      }
       if (last < count) open = split_off(grid, gridded, open, gridded_picks, last, threads);
     }
   }
@@ -236,7 +276,7 @@ struct Pass {
 
     parallel(groups.size(), threads, [&](Tasks& tasks) {
       for (int64_t task; tasks.next(task);)
-        if (groups[task].reach >= 0) scan(rows_at(gridded, groups[task].places), distinct(groups[task].picks), 1);
+        if (groups[task].reach >= 0) scan_in_stages(rows_at(gridded, groups[task].places), distinct(groups[task].picks), 1);
     });
     for (const Group& group : groups)
       if (group.reach < 0) rest.insert(rest.end(), group.places.begin(), group.places.end());
@@ -279,7 +319,7 @@ void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<doub
   require(gains.shape(0) == picks.shape(0) && gains.shape(1) == 4 && kind >= 0 && kind <= 2 && threads >= 1, "wrong arguments");
   require(!pick_group.size() || (pick_group.size() == picks.shape(0) && point_group.size() == count), "wrong groups");
   const bool unit = Score(kind) != Score::kRbf;
-  Pass<Stored> pass{{points, unit, threads}, {picks, unit, threads}, axes, Score(kind), parameter,
+  Pass<Stored> pass{{points, unit}, {picks, unit, threads}, axes, Score(kind), parameter,
                     weights.size() ? weights.data() : nullptr, in_turn, closeness.data(), nearest.data(), scores.data()};
   for (size_t point = 0; point < count; point++) {
     nearest(point) = -1;

@@ -1,6 +1,5 @@
 // Stored vectors to codes (normalise, centre, rotate, round), codes to fewer bits and back, and sums of vectors by group.
-#include "rows.h"
-#include "tile.h"
+#include "rounding.h"
 
 MEDOID_BEGIN
 
@@ -20,30 +19,10 @@ void embed(In<Stored, 2> vectors, bool unit, Out<float, 2> out, int threads) {
 
 // The factor that takes a row to the bounds of tile.h, or 0, and the row's length. Zeros pad it to whole spans.
 MEDOID_INLINE std::pair<float, float> measure(const float* row, int64_t width) {
-  // Without their signs, floats order as their bits do, and an integer maximum vectorises.
-  int32_t peak_bits = 0;
-  for (int64_t i = 0; i < width; i++) {
-    const int32_t bits = reinterpret_cast<const int32_t*>(row)[i] & 0x7fffffff;
-    peak_bits = bits > peak_bits ? bits : peak_bits;
-  }
-  float peak, most = kHalfLength * kHalfLength, all = 0;
-  std::memcpy(&peak, &peak_bits, 4);
+  const int64_t padded = divide_up(width, kSpan) * kSpan;
+  const float peak = peak_of(row, padded);
   if (!(peak > 1e-30f)) return {0, 0};
-  const float factor = (can_pair(width) ? kPairedPeak : kPeak) / peak;
-  typedef float Four __attribute__((vector_size(16), aligned(4)));
-  for (const float* span = row; span < row + width; span += kSpan) {
-    Floats squares[kSpan / kLanes];  // folded in halves: the same order whatever the SIMD width
-    MEDOID_UNROLL for (int i = 0; i < kSpan / kLanes; i++) squares[i] = load(span + i * kLanes) * factor, squares[i] *= squares[i];
-    MEDOID_UNROLL for (int half = kSpan / kLanes / 2; half; half /= 2)
-      MEDOID_UNROLL for (int i = 0; i < half; i++) squares[i] += squares[i + half];
-    Four words[kLanes / 4];
-    std::memcpy(words, squares, sizeof(words));
-    MEDOID_UNROLL for (int half = kLanes / 8; half; half /= 2)
-      MEDOID_UNROLL for (int i = 0; i < half; i++) words[i] += words[i + half];
-    const float low = words[0][0] + words[0][1], high = words[0][2] + words[0][3];
-    most = std::max({most, low, high}), all += low + high;
-  }
-  return {factor * (kHalfLength / std::sqrt(most)), std::sqrt(all) / factor};
+  return within_spans(row, padded, (can_pair(width) ? kPairedPeak : kPeak) / peak);
 }
 
 // `signs` has one row to rotate the first coordinates and, unless those are all, a second for the last.
@@ -78,14 +57,7 @@ void encode(In<Stored, 2> vectors, bool unit, In<float> centre, In<float, 2> sig
         for (int64_t place = 0; place < count; place++) measured[place] = measure(buffer.data() + place * stride, length);
         for (int64_t place = 0; place < count; place++) {
           const auto [factor, true_length] = measured[place];
-          const float* row = buffer.data() + place * stride;
-          int32_t square = 0;
-          int8_t* __restrict to = values.data() + (first + place) * length;
-          for (int64_t i = 0; i < length; i++) {
-            const int32_t code = int32_t((row[i] * factor + 0x1.8p23f) - 0x1.8p23f);  // rounds half to even
-            to[i] = code;
-            square += code * code;
-          }
+          const int32_t square = round_spans(buffer.data() + place * stride, factor, values.data() + (first + place) * length, length).first;
           // The code keeps the row's length. Equal numbers all round one way, which would move every distance alike.
           const float step = scale(first + place) = true_length / std::sqrt(float(std::max(square, 1)));
           norm(first + place) = float(square) * (step * step);

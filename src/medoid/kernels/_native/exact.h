@@ -29,6 +29,15 @@ MEDOID_INLINE Doubles to_doubles(const float* from, int half) {
 }
 MEDOID_INLINE Doubles to_doubles(const uint16_t* from, int half) { return to_doubles(to_floats(from), half); }
 
+// A row as float64.
+template <class Stored>
+MEDOID_INLINE void to_doubles(const Stored* from, int64_t dim, double* to) {
+  int64_t i = 0;
+  for (; i + kLanes <= dim; i += kLanes)
+    MEDOID_UNROLL for (int half = 0; half < 2; half++) reinterpret_cast<Doubles*>(to + i)[half] = to_doubles(from + i, half);
+  for (; i < dim; i++) to[i] = widen(from[i]);
+}
+
 // `fold` for 2 * Stride registers at once, each into a lane.
 template <int Stride, class Vector, int... Lane>
 MEDOID_INLINE Vector fold_each(Vector* sums, std::integer_sequence<int, Lane...> lanes) {
@@ -75,6 +84,24 @@ MEDOID_INLINE Doubles in_lanes(const Stored* a, const Stored* b, int64_t dim) {
   return sums[0];
 }
 
+// The same bits for two pairs that share a row, from widened copies that zeros pad to whole sixteens.
+template <bool Dot>
+MEDOID_INLINE void two_in_lanes(const double* a, const float* const (&b)[2], int64_t padded, Doubles* out) {
+  constexpr int kParts = 16 / kDoubleLanes;
+  Doubles sums[2][kParts] = {};
+  for (int64_t i = 0; i < padded; i += 16)
+    MEDOID_UNROLL for (int part = 0; part < kParts; part++)
+      MEDOID_UNROLL for (int pair = 0; pair < 2; pair++) {
+        const Doubles u = reinterpret_cast<const Doubles*>(a + i)[part], v = to_doubles(b[pair] + i + part / 2 * kLanes, part % 2);
+        sums[pair][part] = Dot ? fused(sums[pair][part], u, v) : sums[pair][part] + (u - v) * (u - v);
+      }
+  MEDOID_UNROLL for (int pair = 0; pair < 2; pair++) {
+    MEDOID_UNROLL for (int half = kParts / 2; half; half /= 2)
+      MEDOID_UNROLL for (int part = 0; part < half; part++) sums[pair][part] += sums[pair][part + half];
+    out[pair] = sums[pair][0];
+  }
+}
+
 template <bool Dot, class Stored>
 MEDOID_INLINE double accumulate(const Stored* a, const Stored* b, int64_t dim) {
   return fold<kDoubleLanes / 2>(in_lanes<Dot>(a, b, dim), std::make_integer_sequence<int, kDoubleLanes>{});
@@ -86,31 +113,45 @@ struct Vectors {
   const Stored* values;
   const int64_t count, dim;
   const bool unit;
-  std::vector<double> squares;
+  mutable std::vector<double> squares;  // negative until `factor` has read the row, which one thread does
 
-  Vectors(const In<Stored, 2>& stored, bool unit, int threads)
-      : values(stored.data()), count(stored.shape(0)), dim(stored.shape(1)), unit(unit), squares(unit ? count : 0) {
+  Vectors(const In<Stored, 2>& stored, bool unit)
+      : values(stored.data()), count(stored.shape(0)), dim(stored.shape(1)), unit(unit), squares(unit ? count : 0, -1) {}
+
+  // With every square known, for rows that threads share.
+  Vectors(const In<Stored, 2>& stored, bool unit, int threads) : Vectors(stored, unit) {
     constexpr int64_t kRows = 4096;
     parallel(divide_up(squares.size(), kRows), threads, [&](Tasks& tasks) {
       for (int64_t task; tasks.next(task);)
-        for (int64_t i = task * kRows; i < std::min(count, (task + 1) * kRows); i++)
-          squares[i] = accumulate<true>(row(i), row(i), dim);
+        for (int64_t i = task * kRows; i < std::min(count, (task + 1) * kRows); i++) factor(i);
     });
   }
 
   const Stored* row(int64_t index) const { return values + index * dim; }
-  double factor(int64_t index) const { return unit && squares[index] > 0 ? 1 / std::sqrt(squares[index]) : 1; }
+  double factor(int64_t index) const {
+    if (unit && squares[index] < 0) squares[index] = accumulate<true>(row(index), row(index), dim);
+    return unit && squares[index] > 0 ? 1 / std::sqrt(squares[index]) : 1;
+  }
 
   // The cosines, or minus the squared distances, of a register of pairs. `pair(i)` gives a row here and one of the
   // others. A vector's cosine with itself is exactly 1.
   template <class Pair>
   MEDOID_INLINE Doubles closeness(const Vectors& others, Pair pair) const {
-    Doubles sums[kDoubleLanes], lengths{};
+    Doubles sums[kDoubleLanes];
+    std::pair<int64_t, int64_t> pairs[kDoubleLanes];
     MEDOID_UNROLL for (int i = 0; i < kDoubleLanes; i++) {
-      const auto [own, other] = pair(i);
+      const auto [own, other] = pairs[i] = pair(i);
       sums[i] = unit ? in_lanes<true>(row(own), others.row(other), dim) : in_lanes<false>(row(own), others.row(other), dim);
-      if (unit) lengths[i] = squares[own] * others.squares[other];
     }
+    return closeness(others, sums, [&](int i) MEDOID_LAMBDA { return pairs[i]; });
+  }
+
+  // The same from their sums in lanes, which it uses up.
+  template <class Pair>
+  MEDOID_INLINE Doubles closeness(const Vectors& others, Doubles* sums, Pair pair) const {
+    Doubles lengths{};
+    MEDOID_UNROLL for (int i = 0; i < kDoubleLanes; i++)
+      if (unit) lengths[i] = squares[pair(i).first] * others.squares[pair(i).second];
     const Doubles sum = fold_each<kDoubleLanes / 2>(sums, std::make_integer_sequence<int, kDoubleLanes>{});
     if (!unit) return -sum;
     MEDOID_PRAGMA(GCC unroll 1) for (int i = 0; i < kDoubleLanes; i++) lengths[i] = std::sqrt(lengths[i]);

@@ -48,7 +48,7 @@ inline std::shared_ptr<int8_t> allocate(int64_t bytes) {
 }
 
 // Rows on a grid, padded with zeros to whole registers. Each of their prefixes of the rising `widths` is a code too: a rung.
-struct Codes {
+struct Rungs {
   Rows widths;
   int64_t width, stride;
   double step;
@@ -56,7 +56,7 @@ struct Codes {
   std::shared_ptr<int8_t> values;
   std::vector<float> errors;
 
-  Codes(int64_t count, const Rows& widths, double step, int box)
+  Rungs(int64_t count, const Rows& widths, double step, int box)
       : widths(widths), width(widths.back()), stride(divide_up(width, sizeof(Ints)) * sizeof(Ints)), step(step), box(box),
         values(allocate((count + kAmxRows) * stride)), errors(count * widths.size()) {}
   int64_t count() const { return errors.size() / widths.size(); }
@@ -65,12 +65,12 @@ struct Codes {
 };
 
 // Some of a matrix's rows, whole.
-struct Gridded : Codes {
+struct Gridded : Rungs {
   Rows index;                  // in the matrix
   std::vector<float> lengths;  // from the centre, in steps
 
   Gridded(const Rows& rows, int64_t width, double step)
-      : Codes(rows.size(), {int32_t(width)}, step, kBox), index(rows), lengths(rows.size()) {}
+      : Rungs(rows.size(), {int32_t(width)}, step, kBox), index(rows), lengths(rows.size()) {}
 };
 
 MEDOID_INLINE void prefetch(const void* start, int64_t bytes) {
@@ -88,8 +88,6 @@ MEDOID_INLINE float length(const float* row, int64_t size) {
   for (; i < size; i++) square += row[i] * row[i];
   return std::sqrt(square);
 }
-
-MEDOID_INLINE float nearest_whole(float value) { return (value + 0x1.8p23f) - 0x1.8p23f; }
 
 // Clips and rounds a row that is measured in steps, and leaves in it what rounding moved.
 MEDOID_INLINE void round_row(float* __restrict row, int8_t* __restrict code, int64_t width, float box) {
@@ -122,6 +120,12 @@ class Mixer {
   static constexpr float kError = 4e-6f;
 
   MEDOID_INLINE void mix(float* row) const {
+    // One transform of every few registers spreads a long row well enough, for half the work.
+    if (kLanes > 4 && width_ % (kHeld * kLanes) == 0) {
+      for (int64_t first = 0, stride = width_ / kHeld; first < stride; first += kLanes)
+        rotate_registers<kHeld>(row + first, &signs_[first], 1 / std::sqrt(float(kHeld * kLanes)), stride);
+      return;
+    }
     rotate(row, signs_.data(), turned_);
     if (turned_ < width_) rotate(row + width_ - turned_, signs_.data() + turned_, turned_);
   }
@@ -166,6 +170,8 @@ class Grid {
 
   // About nine in ten of the points lie within this distance of the centre.
   double radius() const { return radius_; }
+  double step() const { return step_; }
+  int64_t width() const { return width_; }
 
   template <class Stored>
   Gridded encode(const Vectors<Stored>& vectors, const Rows& rows, int threads) const {
@@ -178,16 +184,21 @@ class Grid {
       for (int64_t task; tasks.next(task);)
         for (int64_t place = task * kRows; place < std::min(count, (task + 1) * kRows); place++) {
           prefetch(vectors.row(rows[std::min(place + 2, count - 1)]), dim_ * sizeof(Stored));
-          read(vectors, rows[place], row);
-          std::fill(row + dim_, row + width_, 0);
+          read_mixed(vectors, rows[place], row);
           const float size = out.lengths[place] = length(row, width_);
-          mixer_.mix(row);
           round_row(row, out.code(place), width_, kBox);
           std::fill(out.code(place) + width_, out.code(place) + out.stride, 0);
           out.errors[place] = length(row, width_) * 1.001f + size * Mixer::kError + kReadError;
         }
     });
     return out;
+  }
+
+  template <class Stored>
+  MEDOID_INLINE void read_mixed(const Vectors<Stored>& vectors, int32_t index, float* row) const {
+    read(vectors, index, row);
+    std::fill(row + dim_, row + width_, 0);
+    mixer_.mix(row);
   }
 
   // A vector's offset from the centre, in steps.

@@ -9,17 +9,17 @@ MEDOID_BEGIN
 
 constexpr int kWordParts = 4 / sizeof(Part);
 
-// AVX2 sums up to kSpan words in the 16-bit halves of each lane, since widening the products would cost as much as
+// AVX2 sums up to kSpanWords words in the 16-bit halves of each lane, since widening the products would cost as much as
 // making them. Its terms are in halves too, and make each such sum half a squared distance, rounded up. That is never
 // negative, so wrapping can only lower it, and the bound holds. Few sums are large enough to wrap.
 #if defined(MEDOID_AVX2)
 constexpr bool kHalves = true;
-constexpr int64_t kSpan = 32, kMostCrossed = 64;  // words; dimensions that are summed in one half: see advance_crossed
+constexpr int64_t kSpanWords = 32, kMostCrossed = 64;  // words; dimensions that are summed in one half: see advance_crossed
 MEDOID_INLINE Ints plus(Ints a, Ints b) { return add_halves(a, b); }
 MEDOID_INLINE Ints minus(Ints a, Ints b) { return (Ints)_mm256_sub_epi16((__m256i)a, (__m256i)b); }
 #else
 constexpr bool kHalves = false;
-constexpr int64_t kSpan = 4096, kMostCrossed = 0;
+constexpr int64_t kSpanWords = 4096, kMostCrossed = 0;
 MEDOID_INLINE Ints plus(Ints a, Ints b) { return a + b; }
 MEDOID_INLINE Ints minus(Ints a, Ints b) { return a - b; }
 #endif
@@ -40,13 +40,13 @@ MEDOID_INLINE Ints add_half_square(Ints term, Ints word) {
 #endif
 }
 
-// A point's code x is held as kShift - x, which has no sign. Where words are taken in pairs, the odd ones are just -x.
-constexpr int kShift = kWordParts == 4 ? kBox + 1 : 0;
+// A point's code x is held as kOffset - x, which has no sign. Where words are taken in pairs, the odd ones are just -x.
+constexpr int kOffset = kWordParts == 4 ? kBox + 1 : 0;
 
 // The picks from `first` up to `last`, and the levels of their codes. Level 0 is empty. The last ones are the codes'
 // rungs, and only those can be checked.
 struct Picks {
-  const Codes& codes;
+  const Rungs& codes;
   const int64_t first, last, rows = last - first + kAmxRows, stride = codes.stride / kWordParts;
   const bool paired = pairing_pays() && codes.box == kSmallBox, crossed = codes.width <= kMostCrossed;
   Rows ends{0};  // of each level, in words
@@ -54,8 +54,8 @@ struct Picks {
   std::vector<int32_t> terms, paired_terms;  // [level][pick]: half the square, less what the products add of the pick alone
   std::vector<float> errors;                 // the largest, at each level
 
-  Picks(const Codes& codes, int64_t first, int64_t last, int threads) : codes(codes), first(first), last(last) {
-    while (ends.back() + kSpan < codes.widths[0] / kWordParts) ends.push_back(ends.back() + kSpan);
+  Picks(const Rungs& codes, int64_t first, int64_t last, int threads) : codes(codes), first(first), last(last) {
+    while (ends.back() + kSpanWords < codes.widths[0] / kWordParts) ends.push_back(ends.back() + kSpanWords);
     lowest = ends.size();
     for (int32_t width : codes.widths) ends.push_back(width / kWordParts);
     levels = ends.size();
@@ -81,8 +81,8 @@ struct Picks {
     for (int level = 1, i = 0; level < levels; level++) {
       int32_t twice[8] = {}, products[4] = {};
       for (const int end = ends[level] * kWordParts; i < end; i += kStepsAtOnce * kWordParts) {
-        for (int j = 0; j < kStepsAtOnce * kWordParts; j++) twice[j] += code[i + j] * (code[i + j] - 2 * kShift);
-        for (int j = 0; kPairedVectors && j < 4; j++) products[j] += (code[i + j] - kShift) * code[i + j + 4];
+        for (int j = 0; j < kStepsAtOnce * kWordParts; j++) twice[j] += code[i + j] * (code[i + j] - 2 * kOffset);
+        for (int j = 0; kPairedVectors && j < 4; j++) products[j] += (code[i + j] - kOffset) * code[i + j + 4];
       }
       low += (twice[0] + twice[1] + twice[4] + twice[5] + 1) >> 1, high += (twice[2] + twice[3] + twice[6] + twice[7] + 1) >> 1;
       pairs += products[0] + products[1] + products[2] + products[3];

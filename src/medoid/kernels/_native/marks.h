@@ -22,14 +22,9 @@ MEDOID_INLINE unsigned negative(Ints values) {
 // The same for four registers.
 MEDOID_INLINE void store_signs(uint8_t* to, const Ints* four) {
 #if defined(MEDOID_VNNI)
-  const __m512i* v = reinterpret_cast<const __m512i*>(four);
-  const __m512i bytes = _mm512_packs_epi16(_mm512_packs_epi32(v[0], v[1]), _mm512_packs_epi32(v[2], v[3]));
-  const Ints order{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
-  const uint64_t bits = _mm512_movepi8_mask(_mm512_permutexvar_epi32((__m512i)order, bytes));
+  const uint64_t bits = _mm512_movepi8_mask((__m512i)to_bytes(four));
 #elif defined(MEDOID_AVX2)
-  const __m256i* v = reinterpret_cast<const __m256i*>(four);
-  const __m256i bytes = _mm256_packs_epi16(_mm256_packs_epi32(v[0], v[1]), _mm256_packs_epi32(v[2], v[3]));
-  const uint32_t bits = _mm256_movemask_epi8(_mm256_permutevar8x32_epi32(bytes, (__m256i)Ints{0, 4, 1, 5, 2, 6, 3, 7}));
+  const uint32_t bits = _mm256_movemask_epi8((__m256i)to_bytes(four));
 #else
   uint16_t bits = 0;
   MEDOID_UNROLL for (int i = 0; i < 4; i++) bits |= negative(four[i]) << 4 * i;

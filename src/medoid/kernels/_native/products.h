@@ -20,7 +20,7 @@ struct Tile {
   static int64_t size(const Picks& picks) { return (picks.ends.back() + 2 * picks.levels) * kTilePoints; }
 
   // Takes the first of the `count` points at `places`. Past the end, the last repeats.
-  void pack(const Codes& points, const int32_t* places, int64_t count) {
+  void pack(const Rungs& points, const int32_t* places, int64_t count) {
     for (int first = 0; first < kTilePoints; first += kLanes) {
       const int32_t *rows[kLanes], *own_errors[kLanes];
       for (int i = 0; i < kLanes; i++) {
@@ -39,7 +39,7 @@ struct Tile {
           int32_t* at = words + step * kTilePoints + first;
           const bool odd = picks.paired && first < kPairedVectors * kLanes && step % 2;
           term = add_half_square(term, load(at));
-          store(at, (Ints)(in_parts(odd ? 0 : kShift) - (Parts)load(at)));
+          store(at, (Ints)(in_parts(odd ? 0 : kOffset) - (Parts)load(at)));
           if (odd) pairs = multiply_add(pairs, load(at - kTilePoints), load(at));
         }
         store(terms(level) + first, term - pairs);
@@ -71,7 +71,7 @@ struct Tile {
     if (picks.crossed) return advance_crossed(first, count, marks);
     Ints kept[kMostRun * kTileVectors];
     for (int from = 0, to = 0; from < level; from = to) {
-      while (to < level && picks.ends[to + 1] <= picks.ends[from] + kSpan) to++;
+      while (to < level && picks.ends[to + 1] <= picks.ends[from] + kSpanWords) to++;
       const auto loop = from ? to < level ? &Tile::advance<0, false, false> : &Tile::advance<0, false, true>
                              : to < level ? &Tile::advance<0, true, false> : &Tile::advance<0, true, true>;
       (this->*loop)(from, to, first, count, kept, marks);

@@ -15,6 +15,8 @@ MEDOID_INLINE float folded(float value) {
   return (value - stretch * 0x1p55f) + float(bits * 0x9E3779B1u >> 9) * 0x1p32f;
 }
 
+MEDOID_INLINE float nearest_whole(float value) { return (value + 0x1.8p23f) - 0x1.8p23f; }
+
 MEDOID_INLINE float widen(float value) { return value; }
 
 // A finite float16, given as its bits.
@@ -112,6 +114,21 @@ MEDOID_INLINE Floats butterflies(Floats values, std::integer_sequence<int, Lane.
   }
 }
 
+constexpr int kHeld = kLanes == 16 ? 16 : 8;  // registers of a row that the CPU holds at once
+
+// The whole transform of so many registers, which lie `stride` numbers apart, times the signs and the factor.
+template <int Count>
+MEDOID_INLINE void rotate_registers(float* row, const float* signs, float factor, int64_t stride) {
+  Floats values[Count];
+  MEDOID_UNROLL for (int i = 0; i < Count; i++)
+    values[i] = butterflies<1>(load(row + i * stride) * (load(signs + i * stride) * factor), std::make_integer_sequence<int, kLanes>{});
+  MEDOID_UNROLL for (int level = 0; level < __builtin_ctz(Count); level++)
+    MEDOID_UNROLL for (int i = 0; i < Count; i++)
+      if (const Floats low = values[i], high = values[i | 1 << level]; !(i >> level & 1))
+        values[i] = low + high, values[i | 1 << level] = low - high;
+  MEDOID_UNROLL for (int i = 0; i < Count; i++) store(row + i * stride, values[i]);
+}
+
 // Flips signs, then applies the orthonormal Walsh-Hadamard transform of a power-of-two size.
 MEDOID_INLINE void rotate(float* row, const float* signs, int64_t size) {
   const float factor = 1 / std::sqrt(float(size));
@@ -122,9 +139,14 @@ MEDOID_INLINE void rotate(float* row, const float* signs, int64_t size) {
         if (const float low = row[i], high = row[i | stride]; !(i & stride)) row[i] = low + high, row[i | stride] = low - high;
     return;
   }
-  for (int64_t i = 0; i < size; i += kLanes)
-    store(row + i, butterflies<1>(load(row + i) * (load(signs + i) * factor), std::make_integer_sequence<int, kLanes>{}));
   int64_t stride = kLanes;
+  const auto begin = [&](auto registers) MEDOID_LAMBDA {
+    stride *= registers();
+    for (int64_t i = 0; i < size; i += stride) rotate_registers<registers()>(row + i, signs + i, factor, kLanes);
+  };
+  if (size >= kHeld * kLanes) begin(std::integral_constant<int, kHeld>{});
+  else if (size >= 4 * kLanes) begin(std::integral_constant<int, 4>{});
+  else begin(std::integral_constant<int, 1>{});
   for (; 4 * stride <= size; stride *= 4)  // two levels at once
     for (int64_t first = 0; first < size; first += 4 * stride)
       for (float* at = row + first; at < row + first + stride; at += kLanes) {

@@ -25,7 +25,7 @@ inline double check_cost(int64_t width) { return slower_work() * (300 + 20 * wid
 // One thread's working set: a batch of points that stays in cache while the picks stream past.
 class Screen {
  public:
-  Screen(const Codes& points, const Picks& picks, int64_t batch)
+  Screen(const Rungs& points, const Picks& picks, int64_t batch)
       : points_(points), picks_(picks), has_rungs_(picks.lowest + 1 < picks.levels),
         longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kAmxRows * picks.ends.back()), 1, kMostRun / kAmxRows) * kAmxRows),
         words_(batch / kTilePoints * Tile::size(picks) + kAmxWords * kTilePoints), reaches_(batch),
@@ -149,7 +149,7 @@ class Screen {
     }
   }
 
-  const Codes& points_;
+  const Rungs& points_;
   const Picks& picks_;
   const bool has_rungs_;
   const Amx amx_{!picks_.paired, kAmxRows};
@@ -166,7 +166,7 @@ class Screen {
 
 // Screens the points at `places`, in batches over threads. Each thread has its own `make_visitor()`.
 template <class MakeVisitor>
-void screen(const Codes& points, const Rows& places, const Codes& picks, int64_t first, int64_t last, int threads,
+void screen(const Rungs& points, const Rows& places, const Rungs& picks, int64_t first, int64_t last, int threads,
             MakeVisitor make_visitor) {
   if (places.empty()) return;
   const Picks packed(picks, first, last, threads);

@@ -168,6 +168,69 @@ MEDOID_INLINE unsigned below(Floats a, Floats b) {
 
 #endif
 
+// to_nearest: rounds half to even.
+// to_bytes: four registers in one, in order, saturated.
+// add_squares: of bytes that are above -128, in shares among the lanes.
+#if defined(MEDOID_VNNI)
+MEDOID_INLINE Ints to_nearest(Floats a) { return (Ints)_mm512_cvtps_epi32(a); }
+MEDOID_INLINE Ints to_bytes(const Ints* four) {
+  const __m512i* v = reinterpret_cast<const __m512i*>(four);
+  const __m512i bytes = _mm512_packs_epi16(_mm512_packs_epi32(v[0], v[1]), _mm512_packs_epi32(v[2], v[3]));
+  return (Ints)_mm512_permutexvar_epi32((__m512i)Ints{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15}, bytes);
+}
+MEDOID_INLINE Ints add_squares(Ints sum, Ints bytes) {
+  const __m512i size = _mm512_abs_epi8((__m512i)bytes);
+  return (Ints)_mm512_dpbusd_epi32((__m512i)sum, size, size);
+}
+#elif defined(MEDOID_AVX2)
+MEDOID_INLINE Ints to_nearest(Floats a) { return (Ints)_mm256_cvtps_epi32(a); }
+MEDOID_INLINE Ints to_bytes(const Ints* four) {
+  const __m256i* v = reinterpret_cast<const __m256i*>(four);
+  const __m256i bytes = _mm256_packs_epi16(_mm256_packs_epi32(v[0], v[1]), _mm256_packs_epi32(v[2], v[3]));
+  return (Ints)_mm256_permutevar8x32_epi32(bytes, (__m256i)Ints{0, 4, 1, 5, 2, 6, 3, 7});
+}
+MEDOID_INLINE Ints add_squares(Ints sum, Ints bytes) {
+  const __m256i size = _mm256_abs_epi8((__m256i)bytes);
+  return sum + join_halves((Ints)_mm256_maddubs_epi16(size, size));
+}
+#endif
+
+#if defined(MEDOID_AVX2)
+// multiply_add for so many words of four rows, which lie `stride` words apart, and of two registers of lanes. Either the
+// rows are Shifted or the lanes. GCC 12 adds a copy or an address for every few products, which costs a fifth.
+template <int Words, bool Shifted>
+MEDOID_INLINE void multiply_words(Ints* sums, const int32_t* lanes, const int32_t* rows, int64_t stride) {
+#define MEDOID_PRODUCT(lanes, sum)                                                                           \
+  ".if %c[shifted]\n vpmaddubsw %[" lanes "], %[own], %[made]\n .else\n vpmaddubsw %[own], %[" lanes "], %[made]\n" \
+  ".endif\n vpaddw %[made], %" #sum ", %" #sum "\n"
+#define MEDOID_ROW(address, low, high) \
+  "vpbroadcastd 4*.Lword" address ", %[own]\n" MEDOID_PRODUCT("low", low) MEDOID_PRODUCT("high", high)
+  Ints low, high, own, made;
+  __asm__(".set .Lword, 0\n .rept %c[words]\n"
+          "vmovdqu 64*.Lword(%[lanes]), %[low]\n vmovdqu 64*.Lword+32(%[lanes]), %[high]\n"
+          MEDOID_ROW("(%[rows])", 0, 1) MEDOID_ROW("(%[rows],%[stride],4)", 2, 3)
+          MEDOID_ROW("(%[rows],%[stride],8)", 4, 5) MEDOID_ROW("(%[last])", 6, 7)
+          ".set .Lword, .Lword+1\n .endr"
+          : "+x"(sums[0]), "+x"(sums[1]), "+x"(sums[2]), "+x"(sums[3]), "+x"(sums[4]), "+x"(sums[5]), "+x"(sums[6]),
+            "+x"(sums[7]), [low] "=&x"(low), [high] "=&x"(high), [own] "=&x"(own), [made] "=&x"(made)
+          : [lanes] "r"(lanes), [rows] "r"(rows), [stride] "r"(stride), [last] "r"(rows + 3 * stride), [words] "i"(Words),
+            [shifted] "i"(int{Shifted}), "m"(*(const int32_t(*)[])lanes), "m"(*(const int32_t(*)[])rows));
+}
+#endif
+
+// Up to a thousandth above the square root, in bits that differ between CPUs. Numbers under 1e-20 count as that.
+MEDOID_INLINE Floats root_or_more(Floats a) {
+  a = greater(a, splat(1e-20f));
+#if defined(MEDOID_VNNI)
+  return a * 1.0001f * _mm512_rsqrt14_ps(a);
+#elif defined(MEDOID_AVX2)
+  return a * 1.0005f * _mm256_rsqrt_ps(a);
+#else
+  for (int lane = 0; lane < kLanes; lane++) a[lane] = std::sqrt(a[lane]) * 1.0001f;
+  return a;
+#endif
+}
+
 typedef std::make_unsigned_t<Part> Parts __attribute__((vector_size(4 * kLanes), aligned(1)));
 MEDOID_INLINE Parts in_parts(std::make_unsigned_t<Part> value) { return value + Parts{}; }
 

@@ -110,7 +110,7 @@ class Sketch {
                                     trial.longest_reach);
   }
 
-  Sketch(const Codes& points, Codes narrow_points, const Codes& picks, Codes narrow_picks, double longest_reach)
+  Sketch(const Rungs& points, Rungs narrow_points, const Rungs& picks, Rungs narrow_picks, double longest_reach)
       : points_(points), picks_(picks), narrow_points_(std::move(narrow_points)), narrow_picks_(std::move(narrow_picks)),
         pick_error_(*std::max_element(picks.errors.begin(), picks.errors.end())),
         states_(points.count(), {0, 0, int32_t(std::min(longest_reach * longest_reach, 0x1p30))}) {}
@@ -181,7 +181,7 @@ class Sketch {
     }
 
     __attribute__((noinline)) Hit* sift(const int32_t* places, Hit* hits, Hit* end) const {
-      const Codes &points = sketch.points_, &picks = sketch.picks_;
+      const Rungs &points = sketch.points_, &picks = sketch.picks_;
       State* states = sketch.states_.data();
       const int64_t count = end - hits;
       const int8_t *point_codes = points.code(0), *pick_codes = picks.code(0);
@@ -212,8 +212,8 @@ class Sketch {
     }
   };
 
-  const Codes &points_, &picks_;
-  const Codes narrow_points_, narrow_picks_;
+  const Rungs &points_, &picks_;
+  const Rungs narrow_points_, narrow_picks_;
   const double pick_error_, per_step_ = 1 / points_.step;
   std::vector<State> states_;
 };

@@ -47,7 +47,7 @@ constexpr int kStrip = kLanes == 16 ? 8 : 4;  // rows in a strip: what the regis
 constexpr int kBlock = 2 * kLanes;            // panel rows in a tile
 constexpr int kPanel = 256;                   // most rows in a panel
 constexpr int kPairedRows = kLanes == 16 ? 6 : 0;                  // of a strip, where pairing pays
-constexpr int kShift = sizeof(Part) == 1 ? kPeak : 0;              // is added to a strip, which must have no sign
+constexpr int kShift = kLanes == 16 ? 128 : kPeak * (kLanes == 8);  // is added to a strip, which must have no sign
 constexpr int64_t kSpanSteps = kLanes == 8 ? kSpan / 4 : 1 << 20;  // words that are summed before widening
 
 template <class Code>
@@ -166,7 +166,7 @@ struct Panel {
           const int32_t* from = words.data() + lane / kBlock * steps * kBlock + lane % kBlock;
           Ints sum = splat(-1);  // so that flipping the bits gives minus the sum, also in each half
           for (int64_t step = start; step < std::min(steps, start + kSpanSteps); step++)
-            sum = multiply_add(sum, splat(kShift * 0x01010101), load(from + step * kBlock));
+            sum = multiply_add(sum, (Ints)in_parts(kShift), load(from + step * kBlock));
           store(bias.data() + start / kSpanSteps * kPanel + lane, ~sum);
           if (!kPairedRows || !can_pair(codes.width)) continue;
           sum = Ints{};
@@ -222,6 +222,14 @@ MEDOID_INLINE void distance_tile(const Panel<int8_t>& panel, int first, const St
   int64_t step = 0;
   const auto add_line = [&]() MEDOID_LAMBDA {
     at_line(step * 4 / sizeof(Part));
+#if defined(MEDOID_AVX2)
+    if constexpr (Halves == 2)
+      if (step + kLineSteps <= steps) {
+        multiply_words<kLineSteps, true>(&dot[0][0], block + step * kBlock, rows + step, steps);
+        step += kLineSteps;
+        return;
+      }
+#endif
     const int64_t stop = std::min(steps, step + kLineSteps);
     do {
       Ints lanes[Halves];
