@@ -102,3 +102,10 @@ async def test_a_team_fills_a_third_of_the_room_for_outputs():
         await jobs.start(number, "a", load)
     assert await jobs.start("other", "b", load) == {0, 1, "other"}
     await jobs.end(*range(4), "other")
+
+
+async def test_a_short_job_does_not_wait_for_a_long_one_with_outputs_as_large():
+    jobs = Jobs()
+    await jobs.start("long", "a", Load(100, outputs=MEMORY, products=CORES * 10**13))
+    assert await jobs.start("short", "a", Load(100, outputs=MEMORY)) == {"long", "short"}
+    await jobs.end("long", "short")

@@ -1,6 +1,6 @@
 """`python -m tests.faults.wide SWITCH ARGUMENTS...` is `tests.faults.late`, as if the cluster were large.
 
-A coordinator starts twins, sets boxes aside, relieves slow ones, relays outputs and uses the long lane only
+A coordinator starts twins, sets boxes aside, relieves slow ones, relays outputs and uses the high lanes only
 among many boxes or for large tasks. A node spills outputs, and fetches a table in pieces, only if they are
 large. No fault run is that large, so this lowers the thresholds. None may change a result.
 """
@@ -20,8 +20,8 @@ THRESHOLDS = {
     "coordinator.jobs.state._TELLING": 1e-4,
     "coordinator.jobs.driver._TWIN_FROM": 0,
     "coordinator.jobs.driver._RELAY_FROM": 4,
-    "coordinator.jobs.execution._QUICK_PAIRS": 50_000,
-    "coordinator.jobs.execution._BRIEF": 0.01,
+    "coordinator.jobs.sizes._PRODUCTS_A_SECOND": 1e6,
+    "coordinator.jobs.sizes._STAGE_COUNTS": 1_000,
     "node.box.turns._BURST": 0.5,
     "node.tasks.broadcast._LEAST_PIECE": 4096,
     "node.tasks.cache._FOR_BUCKETS": 0.001,

@@ -84,7 +84,8 @@ async def on_one_node(job, tables, runs, folder, draw, reads):
         plan=msgspec.Raw(msgspec.msgpack.encode(job)),
         rows=pack_rows(job.rows),
         packed_relays=pack_relays(()),
-        **{"files": {}, "keeper": None, "quick": True, "due": 0},
+        files={},
+        keeper=None,
     )
     async with running(board.run()):
         for now in range(100_000):

@@ -35,8 +35,7 @@ ORDER = Order(
     rows=pack_rows(JOB.rows),
     packed_relays=pack_relays(("n",)),
     keeper=None,
-    quick=False,
-    due=0,
+    size=100,
 )
 
 
@@ -122,13 +121,13 @@ async def test_it_goes_on_for_a_caller_that_has_come_back(node, monkeypatch):
         assert (await second).cached and len(node.runs) == 1
 
 
-@pytest.mark.parametrize("seconds", [0.1, 5])
-async def test_a_box_that_long_work_fills_takes_a_second_attempt_only_if_it_is_brief(node, seconds):
-    async with asyncio.timeout(30), node.board.turn(Need(0, threads=2, quick=False)):
+@pytest.mark.parametrize("size", [0.1, 5])
+async def test_a_full_box_takes_a_second_attempt_only_of_a_smaller_job(node, size):
+    async with asyncio.timeout(30), node.board.turn(Need(0, threads=2, size=5)):
         node.may_end.set()
-        start = Start("n", Task(index=0, seconds=seconds), None, [], threads=1, spare=True)
-        with pytest.raises(Busy) if seconds > 1 else contextlib.nullcontext():
-            assert isinstance(await node.run(msgspec.structs.replace(ORDER, quick=True), start, print), Done)
+        start = Start("n", Task(index=0), None, [], threads=1, spare=True)
+        with pytest.raises(Busy) if size > 1 else contextlib.nullcontext():
+            assert isinstance(await node.run(msgspec.structs.replace(ORDER, size=size), start, print), Done)
 
 
 async def test_each_caller_of_a_shared_task_hears_only_of_its_own_inputs(node, monkeypatch):

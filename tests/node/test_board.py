@@ -25,9 +25,9 @@ def admit(rows, cores, memory):
 
 def board(*tasks):
     rows = np.zeros(len(tasks), ROW)
-    for due, task in enumerate(tasks):
-        for name, value in ({"state": WAITING, "threads": 1, "due": due} | task).items():
-            rows[name][due] = value
+    for began, task in enumerate(tasks):
+        for name, value in ({"state": WAITING, "threads": 1, "size": 1, "began": began} | task).items():
+            rows[name][began] = value
     return rows
 
 
@@ -40,46 +40,54 @@ def test_the_team_with_the_fewest_cores_goes_first():
     assert admit(rows, cores=4, memory=100) == [3, 1, 4, 2]
 
 
-def test_a_task_waits_for_its_like_and_for_shorter_ones_but_not_for_a_far_longer_one():
-    rows = board({"state": RUNNING, "seconds": 2}, *({"seconds": each} for each in (9, 1, 0.2, 0.2)))
+def test_a_task_waits_for_its_like_and_for_smaller_jobs_but_not_for_a_larger_one():
+    rows = board({"state": RUNNING, "size": 2}, *({"size": each} for each in (9, 3, 0.2, 0.2)))
     assert admit(rows, cores=1, memory=100) == [3]
-    assert ROW.itemsize == 40  # nodes of release 0.4.0 may share the board
+    assert ROW.itemsize == 40  # nodes of earlier releases may share the board
 
 
-def test_a_quick_task_does_not_wait_for_long_ones():
-    assert admit(board(*[{"state": RUNNING}] * 10, {}, {"quick": True}), cores=8, memory=100) == [11]
+@pytest.mark.parametrize("size", [0.1, 1, 100])
+def test_a_small_job_does_not_wait_for_large_ones_at_any_scale(size):
+    large = [{"state": RUNNING, "size": 40 * size, "memory": 7}] * 10 + [{"size": 20 * size, "memory": 7}] * 9
+    assert admit(board(*large, *[{"size": size, "memory": 5}] * 4), cores=8, memory=100)[:3] == [19, 20, 21]
 
 
-@pytest.mark.parametrize(("quick", "long"), [(0, 10), (3, 7), (8, 2), (30, 2)])
-def test_long_tasks_take_the_cores_that_quick_ones_leave_and_always_a_few(quick, long):
-    admitted = admit(board(*[{}] * 20, *[{"quick": True}] * quick), cores=8, memory=100)
-    assert (sum(row < 20 for row in admitted), len(admitted)) == (long, long + min(quick, 10))
+@pytest.mark.parametrize(("small", "large"), [(0, 10), (3, 7), (8, 4), (30, 4)])
+def test_a_large_job_takes_the_cores_that_small_ones_leave_and_half_if_it_is_the_oldest(small, large):
+    admitted = admit(board(*[{"size": 9}] * 20, *[{}] * small), cores=8, memory=100)
+    assert (sum(row < 20 for row in admitted), len(admitted)) == (large, large + min(small, 10))
+    assert admit(board(*[{}] * 30, *[{"size": 9}] * 20), cores=8, memory=100) == list(range(10))
+
+
+def test_a_job_twice_as_large_gets_less_than_half_as_much_of_a_core_unless_it_starves():
+    assert [turns.niceness(board(), size) for size in (0, 1, 2, 4, 16, 1_000)] == [3, 3, 7, 11, 19, 19]
+    assert turns.niceness(board({"size": 4, "is_starved": True}), 1) == 11
 
 
 @pytest.mark.parametrize(
-    ("task", "long"), [({"due": -40}, 4), ({"due": -20}, 2), ({"due": -40, "quick": True}, 2)]
+    ("size", "seconds", "cpu_seconds", "is_starved"),
+    [(9, 9, 0, False), (9, 30, 9, True), (9, 30, 11, False), (5, 30, 0, False)],
 )
-def test_a_long_task_that_is_overdue_for_longer_than_a_burst_wins_its_lane_half_of_the_cores(task, long):
-    rows = board(task, *[{}] * 20, *[{"quick": True}] * 30)
-    admitted = turns.admit(rows, 8, 100, turns.is_starved(rows, now=0)).admitted
-    assert np.count_nonzero(~rows["quick"][admitted]) == long
+def test_the_oldest_job_is_owed_a_quarter_of_the_cores_after_a_burst(size, seconds, cpu_seconds, is_starved):
+    rows = board(*({"state": RUNNING, "size": each} for each in (9, 9, 9, 9, 5, 1)))
+    assert turns.is_starved(rows, 8, size, seconds, cpu_seconds) == is_starved
 
 
-def test_beside_long_tasks_quick_ones_get_half_of_the_memory():
-    long = [{"state": RUNNING, "memory": 10}] * 5 + [{"memory": 10}]
-    assert admit(board(*long, *[{"quick": True, "memory": 10}] * 6), cores=8, memory=100) == [6, 7, 8, 9, 10]
+def test_memory_that_large_tasks_free_goes_to_small_ones_first():
+    large = [{"state": RUNNING, "memory": 10, "size": 9}] * 5 + [{"memory": 10, "size": 9}]
+    assert admit(board(*large, *[{"memory": 12}] * 6), cores=8, memory=100) == [6, 7, 8]
 
 
 def test_a_task_with_every_thread_counts_as_one_core():
-    rows = board({"state": RUNNING, "threads": 3, "quick": True}, *[{"quick": True}] * 3)
+    rows = board({"state": RUNNING, "threads": 3}, *[{}] * 3)
     assert admit(rows, cores=3, memory=100) == [1, 2]
 
 
 @pytest.mark.parametrize(("memory", "threads"), [(5, 1), (30, 4), (50, 8), (90, 8)])
 def test_the_tasks_that_fit_in_memory_together_take_all_the_cores(tmp_path, memory, threads):
     box = Board(tmp_path, cores=8, memory=100 << 30)
-    assert box.threads_for(memory << 30, quick=False, asked=1) == threads
-    assert box.threads_for(memory << 30, quick=False, asked=6) == max(threads, 6)
+    assert box.threads_for(memory << 30, size=9, asked=1) == threads
+    assert box.threads_for(memory << 30, size=9, asked=6) == max(threads, 6)
 
 
 async def test_the_last_task_to_get_its_turn_takes_all_the_cores(tmp_path):
@@ -88,7 +96,7 @@ async def test_the_last_task_to_get_its_turn_takes_all_the_cores(tmp_path):
     async def task():
         async with box.turn(Need(60 << 30, 1)):
             await asyncio.sleep(0)
-            threads.append(box.threads_for_a_latecomer())
+            threads.append(box.threads_for_a_latecomer(0))
 
     await asyncio.gather(*(task() for _ in range(4)))
     assert threads == [2, 2, 4, 8]
@@ -116,20 +124,20 @@ def test_every_task_gets_its_turn_under_endless_streams_and_memory_is_never_exce
     draw = random.Random(seed)
     streams = [
         {
-            "quick": draw.random() < 0.7,
+            "size": draw.choice([0.1, 0.1, 1, 2, 4, 50]),
             "memory": draw.choice([5, 10, 20, 40, 70, 100]),
             "team": draw.randrange(3),
         }
         for _ in range(12)
     ]
-    tasks, ends = [stream | {"due": 0} for stream in streams], {}
+    tasks, ends = [stream | {"began": 0} for stream in streams], {}
     for now in range(400):
         for index in admit(board(*tasks), cores=4, memory=100):
             tasks[index]["state"], ends[index] = RUNNING, now + draw.randint(1, 3)
         assert sum(tasks[index]["memory"] for index in ends) <= 100
-        assert all(now - task["due"] < 100 for task in tasks)
+        assert all(now - task["began"] < 100 for task in tasks)
         for index in [index for index, end in ends.items() if end == now]:
-            tasks[index] = streams[index] | {"due": now}
+            tasks[index] = streams[index] | {"began": now}
             del ends[index]
 
 
@@ -174,7 +182,7 @@ async def test_what_an_idle_or_dead_node_held_makes_way_for_a_task(tmp_path, dea
 
 def hog(folder, started):
     async def hold():
-        async with Board(folder, cores=1, memory=100).turn(Need(0, 1, "a", quick=False)):
+        async with Board(folder, cores=1, memory=100).turn(Need(0, 1, "a", size=9)):
             started.set()
             os.kill(os.getpid(), signal.SIGSTOP)
 
@@ -189,7 +197,7 @@ async def test_a_paused_node_does_not_keep_the_cores(tmp_path):
     try:
         assert started.wait(60)
         mine = Board(tmp_path, cores=1, memory=100)
-        async with running(mine.run()), asyncio.timeout(60), mine.turn(Need(0, 1, "b", quick=False)):
+        async with running(mine.run()), asyncio.timeout(60), mine.turn(Need(0, 1, "b", size=9)):
             assert paused.is_alive()
     finally:
         paused.kill()

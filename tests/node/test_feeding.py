@@ -20,7 +20,7 @@ from medoid.jobs.select import leaves
 from medoid.jobs.tasks import Inputs, Job, Outgrown, Output, Task
 from medoid.net.loops import running
 from medoid.node.box.board import Board, Need
-from medoid.node.box.turns import lane_memory
+from medoid.node.box.turns import MOST_MEMORY
 from medoid.node.tasks import runner
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.tasks import Order, Start, pack_relays, pack_rows
@@ -38,7 +38,7 @@ def job_of(rows, dim, k):
 def test_two_tasks_of_the_main_job_fit_on_a_machine_of_8_gb():
     job = job_of((200_000,) * 10_000, 768, 50_000)
     for stage in leaves.stage(job), scoring.next_stage(job, {}, scoring.Round(2 * 10**9, 50_000), ()):
-        assert 2 * stage.tasks[0].memory < lane_memory(3_300_000_000, quick=False)
+        assert 2 * stage.tasks[0].memory < MOST_MEMORY * 3_300_000_000
 
 
 def test_a_lean_leaf_asks_for_more_before_it_makes_float_codes():
@@ -71,7 +71,8 @@ async def node(tmp_path):
         plan=msgspec.Raw(msgspec.msgpack.encode(job)),
         rows=pack_rows(job.rows),
         packed_relays=pack_relays(()),
-        **{"files": {}, "keeper": None, "quick": True, "due": 0},
+        files={},
+        keeper=None,
     )
 
     class Loader:

@@ -89,7 +89,8 @@ def read(tmp_path, monkeypatch):
             ),
             rows=pack_rows(rows),
             packed_relays=pack_relays(()),
-            **{"files": {}, "keeper": None, "quick": True, "due": 0},
+            files={},
+            keeper=None,
         )
         pieces = (Piece((FileRef("file", stored.nbytes, "digest", ()),), Span()),)
         share = PartitionRef(

@@ -13,7 +13,7 @@ NONE_LEFT = OSError(errno.EMFILE, "Too many open files")
 
 async def test_a_task_ends_although_its_memory_cannot_be_read(monkeypatch):
     monkeypatch.setattr(runner.psutil, "Process", mock.Mock(side_effect=NONE_LEFT))
-    assert await runner._in_thread(lambda: "output", lambda: True) == ("output", 0)
+    assert await runner._in_thread(lambda: "output", lambda: 3) == ("output", 0)
 
 
 async def test_a_task_that_the_machine_fails_is_tried_elsewhere():

@@ -166,6 +166,13 @@ class JobInfo(msgspec.Struct, kw_only=True):
     """False once a finished job's snapshot or one of its lists is gone. Its picks and their figures stay."""
 
 
+class Picks(msgspec.Struct, kw_only=True):
+    ids: list[int | str] | None
+    """In rank order, as the result will have them. Null while they may still change."""
+    failure: Failure | None = None
+    """Why there will be none."""
+
+
 class Result(msgspec.Struct, kw_only=True):
     job: str
     collection: str

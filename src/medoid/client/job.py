@@ -10,7 +10,7 @@ from urllib.parse import urlencode
 
 import pyarrow as pa
 
-from medoid.api.jobs import ARROW, JobInfo
+from medoid.api.jobs import ARROW, JobInfo, Picks
 from medoid.client.pages import write_page
 from medoid.client.result import Result
 from medoid.client.streams import download
@@ -93,6 +93,31 @@ class Job:
         return result.announced() if isinstance(result, Result) else result
 
     result = wait
+
+    def picks(self, timeout: float | None = None) -> list[Any]:
+        """The IDs that the result will have, in rank order, as soon as they are final.
+
+        That is often before they are scored. Errors, outages and `timeout` go as in `wait`.
+        """
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        path = path_of("jobs", self.id, "picks")
+        while True:
+            wait = min(_POLL / 2, max(deadline - time.monotonic(), 0))
+            try:
+                found: Picks = self._transport.call(
+                    "GET", path, Picks, query={"wait": wait}, expect=wait + _POLL, stays=True
+                )
+            except Unavailable:
+                self._outlast(deadline)
+                if self.info.state == "done":
+                    raise
+                found = Picks(ids=None, failure=self.info.failure)
+            if found.failure:
+                raise from_status(found.failure.status, found.failure.error)
+            if found.ids is not None:
+                return found.ids
+            if time.monotonic() >= deadline:
+                raise Unavailable(f"job {self.id} is still running")
 
     def _fetch(self, asked: dict[str, str | None]) -> bytes:
         path, headers = path_of("jobs", self.id, "result"), {"Accept": ARROW}

@@ -16,6 +16,7 @@ from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.http.standing import Standing
 from medoid.coordinator.http.transfers import TransferRoutes
 from medoid.coordinator.jobs.executor import Executor
+from medoid.coordinator.jobs.picks import PICKS
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import collect_seldom, keep_freed_pages
@@ -64,6 +65,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         serve(app, JOIN_COMPUTE, steward.compute_nodes.join)
         serve(app, IS_MEMBER, steward.compute_nodes.is_member)
         serve(app, PROGRESS, jobs.progress)
+        serve(app, PICKS, jobs.early_picks.serve)
         routes = [
             *collection_routes(data, executor.frame, steward.purger.dry_run, steward.acceptor.accept),
             *DownloadRoutes(data).routes(),

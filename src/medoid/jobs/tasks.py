@@ -132,6 +132,8 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     A job's last stage may not join."""
     adds: bool = False
     """It is the first of a sweep whose replies add up in any order."""
+    final_picks: Pull | None = None
+    """The outputs that hold the job's picks, if nothing can change or refuse them any more: see `picks`."""
 
     @property
     def size(self) -> int:

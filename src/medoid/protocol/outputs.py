@@ -69,6 +69,8 @@ PULL = Rpc("tasks.pull", Slices, list[int], many_at_once=True)
 """The reply has the size of each slice in the bulk bytes, or 0 for one that is not to be had."""
 LEND: Rpc[tuple[str, str], Loan | None] = Rpc("tasks.lend", tuple[str, str], Loan | None)  # type: ignore[arg-type]
 """For a job and a key. The reply is None if the table is not in memory."""
+PICKED = Rpc("tasks.picked", Slices, bool)
+"""Whether the one output was there. The bulk is then the IDs of its picks, and what orders them."""
 KEEP = Rpc("tasks.keep", tuple[Shared, list[str]], Loan)
 """Fetch the table for this box, by way of these relays, and lend it."""
 PIECE = Rpc("tasks.piece", Piece, type(None), many_at_once=True)

@@ -75,11 +75,10 @@ class Order(msgspec.Struct, frozen=True, kw_only=True):
     packed_relays: bytes
     keeper: str | None
     """The relay on this box, which fetches shared tables for it."""
-    quick: bool
-    due: float
-    """Seconds from now, perhaps negative. A box takes a team's tasks in this order."""
-    seconds: float = 0.0
-    """That the box needs for its part of the stage."""
+    size: float = 0.0
+    """Of the job, in seconds of each core. On a box the smallest goes first."""
+    age: float = 0.0
+    """Seconds. Among jobs of a size the oldest goes first."""
 
     @property
     def relays(self) -> list[str]:

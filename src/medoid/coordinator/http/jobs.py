@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Annotated
 
@@ -10,8 +11,8 @@ import msgspec
 import pyarrow as pa
 from aiohttp import web
 
-from medoid.api.jobs import JobInfo, Result, Submit
-from medoid.api.results import outline_of, read_result, reissued, rescored, with_public_names
+from medoid.api.jobs import JobInfo, Picks, Result, Submit
+from medoid.api.results import as_json, outline_of, read_result, reissued, rescored, with_public_names
 from medoid.api.verdicts import VERDICTS_KEY, SubmitMatch
 from medoid.catalog.jobs import DELETED_JOBS, JOBS, OUTLINES, JobRecord, job_blob, snapshot_keys
 from medoid.coordinator.data.plane import Data
@@ -33,6 +34,8 @@ from medoid.report.page import render
 from medoid.rows.describe import Description
 from medoid.rows.ipc import decode_table, encode_table
 
+_LOOK_AT_JOB_EVERY = 1.0
+
 
 class Listing(msgspec.Struct, forbid_unknown_fields=True):
     limit: Annotated[int, msgspec.Meta(ge=1, le=1_000)] = 100
@@ -41,6 +44,9 @@ class Listing(msgspec.Struct, forbid_unknown_fields=True):
 
 class Waiting(msgspec.Struct, forbid_unknown_fields=True):
     wait: Annotated[float, msgspec.Meta(ge=0, le=600)] = 0
+
+
+class Watching(Waiting, forbid_unknown_fields=True):
     after: int | None = None
 
 
@@ -84,6 +90,13 @@ async def _told(call: Call, info: JobInfo) -> JobInfo:
     return info
 
 
+async def _send_picks(call: Call, picks: pa.Table, check: Guard) -> web.StreamResponse:
+    with DOWNLOADS.hold(call.caller.team, 3 * (ids := picks.column(0)).nbytes):
+        body = b'{"ids":%b}' % await asyncio.to_thread(as_json, ids)
+        await check()
+        return await send_bytes(call.request, body, "application/json", check)
+
+
 class JobRoutes:
     def __init__(self, data: Data, executor: Executor, jobs: Jobs) -> None:
         self._data = data
@@ -98,10 +111,11 @@ class JobRoutes:
             change("POST", "/v1/jobs", self._submit, body=Submit),
             *VerdictRoutes(self._data, self._jobs, self._own).routes(self._submit),
             Route("GET", "/v1/jobs", self._list, "read", query=Listing, reply=list[JobInfo]),
-            Route("GET", one, self._show, "read", query=Waiting, reply=JobInfo),
+            Route("GET", one, self._show, "read", query=Watching, reply=JobInfo),
             change("DELETE", one, self._cancel),
             change("POST", f"{one}/keep", self._keep),
             Route("POST", f"{one}/delete", self._delete, "read"),
+            Route("GET", f"{one}/picks", self._picks, "read", query=Waiting, reply=Picks),
             Route("GET", f"{one}/result", self._result, "read", query=Fetching, reply=Result),
             Route("POST", f"{one}/result", self._query_result, "read", body=Fetching, reply=Result),
             Route("GET", f"{one}/assignments", self._assignments, "read"),
@@ -171,6 +185,27 @@ class JobRoutes:
         call.concludes_on(JOBS, call.path["job"])
         if not await DELETED_JOBS.get(self._data.context.etcd, call.path["job"]):
             await self._jobs.delete(await self._own(call))
+
+    async def _picks(self, call: Call) -> web.StreamResponse | Picks:
+        """A job's ranked IDs, which are often final before it ends. Wait up to `wait` seconds for them."""
+        deadline, first = time.monotonic() + call.query.wait, await self._own(call)
+        if first.info.options:
+            raise BadRequest(f"a {first.info.kind} job has no picks, only a verdict on each row")
+        record, watch = first, PurgeWatch.of_snapshots(self._data, snapshot_keys(first))
+        while record.info.state == "running":
+            left = max(deadline - time.monotonic(), 0)
+            picks = await self._jobs.early_picks.of(record, min(left, _LOOK_AT_JOB_EVERY))
+            # Only now: a purge or a cancel may have ended it, and its driver would not know yet.
+            if (record := await self._own(call)).info.submitted != first.info.submitted:
+                raise NotFound(f"the job {first.info.job!r} has been deleted")
+            if record.info.state == "running" and picks is not None:
+                return await _send_picks(call, picks, watch.check)
+            if record.info.state == "running" and not left:
+                return Picks(ids=None)
+        if failure := await self._jobs.requests.reason(record.info):
+            return Picks(ids=None, failure=failure)
+        async with self._stored(record, call) as (stored, check):
+            return await _send_picks(call, decode_table(stored), check)
 
     async def _result(self, call: Call) -> web.StreamResponse:
         """A finished job's result, as JSON or Arrow. Of a job that gives verdicts, its figures as JSON."""

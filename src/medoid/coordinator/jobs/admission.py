@@ -26,15 +26,21 @@ class Claim(NamedTuple):
     size_class: int
     weight: int
     """In partitions."""
+    time_class: int = 0
+    """By its work alone. A short job may have outputs as large as a long one's, and must not wait for it."""
 
     @staticmethod
     def of(load: Load, cores: int, memory: int) -> "Claim":
         """`cores` and `memory` are the cluster's."""
         room = max(memory * KEPT_SHARE / 2, _LEAST_ROOM)
-        size = max(load.outputs / room / _SMALL_OUTPUTS, load.products / cores / _SMALL_PRODUCTS, 1)
-        size_class = math.ceil(math.log(size, _CLASS_WIDTH))
+        time_class = _class_of(load.products / cores / _SMALL_PRODUCTS)
+        size_class = max(_class_of(load.outputs / room / _SMALL_OUTPUTS), time_class)
         by_outputs = int(_budget(size_class) * load.outputs / room)
-        return Claim(size_class, max(load.partitions, by_outputs, _SMALLEST_JOB))
+        return Claim(size_class, max(load.partitions, by_outputs, _SMALLEST_JOB), time_class)
+
+
+def _class_of(size: float) -> int:
+    return math.ceil(math.log(max(size, 1), _CLASS_WIDTH))
 
 
 def _budget(size_class: int) -> int:
@@ -87,6 +93,6 @@ class Admission:
             yield
 
     def _rooms_for(self, team: str, claim: Claim) -> list[tuple[_Room, int]]:
-        budget = _budget(claim.size_class)
-        limits = ((claim.size_class, team), budget // 3), (claim.size_class, budget)
+        budget, classes = _budget(claim.size_class), (claim.size_class, claim.time_class)
+        limits = ((classes, team), budget // 3), (classes, budget)
         return [(self._rooms.setdefault(key, _Room()), limit) for key, limit in limits]

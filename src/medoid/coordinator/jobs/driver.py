@@ -105,6 +105,11 @@ class Driver:
             raise Error(f"the stage {slot.stage.name!r} is a job's last, so it may not join its outputs")
         return self._current.name, slot.holders[0], slot.report or b""
 
+    def whereabouts(self, pull: Pull) -> list[str] | None:
+        """A live holder of each of these outputs, if all have one."""
+        source, lost = self._locations.find(self._stages[pull.stage], pull)
+        return None if lost or not source.holders else source.holders
+
     def hops(self, ended: Stage) -> Hops:
         world = self._world
         nodes = (

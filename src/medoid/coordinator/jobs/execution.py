@@ -7,10 +7,11 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
-from functools import cached_property, partial
+from functools import partial
 from typing import Any, Self
 
 import msgspec
+import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.jobs import StageTrace
@@ -22,18 +23,20 @@ from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.bundling import Bundler, Runs
 from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.sizes import Sizes
 from medoid.coordinator.jobs.state import Attempt, World
 from medoid.errors import BadRequest, Busy, Error, NotFound, Unavailable
 from medoid.jobs.kinds import kind_named
 from medoid.jobs.plan import ALGORITHM_VERSION, next_stage
-from medoid.jobs.tasks import Job, Output, Task
+from medoid.jobs.score.picks import ranked
+from medoid.jobs.tasks import Job, Output, Pull, Reports, Stage, Task
 from medoid.net.lines import BEAT
 from medoid.net.loops import all_of, every, for_callers, in_background, running
 from medoid.protocol.dispatch import Slip
 from medoid.protocol.files import FileRef, PartitionRef
 from medoid.protocol.grid import WIDE
 from medoid.protocol.nodes import NodeInfo
-from medoid.protocol.outputs import Slice, Slices, pull_slices
+from medoid.protocol.outputs import PICKED, Slice, Slices, pull_slices
 from medoid.protocol.tasks import (
     Copied,
     Done,
@@ -53,10 +56,6 @@ log = logging.getLogger(__name__)
 
 HAND_OVER_SECONDS = 3.0
 """For which work stands still at a coordinator that is cut off, before it is left to the others."""
-_QUICK_SECONDS = 3.0
-"""A job runs in the boxes' quick lanes while it has needed no more than this of each core."""
-_QUICK_PAIRS = 5 * 10**8  # for each core
-_BRIEF = 0.1  # seconds of a box; such a stage of any job is quick
 _FRAMES_HEAD_START = 60.0  # seconds; a job that waits for a frame will queue again for its leaves
 _STEP_EVERY = 0.1
 _STEP_AFTER = 0.02  # seconds for which good news waits for more, while many tasks are under way
@@ -86,21 +85,14 @@ class Work:
     is_query: bool = False
     """It has no record, so only its caller can take it to another coordinator."""
 
-    @cached_property
-    def pairs(self) -> int:
-        return sum(self.job.rows) * (self.job.request.k or self.job.attachments.get("ids", 0))
-
-    def quick_seconds(self, cores: int, cpu_seconds: float) -> float:
-        """The most of a box that a quick stage may need. A filter may leave hardly any work."""
-        if self.pairs > _QUICK_PAIRS * cores and not self.job.request.where:
-            return _BRIEF
-        return max(_QUICK_SECONDS - cpu_seconds / cores, _BRIEF)
-
 
 class Execution:
     """One job on the nodes. Leaving the context stops its tasks and frees their outputs."""
 
-    def __init__(self, context: Context, data: Data, crews: Crews, work: Work) -> None:
+    def __init__(
+        self, context: Context, data: Data, crews: Crews, work: Work, sizes: Sizes | None = None
+    ) -> None:
+        self._sizes = sizes or Sizes()
         self._peers = context.peers
         self._data = data
         self._crews = crews
@@ -118,6 +110,7 @@ class Execution:
         self._wake = asyncio.Event()
         self._used: dict[str, NodeInfo] = {}
         self._crews_used: set[int] = set()
+        self._final_picks: Pull | None = None
         self.keep_outputs = False
         self.handed = 0
         """How many outputs of the last stage have been taken."""
@@ -144,11 +137,13 @@ class Execution:
     async def __aenter__(self) -> Self:
         await self._locate()
         runs = Runs.of(self._partitions, self._crews.fleet().cores)
-        self._bundler: Bundler = Bundler(partial(next_stage, self._work.job), runs, self.driver.hops)
+        self._bundler: Bundler = Bundler(self._next_stage, runs, self.driver.hops)
         self._digest = digest_of(self._work.digest, runs)  # other runs would make other tasks
+        self._size = self._sizes.enter(self._work.team, self._work.job)
         return self
 
     async def __aexit__(self, *_: Any) -> None:
+        self._sizes.leave(self._size)
         for slip in self._slips.values():
             self._crews.cancel(slip)
         for check in self._checks:
@@ -161,6 +156,29 @@ class Execution:
             asyncio.get_running_loop().call_later(
                 0.1, self._crews.release, self._work.id, self._used.values()
             )
+
+    def _next_stage(self, reports: Reports) -> Stage | None:
+        stage = next_stage(self._work.job, reports)
+        self._final_picks = self._final_picks or (stage.final_picks if stage else None)
+        return stage
+
+    async def picks(self) -> pa.Table | None:
+        """Their IDs, if they are final and their holders answer."""
+        if not (pull := self._final_picks) or not (holders := self.driver.whereabouts(pull)):
+            return None
+        turns = asyncio.Semaphore(_HANDED_AT_ONCE)
+
+        async def fetch(index: int, url: str) -> pa.Table:
+            wanted = Slices(self._work.id, [Slice(output_key(self._digest, pull.stage, index), url)])
+            async with turns:
+                is_there, bulk = await self._peers.fetch(url, PICKED, wanted)
+            if not is_there:
+                raise Unavailable("the output is lost")
+            return decode_table(bulk)
+
+        with contextlib.suppress(Unavailable):
+            return ranked(await all_of(map(fetch, range(*pull.tasks), holders)))
+        return None
 
     async def outputs(self) -> AsyncIterator[Output]:
         """Run the job, and give the outputs of its last stage in order."""
@@ -263,9 +281,6 @@ class Execution:
         few = _FEW_PULLERS if first.task.partition is None else _FEW
         beat = min(BEAT * max(1, len(self._crews_used) / few), _SLOWEST_BEAT)
         spent, cores = sum(stage.cpu_seconds for stage in self.driver.trace), self._crews.fleet().cores
-        quick = first.box_seconds <= work.quick_seconds(cores, spent)
-        # In a burst of small jobs the oldest finishes first. A long job is owed half of the cores.
-        due = self._began + (first.box_seconds if quick else 2 * (first.box_seconds + spent / cores))
         if id(first.relays) not in packed:
             packed[id(first.relays)] = pack_relays(tuple(first.relays))
         order = Order(
@@ -279,9 +294,8 @@ class Execution:
             files=self._files,
             packed_relays=packed[id(first.relays)],
             keeper=first.keeper,
-            quick=quick,
-            due=due - first.started,
-            seconds=first.box_seconds,
+            size=self._sizes.of_stage(self._size, first.box_seconds, spent, cores),
+            age=first.started - self._began,
         )
         for attempt in attempts:
             task, node = attempt.task, attempt.node

@@ -22,6 +22,7 @@ from medoid.coordinator.jobs.admission import Admission, Claim
 from medoid.coordinator.jobs.crews import Crews
 from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.frames import Frames
+from medoid.coordinator.jobs.sizes import Sizes
 from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.load import load_of
 from medoid.jobs.request import Request
@@ -38,6 +39,7 @@ class Executor:
         self._context = context
         self._data = data
         self._admission = Admission()
+        self._sizes = Sizes()
         self._framing: dict[Execution, Snapshot] = {}
         self.queued: set[str] = set()
         """The IDs of the work that waits for admission."""
@@ -50,7 +52,7 @@ class Executor:
         asked = time.monotonic()
         async with (
             self._admitted(work) as waited,
-            Execution(self._context, self._data, self.crews, work) as execution,
+            Execution(self._context, self._data, self.crews, work, self._sizes) as execution,
         ):
             execution.waited = waited
             self._data.usage.add(work.team, wait_seconds=time.monotonic() - asked)

@@ -52,7 +52,7 @@ from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.match.against import AGAINST
 from medoid.jobs.score.summary import Summary
 from medoid.jobs.tasks import NO_FRAME, Job, Output
-from medoid.net.loops import running
+from medoid.net.loops import SingleFlight, running
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
 
@@ -125,6 +125,9 @@ class Run:
         self._execution: Execution | None = None
         self._obstacle: str | None = None
         self._blocked_since = 0.0
+        self._picks: pa.Table | None = None
+        self._fetching = SingleFlight[pa.Table | None]()
+        self.submitted = record.info.submitted
         self.task = asyncio.create_task(self._run())
 
     @property
@@ -153,6 +156,13 @@ class Run:
         if self._obstacle:
             return now - self._blocked_since
         return self._execution.driver.stalled_for(now) if self._execution else 0
+
+    async def picks(self) -> pa.Table | None:
+        """Their IDs, once they are final."""
+        if self._picks is None and self._execution:
+            fetched = await self._fetching.run("", self._execution.picks)
+            self._picks = fetched if self._picks is None else self._picks
+        return self._picks
 
     def leave(self) -> None:
         """Stop, but leave the tasks' outputs to the coordinator that has taken over."""
@@ -230,6 +240,7 @@ class Run:
 
     async def _answer(self) -> pa.Table:
         table, info = await self._patiently(self._compute), self._record.info
+        self._picks = table.select([0])
         given_where = await self._patiently(lambda: self._requests.given_where(info))
         table = reissued(table, given_where=given_where or None)  # it may be an earlier job's
         if info.save_as:

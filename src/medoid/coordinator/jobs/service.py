@@ -40,6 +40,7 @@ from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
 from medoid.coordinator.jobs.columns import reads_of, with_short_names
 from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
+from medoid.coordinator.jobs.picks import EarlyPicks
 from medoid.coordinator.jobs.requests import Requests, set_aside, set_given_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.jobs.saving import require_free
@@ -88,6 +89,7 @@ class Jobs:
         self.catalog = JobCatalog(context.etcd)
         self.requests = Requests(data.blobs)
         self._runs: dict[str, Run] = {}
+        self.early_picks = EarlyPicks(context, self.catalog, self._runs.get)
         self._offers: dict[str, _Offer] = {}
         self._taken_over: set[str] = set()
         self._turns = WeakValueDictionary[tuple[str, str, str | None], asyncio.Semaphore]()

@@ -97,10 +97,15 @@ def run_task(
     return output
 
 
+def is_extreme(job: Job) -> bool:
+    objective = objective_of(job.request)
+    return isinstance(objective, Rbf) and not 1 / _MOST_GAMMA <= objective.gamma <= _MOST_GAMMA
+
+
 def check_range(job: Job, sample: np.ndarray) -> None:
     """Refuses rows whose squared distances, near 1 / gamma, no power of two could bring within range."""
     objective = objective_of(job.request)
-    if not isinstance(objective, Rbf) or 1 / _MOST_GAMMA <= objective.gamma <= _MOST_GAMMA:
+    if not (isinstance(objective, Rbf) and is_extreme(job)):
         return
     sizes = np.sort(np.abs(sample).max(axis=1, initial=0))
     size = sizes[sizes > 0][np.count_nonzero(sizes) // 2] if sizes.any() else 1

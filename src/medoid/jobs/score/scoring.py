@@ -146,7 +146,18 @@ def _next_stage(
     )
     if job.request.min_gain:  # for `cut_short`
         last_task = avoid.on_demand(job, reports, spare_gain.racing(round.source(job), last_task, centres))
-    return sweep.next_stage(job, reports, round.number, scan_task, last_task)
+    stage = sweep.next_stage(job, reports, round.number, scan_task, last_task)
+    finalists = next((pull for pull in pulls if pull.name == "finalists"), None)
+    if stage and _is_final(job, round):
+        return msgspec.structs.replace(stage, final_picks=finalists)
+    return stage
+
+
+def _is_final(job: Job, round: Round) -> bool:
+    """Whether `_finish` has no choice to make, and no ground to refuse the job."""
+    may_change = round.finalists > 1 or job.request.min_gain
+    may_refuse = _tries_default(job, round) or eligible.must_exclude(job) or rescaling.is_extreme(job)
+    return is_picking(job.request) and not (may_change or may_refuse)
 
 
 def assign_stage(job: Job, round: int) -> Stage:

@@ -69,9 +69,13 @@ def check_matched(job: Job, points: int, allowed: int | None = None) -> None:
         raise BadRequest("the list --exclude leaves no row")
 
 
+def must_exclude(job: Job) -> bool:
+    return bool(job.attachments.get("exclude")) and not job.request.allow_unmatched_exclude
+
+
 def check_exclude_matched(job: Job, matched: int, examples: pa.ChunkedArray) -> None:
     """A list that names no row is most likely spelled differently, and what it meant would be picked."""
-    if job.attachments.get("exclude") and not matched and not job.request.allow_unmatched_exclude:
+    if must_exclude(job) and not matched:
         like = f", whose IDs look like {examples[0].as_py()!r}" if len(examples) else ""
         raise BadRequest(
             f"no ID to exclude is in the snapshot{like}. If that is expected, add "

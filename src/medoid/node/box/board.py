@@ -22,18 +22,9 @@ from pathlib import Path
 import numpy as np
 
 from medoid.errors import Busy
+from medoid.node.box import turns
 from medoid.node.box.memory import Heap
-from medoid.node.box.turns import (
-    FREE,
-    READY,
-    ROW,
-    RUNNING,
-    WAITING,
-    admit,
-    is_starved,
-    lane_memory,
-    least_threads,
-)
+from medoid.node.box.turns import FREE, MOST_MEMORY, READY, ROW, RUNNING, WAITING, admit, lane_of
 from medoid.protocol.memory import KEPT_SHARE
 
 _NODE = np.dtype([("held", "i8"), ("kept", "i8"), ("port", "u2"), ("has_spare", "?")], align=True)
@@ -51,6 +42,9 @@ _NEXT_TASK_WITHIN = 0.5  # seconds
 _LOOK_EVERY = 10.0
 _BUSY = 0.1  # CPU seconds in that time
 _SHRINKS = 5  # connections and cached tables outlast the work by half a minute
+_ANY_SIZE = 1e30
+BACKGROUND = 8.0
+"""The size of work that is no job's, and that nobody waits for at once."""
 
 
 @dataclass(frozen=True)
@@ -59,11 +53,10 @@ class Need:
     threads: int = 0
     """Work with none waits only for memory."""
     team: str = ""
-    quick: bool = True
-    due: float = 0.0
-    """Seconds from now."""
-    seconds: float = 1.0
-    """For which it, and the rest of its stage, will need the box."""
+    size: float = 0.0
+    """Of its job, in seconds of the box."""
+    age: float = 0.0
+    """Of its job, in seconds."""
     is_task: bool = False
     """More like it are likely to follow."""
 
@@ -108,9 +101,15 @@ class Turn:
     def memory(self, memory: int) -> None:
         self._row["memory"] = memory
 
-    def move_to_long_lane(self) -> None:
-        self._row["quick"] = False
-        self._dispatch()
+    @property
+    def size(self) -> float:
+        return float(self._row["size"][0])
+
+    def reassess(self, size: float, is_starved: bool) -> None:
+        lane = lane_of(self.size)
+        self._row["size"], self._row["is_starved"] = size, is_starved
+        if lane_of(size) != lane:
+            self._dispatch()
 
     def give_up_cores(self) -> None:
         if not self.over:
@@ -148,8 +147,8 @@ class Board:
     async def turn(self, need: Need) -> AsyncIterator[Turn]:
         """Wait until the box has room for some work, and keep that room for the length of the block."""
         index, now, team = self._lock_any(0, self._mine), time.monotonic(), zlib.crc32(need.team.encode())
-        asked = now + need.due, need.memory, team, need.threads
-        self._rows[index] = (now, *asked, self._port, need.quick, WAITING, need.seconds)
+        asked = now - need.age, need.memory, team, need.threads
+        self._rows[index] = (now, *asked, self._port, False, WAITING, need.size)
         turn = self._mine[index] = Turn(self._rows[index : index + 1], self._dispatch)
         self._in_use.set()
         try:
@@ -182,7 +181,7 @@ class Board:
             return True
         rows = self._rows[self._live()]
         taken = int(rows["memory"][rows["state"] != WAITING].sum()) - turn.memory
-        if fits := not turn.over and taken + memory <= lane_memory(self._for_work(), quick=False):
+        if fits := not turn.over and taken + memory <= self.most_for_files():
             turn.memory = max(turn.memory, memory)
         return fits
 
@@ -190,30 +189,33 @@ class Board:
         """A turn for work on files, which needs memory but is not worth a core."""
         if memory < _SPARE:
             return contextlib.nullcontext()
-        return self.turn(Need(memory, quick=quick))
+        return self.turn(Need(memory, size=0 if quick else BACKGROUND))
 
     def most_for_files(self) -> int:
         """The memory that slow work on files can ever get."""
-        return int(lane_memory(self._for_work(), quick=False))
+        return int(MOST_MEMORY * self._for_work())
 
-    def threads_for(self, memory: int, quick: bool, asked: int) -> int:
-        return max(asked, least_threads(memory, quick, self._cores, self._for_work()))
-
-    def threads_for_a_latecomer(self) -> int:
-        """The running tasks will end before it, so it shares the cores with those that still wait."""
-        waiting = np.count_nonzero(self._rows["state"][self._live()] != RUNNING)
-        return self._cores // (1 + int(waiting))
-
-    def is_starved(self) -> bool:
-        return is_starved(self._rows[self._live()], time.monotonic())
-
-    def is_full(self) -> bool:
-        """Whether every core has work, or is about to."""
-        return bool(self._rows["threads"][self._live()].sum() >= self._cores)
-
-    def has_quick_queue(self) -> bool:
+    def threads_for(self, memory: int, size: float, asked: int) -> int:
         rows = self._rows[self._live()]
-        return bool((rows["quick"] & (rows["state"] != RUNNING)).any())
+        return max(asked, turns.least_threads(rows, self._cores, self._for_work(), size, memory))
+
+    def threads_for_a_latecomer(self, size: float) -> int:
+        """The running tasks will end before it, so it shares the cores with those that still wait."""
+        return self._cores // (1 + int(np.count_nonzero(self._rivals(size)["state"] != RUNNING)))
+
+    def niceness(self, turn: Turn, size: float, seconds: float, cpu_seconds: float) -> int:
+        """For running work, by what it has shown so far."""
+        rows = self._rows[self._live()]
+        turn.reassess(size, turns.is_starved(rows, self._cores, size, seconds, cpu_seconds))
+        return turns.niceness(rows, size)
+
+    def is_full(self, size: float = _ANY_SIZE) -> bool:
+        """Whether every core has work, or is about to, that would not yield to a job of that size."""
+        return bool(self._rivals(size)["threads"].sum() >= self._cores)
+
+    def _rivals(self, size: float) -> np.ndarray:
+        rows = self._rows[self._live()]
+        return rows[lane_of(rows["size"]) <= lane_of(size)]
 
     def keep(self, memory: int) -> None:
         """Declare the bytes of the tables that this node keeps between tasks."""
@@ -265,8 +267,7 @@ class Board:
 
     def _dispatch(self, ring: bool = True) -> None:
         live = self._live()
-        rows = self._rows[live]
-        admitted, short = admit(rows, self._cores, self._for_work(), is_starved(rows, time.monotonic()))
+        admitted, short = admit(self._rows[live], self._cores, self._for_work())
         if short and self._start_on_spare_pages(live, admitted):
             return self._dispatch(ring)
         ports = set[int]()
@@ -290,7 +291,7 @@ class Board:
         if not self._nodes["has_spare"][self._seat] or time.monotonic() >= self._spare_until:
             return False
         rows, spare = self._rows[live], self._held() - self._kept - self._needed
-        more = admitted or admit(rows, self._cores, self._for_work() + spare, self.is_starved()).admitted
+        more = admitted or admit(rows, self._cores, self._for_work() + spare).admitted
         if is_own := bool(more) and (index := int(live[more[0]])) in self._mine:
             self._grant(index)
         return is_own

@@ -1,12 +1,13 @@
 """Whose turn it is on a box: a pure function of the board's rows, so that every node gets the same answer.
 
-Work is in one of two lanes, quick or long. A task counts as one core, however many threads it has: much of
-its time goes on one. Quick work never waits for a long task's core, and long work takes the cores that quick
-work leaves, or at least a few. Each lane also has a share of the memory, for which the other makes way, so
-neither can starve the other. Within a lane, no task waits for the core of a far longer one.
+The smallest job goes first. Jobs are in *lanes* by their size, each twice as wide as the one before. A task
+never waits for the core of a higher lane: it starts beside that task, which yields by its niceness. Memory
+cannot be yielded, so each lane leaves some for far smaller jobs. Only the oldest job's lane may go out of
+turn, for a part of the box, and so nothing starves (journal/smallest-job-first.md).
+
+A task counts as one core, however many threads it has: much of its time goes on one.
 """
 
-import bisect
 import math
 from collections import Counter
 from dataclasses import dataclass, field
@@ -16,72 +17,63 @@ import numpy as np
 
 FREE, WAITING, RUNNING, READY = range(4)
 """READY work has its memory, and waits only for cores."""
-ROW = np.dtype(
+ROW = np.dtype(  # as large as in earlier releases, whose nodes may share the board
     [
         ("beat", "f8"),
-        ("due", "f8"),
+        ("began", "f8"),
         ("memory", "i8"),
         ("team", "u4"),
         ("threads", "u2"),
         ("port", "u2"),
-        ("quick", "?"),
+        ("is_starved", "?"),
         ("state", "u1"),
-        ("seconds", "f4"),  # in the padding of release 0.4.0's rows
+        ("size", "f4"),
     ],
     align=True,
 )
-_SHARE = 0.5
-"""Of the memory, while both lanes ask. With less, a small box's quick lane could not fill its cores."""
-_BURST = 30.0  # seconds for which quick work may keep a long task past its time
-_FAR_LONGER = 4  # times
-_LEAST_SECONDS = 0.03
-_MOST_LONG = 0.75
-"""Long tasks do not end soon, so some memory stays free for a quick one."""
+MOST_MEMORY = 0.75
+"""Of what far larger jobs leave."""
+_FAR = 2  # lanes
+_LEAST_SIZE = 1 / 16
+_UNNOTICED = 1.0  # a size. Nobody minds how such jobs share a core
+_BEST_NICENESS, _WORST_NICENESS = 3, 19  # answering peers comes first
+_NICER_PER_DOUBLING = 4  # which is 2.4 times less of a core
+_OWED = 0.25  # of the cores and of the memory
+_BURST = 10.0  # seconds in which a task is owed nothing
 
 
 class _Waiter(NamedTuple):
-    due: float
+    began: float
     row: int
     memory: int
     team: int
-    threads: int
-    seconds: float
+    cores: int
 
 
 @dataclass(eq=False)
 class _Lane:
-    share: float
-    most: float
-    """The memory that it may fill while the other lane asks for none."""
-    width: int = 0
-    """The tasks that it may run at once."""
     memory: int = 0
     tasks: int = 0
-    cores: Counter[int] = field(default_factory=Counter)
-    """By team."""
-    seconds: list[float] = field(default_factory=list)
-    """Of the tasks on those cores, in order."""
+    cores: int = 0
+    by_team: Counter[int] = field(default_factory=Counter)
     waiting: list[_Waiter] = field(default_factory=list)
+    is_blocked: bool = False
+    """One of its tasks waits for memory, which is set aside."""
 
     def add(self, task: _Waiter) -> None:
         self.memory += task.memory
         self.tasks += 1
-        self.cores[task.team] += task.threads
-        if task.threads:
-            bisect.insort(self.seconds, task.seconds)
+        self.cores += task.cores
+        self.by_team[task.team] += task.cores
 
-    def head(self, blocked: bool) -> _Waiter | None:
-        """The team with the fewest cores goes first, and then the work that is due soonest."""
-        longest = self.seconds[self.width - 1] / _FAR_LONGER if len(self.seconds) >= self.width else math.inf
+    def head(self, has_core: bool) -> _Waiter | None:
+        """The team with the fewest cores goes first, and then the oldest job."""
         able = (
             task
             for task in self.waiting
-            if not (task.threads and task.seconds > longest) and not (blocked and task.memory)
+            if (has_core or not task.cores) and not (self.is_blocked and task.memory)
         )
-        return min(able, key=lambda task: (task.threads and self.cores[task.team], task), default=None)
-
-    def has_room(self, task: _Waiter, limit: float) -> bool:
-        return not self.tasks or self.memory + task.memory <= limit
+        return min(able, key=lambda task: (task.cores and self.by_team[task.team], task), default=None)
 
 
 class Turns(NamedTuple):
@@ -90,49 +82,82 @@ class Turns(NamedTuple):
     """Some task has a core, and waits only for memory."""
 
 
-def least_threads(task: int, quick: bool, cores: int, memory: int) -> int:
+def lane_of(size: float | np.ndarray) -> np.ndarray:
+    return np.floor(np.log2(np.maximum(np.float32(size), _LEAST_SIZE))).astype(int)
+
+
+def niceness(rows: np.ndarray, size: float) -> int:
+    """For the threads of a job of that size. None is favoured over a task that starves."""
+    size = max(size, _UNNOTICED, rows["size"][rows["is_starved"]].max(initial=0))
+    return min(_BEST_NICENESS + round(_NICER_PER_DOUBLING * math.log2(size / _UNNOTICED)), _WORST_NICENESS)
+
+
+def is_starved(rows: np.ndarray, cores: int, size: float, seconds: float, cpu_seconds: float) -> bool:
+    """Whether a task that has run for so many seconds has had less than its part of what its lane is owed."""
+    if seconds < _BURST or not len(rows := rows[rows["threads"] > 0]):
+        return False
+    lanes = lane_of(rows["size"])
+    if (own := lane_of(size)) != lanes[rows["began"].argmin()] or own == lanes.min():
+        return False
+    tasks = max(int(np.count_nonzero((lanes == own) & (rows["state"] == RUNNING))), _oldest_width(cores))
+    return cpu_seconds < (seconds - _BURST) * _OWED * cores / tasks
+
+
+def least_threads(rows: np.ndarray, cores: int, memory: int, size: float, task: int) -> int:
     """For a task of so many bytes: where memory lets only a few run at once, those few take all the cores."""
-    return cores // max(int(lane_memory(memory, quick) // max(task, 1)), 1)
+    is_far_larger = (lane_of(rows["size"]) >= lane_of(size) + _FAR) & (rows["state"] != WAITING)
+    room = MOST_MEMORY * (memory - int(rows["memory"][is_far_larger].sum()))
+    return cores // max(int(room // max(task, 1)), 1)
 
 
-def lane_memory(memory: int, quick: bool) -> float:
-    return memory if quick else memory * _MOST_LONG
+def _oldest_width(cores: int) -> int:
+    return max(int(2 * _OWED * cores), 1)
 
 
-def is_starved(rows: np.ndarray, now: float) -> bool:
-    """Whether a long task is so far overdue that quick ones must share the cores evenly with its lane."""
-    return bool((~rows["quick"] & (rows["threads"] > 0) & (rows["due"] < now - _BURST)).any())
-
-
-def admit(rows: np.ndarray, cores: int, memory: int, starved: bool = False) -> Turns:
+def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
     """Which of the waiting rows may start now, if `memory` bytes are there for all the rows together."""
-    lanes = [_Lane(memory * _SHARE, lane_memory(memory, quick)) for quick in (False, True)]
-    for row, (_, due, size, team, threads, _, quick, state, seconds) in enumerate(rows.tolist()):
-        task = _Waiter(due, row, size, team, min(threads, 1), max(_LEAST_SECONDS, seconds))
-        lane = lanes[quick]
+    if (rows["state"] == RUNNING).all():
+        return Turns([], False)
+    numbers = lane_of(rows["size"]).tolist()
+    lanes = {number: _Lane() for number in sorted(set(numbers))}
+    for row, (_, began, size, team, threads, _, _, state, _) in enumerate(rows.tolist()):
+        task, lane = _Waiter(began, row, size, team, min(threads, 1)), lanes[numbers[row]]
         if state == READY:
-            lane.add(task._replace(threads=0))
+            lane.add(task._replace(cores=0))
             lane.waiting.append(task._replace(memory=0))
         elif state == WAITING:
             lane.waiting.append(task)
         else:
             lane.add(task)
 
-    long, quick = lanes
-    asked = quick.cores.total() + sum(task.threads for task in quick.waiting)
-    few = max(cores // (2 if starved else 4), 1)
+    def fits(number: int, task: _Waiter) -> bool:
+        if not (task.memory and any(each.tasks or each.is_blocked for each in lanes.values())):
+            return True
+        if sum(each.memory for each in lanes.values()) + task.memory > memory:
+            return False
+        if not lanes[number].tasks or 2**number < _UNNOTICED:  # those give it back at once
+            return True
+        larger = sum(each.memory for other, each in lanes.items() if other >= number + _FAR)
+        alike = sum(each.memory for other, each in lanes.items() if abs(other - number) < _FAR)
+        return alike + task.memory <= MOST_MEMORY * (memory - larger)
+
+    admitted = []
+
+    def fill(number: int, width: int, most_memory: float) -> None:
+        lane = lanes[number]
+        while lane.memory <= most_memory and (task := lane.head(lane.cores < width)):
+            if fits(number, task):
+                lane.waiting.remove(task)
+                lane.add(task)
+                admitted.append(task.row)
+            else:
+                lane.memory, lane.is_blocked = lane.memory + task.memory, True
+
+    oldest = numbers[rows["began"].argmin()]
+    fill(oldest, _oldest_width(cores), _OWED * memory)
     # With a few too many, the task that a failed machine adds to a full box does not wait for a whole turn.
-    long.width, quick.width = max(cores + cores // 4 - asked, few), cores + cores // 4
-    admitted, set_aside, blocked = [], 0, set[_Lane]()
-    while heads := [(lane, head) for lane in lanes if (head := lane.head(lane in blocked))]:
-        lane, task = min(heads, key=lambda pair: (not pair[0].has_room(pair[1], pair[0].share), pair[1]))
-        fits = sum(each.memory for each in lanes) + set_aside + task.memory <= memory
-        idle = not any(each.tasks for each in lanes)
-        if (fits and lane.has_room(task, lane.most)) or idle or not task.memory:
-            lane.waiting.remove(task)
-            lane.add(task)
-            admitted.append(task.row)
-        else:
-            blocked.add(lane)
-            set_aside += task.memory * lane.has_room(task, lane.share)
-    return Turns(admitted, bool(blocked))
+    width = cores + cores // 4
+    for number, lane in lanes.items():
+        fill(number, max(width, _oldest_width(cores) * (number == oldest)), math.inf)
+        width -= lane.cores
+    return Turns(admitted, any(lane.is_blocked for lane in lanes.values()))

@@ -9,6 +9,7 @@ from typing import Any
 import pyarrow as pa
 
 from medoid.errors import Unavailable
+from medoid.jobs.score.picks import without_vectors
 from medoid.net.loops import Lingering
 from medoid.net.peers import Peers
 from medoid.net.wire import Bytes, WithBulk
@@ -46,6 +47,10 @@ class Exchange:
         found = await self.of_crew(slices)
         parts: list[Bytes] = [encode_table(found[each]) if each in found else b"" for each in slices.wanted]
         return WithBulk([len(part) for part in parts], lay_out(parts))
+
+    async def serve_picked(self, slices: Slices, _: memoryview) -> WithBulk[bool]:
+        found = await self.of_crew(slices)
+        return WithBulk(bool(found), [encode_table(without_vectors(each)) for each in found.values()])
 
     async def serve_loan(self, wanted: tuple[str, str], _: memoryview) -> WithBulk[Any] | None:
         job, key = wanted

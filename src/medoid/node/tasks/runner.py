@@ -21,7 +21,7 @@ from medoid.errors import Busy, Error, NotFound, Unavailable
 from medoid.jobs import bundles
 from medoid.jobs.plan import ALGORITHM_VERSION, run_task
 from medoid.jobs.slicing import Members
-from medoid.jobs.tasks import Inputs, Once, Outgrown, Pull, Task, by_name
+from medoid.jobs.tasks import Inputs, Once, Outgrown, Pull, by_name
 from medoid.kernels.stopping import STOP
 from medoid.net.loops import SingleFlight, all_of, every, for_callers
 from medoid.net.peers import Peers
@@ -59,11 +59,8 @@ from medoid.protocol.tasks import (
 
 log = logging.getLogger(__name__)
 
-# Answering peers comes first, and a quick task gets six times a long one's part of a core.
-_QUICK_NICENESS, _LONG_NICENESS = 6, 14
 _SPARE_THREADS_FROM = 0.25
 """Seconds. A box's cores differ by half in speed, so the last tasks of a stage need those that come free."""
-_BRIEF = 0.5  # seconds of a quick task. Beside a long job no core is ever idle for its second attempt
 _MOST_OUTGROWN = 64
 _UNCLAIMED_SECONDS = 30  # for which a task, its inputs or its output wait for a caller to come back
 
@@ -99,6 +96,7 @@ class Runner:
 
     def add_routes(self, app: web.Application) -> None:
         serve(app, outputs.PULL, self._exchange.serve_slices)
+        serve(app, outputs.PICKED, self._exchange.serve_picked)
         serve(app, outputs.LEND, self._exchange.serve_loan)
         serve(app, outputs.KEEP, self._broadcast.serve_keep)
         serve(app, outputs.PIECE, self._broadcast.serve_piece)
@@ -120,8 +118,7 @@ class Runner:
                     await asyncio.wait([self._computing[key]])
                 if output := self._cache.get(key, order.job):
                     return _done(output, cached=True)
-                is_brief = order.quick and start.task.seconds < _BRIEF
-                if start.spare and (self._board.has_quick_queue() if is_brief else self._board.is_full()):
+                if start.spare and self._board.is_full(order.size):
                     raise Busy(f"the box of {name} has no core to spare")
                 outcome = await self._shared(key, partial(self._with_room, key, order, start, tell))
         self._cache.get(key, order.job)  # makes the output last
@@ -241,15 +238,14 @@ class Runner:
                 tell(Copied((pull.stage, pull.tasks[0], keeper)))
 
         pulling = time.monotonic() - began
-        threads = self._board.threads_for(task.memory, order.quick, start.threads)
+        threads = self._board.threads_for(task.memory, order.size, start.threads)
         if task.seconds >= _SPARE_THREADS_FROM:
             threads = min(2 * threads, self._config.cores)
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
             memory = task.memory + bundles.extra_memory(order.unpack_job(), task)
             memory += attribute_bytes(start.partition) // (len(rows) if task.borrows else 1)
-            seconds = max(order.seconds, task.seconds)
-            need = Need(memory, 0 if crews else threads, order.team, order.quick, order.due, seconds, True)
+            need = Need(memory, 0 if crews else threads, order.team, order.size, order.age + pulling, True)
             turn = await stack.enter_async_context(self._board.turn(need))
             if crews:
                 pulling -= time.monotonic()
@@ -262,7 +258,7 @@ class Runner:
                 await turn.take_cores(threads)
             started = time.monotonic()
             if started - began - pulling > _SPARE_THREADS_FROM:
-                threads = max(threads, self._board.threads_for_a_latecomer())
+                threads = max(threads, self._board.threads_for_a_latecomer(order.size))
             self._meter.computes(account, threads)
             pulled = [
                 later[pull] if pull.in_pieces else [shared[each] for each in of_pull]
@@ -287,10 +283,16 @@ class Runner:
                 once,
                 shares=borrowed if task.borrows else None,
             )
+
+            def niceness() -> int:
+                # A task may take far longer than its plan said, as a search for hubs does.
+                cpu_seconds = self._meter.seconds(account)
+                size = max(order.size, cpu_seconds / start.threads)
+                return self._board.niceness(turn, size, time.monotonic() - started, cpu_seconds)
+
             # From here on the task keeps its memory until its thread ends, even if its caller leaves.
-            is_quick = partial(self._is_quick, order, task, turn, account)
             work = for_callers(
-                self._compute(key, order, start, inputs, make_room, is_quick, account, turn, stack.pop_all())
+                self._compute(key, order, start, inputs, make_room, niceness, account, turn, stack.pop_all())
             )
             self._computing[key] = work
             work.add_done_callback(lambda _: self._computing.pop(key, None))
@@ -342,13 +344,6 @@ class Runner:
         expiry.cancel()
         return inbox
 
-    def _is_quick(self, order: Order, task: Task, turn: Turn, account: Account) -> bool:
-        """One that takes far longer than its plan said, as a search for hubs does, leaves the lane."""
-        if order.quick and self._meter.seconds(account) < 1 + 2 * task.seconds:
-            return not self._board.is_starved()  # it then keeps its lane, but not its priority
-        turn.move_to_long_lane()
-        return False
-
     async def _compute(
         self,
         key: str,
@@ -356,7 +351,7 @@ class Runner:
         start: Start,
         inputs: Inputs,
         make_room: Callable[[int], None],
-        is_quick: Callable[[], bool],
+        niceness: Callable[[], int],
         account: Account,
         turn: Turn,
         held: contextlib.AsyncExitStack,
@@ -380,7 +375,7 @@ class Runner:
             # A copy: the table may point into a share's file, which is checked only while the task runs,
             # or keep alive inputs that are far larger than itself.
             copy = partial(self._cache.copy_all, made)
-            return *await _in_thread(copy, is_quick, is_wanted), sifted
+            return *await _in_thread(copy, niceness, is_wanted), sifted
 
         async with held:
             output, peak, sifted = await (
@@ -432,26 +427,27 @@ async def _unless_abandoned(work: asyncio.Task[int], turn: Turn) -> int:
 
 
 async def _in_thread(
-    work: Callable[[], Kept], is_quick: Callable[[], bool], is_wanted: Callable[[], bool] = lambda: True
+    work: Callable[[], Kept], niceness: Callable[[], int], is_wanted: Callable[[], bool] = lambda: True
 ) -> tuple[Kept, int]:
     """The work's result, and the most memory that this process was seen to hold meanwhile."""
 
-    def renice(thread: int, quick: bool) -> None:
-        niceness = os.nice(0) + (_QUICK_NICENESS if quick else _LONG_NICENESS)
-        os.setpriority(os.PRIO_PROCESS, thread, min(19, niceness))
+    def renice(before: int) -> int:
+        if (now := niceness()) > before:
+            os.setpriority(os.PRIO_PROCESS, thread, min(19, os.nice(0) + now))
+        return max(now, before)
 
     # A thread of its own: niceness cannot be taken back, and an idle node should have no threads.
     stop = threading.Event()
-    pool, quick, peak = ThreadPoolExecutor(1, initializer=STOP.set, initargs=(stop,)), is_quick(), 0
+    pool, peak = ThreadPoolExecutor(1, initializer=STOP.set, initargs=(stop,)), 0
     try:
-        renice(thread := await asyncio.wrap_future(pool.submit(threading.get_native_id)), quick)
+        thread = await asyncio.wrap_future(pool.submit(threading.get_native_id))
+        nice = renice(0)
         result = for_callers(asyncio.wrap_future(pool.submit(work)))
         while not result.done():
             await asyncio.wait([result], timeout=0.1)
             with contextlib.suppress(OSError):  # it takes a descriptor, and only the trace needs it
                 peak = max(peak, psutil.Process().memory_info().rss)
-            if quick and not (quick := is_quick()):
-                renice(thread, quick)
+            nice = renice(nice)
             if not is_wanted():
                 stop.set()
     finally:

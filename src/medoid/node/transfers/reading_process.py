@@ -29,7 +29,7 @@ Ask = Callable[[Any], Any]
 Work = Callable[[Ask], Any]
 """It is sent as a pickle, and may put questions to the node. A `PickleBuffer` in its result saves copies."""
 
-NICENESS = 14  # as a long task
+NICENESS = 14  # as a task of a large job
 _COMMAND = sys.executable, "-Pm", "medoid.cli.launcher.reader"
 _LENGTH = 8
 _TO_EXIT = 5.0  # seconds

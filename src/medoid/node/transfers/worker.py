@@ -1,4 +1,4 @@
-"""Where a transfer's work runs on a node: in the long lane, for its team, and within its locations."""
+"""Where a transfer's work runs on a node: behind small jobs, for its team, and within its locations."""
 
 import asyncio
 import concurrent.futures
@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from medoid.api.locations import LOCAL
-from medoid.node.box.board import Board, Need, Turn
+from medoid.node.box.board import BACKGROUND, Board, Need, Turn
 from medoid.node.config import NodeConfig
 from medoid.node.transfers.reading_process import NICENESS
 from medoid.protocol.transfers import Reach
@@ -22,7 +22,6 @@ T = TypeVar("T")
 Run = Callable[[Callable[[], Any]], Awaitable[Any]]
 
 _HOLDS_CORE = 3.0  # seconds. After that it is more likely waiting for a server, and must not hold up jobs
-_DUE = 60.0
 
 
 class Worker:
@@ -40,7 +39,7 @@ class Worker:
         return self.confined(reach)()
 
     def room(self, team: str, memory: int) -> AbstractAsyncContextManager[Turn]:
-        return self._board.turn(Need(memory, threads=1, team=team, quick=False, due=_DUE))
+        return self._board.turn(Need(memory, threads=1, team=team, size=BACKGROUND))
 
     @asynccontextmanager
     async def turn(self, team: str, memory: int) -> AsyncIterator[Run]:

@@ -1,0 +1,46 @@
+"""A job's *size*, by which boxes order their work: the seconds of each core that it is known to need."""
+
+import itertools
+from dataclasses import dataclass
+
+from medoid.jobs.load import load_of
+from medoid.jobs.tasks import Job
+
+_PRODUCTS_A_SECOND = 3e11  # of a fast core at its peak
+_STAGE_COUNTS = 16  # times, at most. So a job's hops and sums do not wait for other jobs' long tasks
+_ALIKE = 2  # times
+
+
+@dataclass(eq=False)
+class Size:
+    team: str
+    least_cpu_seconds: float
+    seconds: float = 0.0
+
+
+class Sizes:
+    """Of the jobs that one coordinator drives."""
+
+    def __init__(self) -> None:
+        self._by_team: dict[str, list[Size]] = {}
+
+    def enter(self, team: str, job: Job) -> Size:
+        """A filter may leave hardly any work, so such a job is judged only by what it has done."""
+        size = Size(team, 0 if job.request.where else load_of(job).products / _PRODUCTS_A_SECOND)
+        self._by_team.setdefault(team, []).append(size)
+        return size
+
+    def leave(self, size: Size) -> None:
+        self._by_team[size.team].remove(size)
+        if not self._by_team[size.team]:
+            del self._by_team[size.team]
+
+    def of_stage(self, size: Size, box_seconds: float, cpu_seconds: float, cores: int) -> float:
+        """The stage needs so long of a box, and the job has used so much CPU time.
+
+        Its team's earlier jobs count too, unless they are far larger. So a flood sinks below others' jobs.
+        """
+        size.seconds = max(size.least_cpu_seconds / cores, cpu_seconds / cores + box_seconds)
+        earlier = itertools.takewhile(lambda each: each is not size, self._by_team[size.team])
+        queue = size.seconds + sum(each.seconds for each in earlier if each.seconds <= _ALIKE * size.seconds)
+        return queue * min(_STAGE_COUNTS * box_seconds / size.seconds, 1) if size.seconds else 0
