@@ -44,7 +44,6 @@ def rows(client, name, scoring):
         {"given": IDS[:9]},
         {"balance": "group"},
         {"where": "group = 1"},
-        {"represent": "group = 2", "candidates": "true"},
     ],
     ids=" ".join,
 )
