@@ -15,12 +15,14 @@ from medoid.coordinator.jobs.state import Attempt, World
 from medoid.jobs import bundles, local, plan
 from medoid.jobs.dedup import borders, in_one
 from medoid.jobs.kinds import KINDS
+from medoid.jobs.score import scoring
 from medoid.net.loops import running
 from medoid.node.box.board import Board
 from medoid.node.tasks import cache, runner
 from medoid.protocol import grid
-from medoid.protocol.files import PartitionRef
+from medoid.protocol.files import FileRef, PartitionRef, Piece
 from medoid.protocol.tasks import Order, Start, output_key, pack_relays, pack_rows
+from medoid.rows.placement import Span
 from tests.support.copies import with_small_regions
 from tests.support.room import with_little_room
 from tests.support.simulation import make_nodes
@@ -144,3 +146,24 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
         assert sorted(reads) == list(range(PARTITIONS))
     if name in ("direct", "region"):
         assert {"leaf.1", "score.1"} <= {stage.name for stage in trace}
+
+
+@pytest.mark.parametrize("where", [None, "row > 9"])
+@pytest.mark.parametrize("dim", [64, 768])
+def test_many_picks_are_scored_on_many_small_partitions_in_few_scans(dim, where):
+    job = DATA.job("select", k=50_000, where=where)
+    rows = (200_000 if where else 150,) * 10_000
+    job = msgspec.structs.replace(job, rows=rows, schema=msgspec.structs.replace(job.schema, dim=dim))
+    plan = partial(scoring.next_stage, job, round=scoring.Round(1_500_000, 50_000), pulls=())
+    stage = bundling.Bundler(plan, bundling.Runs([10_000], 4), None).next_stage({})
+    assert len(stage.tasks) < 250 and stage.tasks[0].batch > 20_000
+
+
+def test_a_bundle_may_span_the_tablets_of_the_same_holders_up_to_a_number_of_files():
+    def partition(index, holders, tablet):
+        files = tuple(FileRef(f"{tablet}-{each}", 1, "", ()) for each in range(50))
+        pieces = (Piece(files, Span.of(index, 9)),)
+        return PartitionRef(index=index, rows=1, size=1, holders=holders, epoch=1, schema=None, pieces=pieces)
+
+    partitions = list(map(partition, range(9), "aaaaaabba", "ppqqqrstu"))
+    assert bundling.Runs.of(partitions, 1).lengths == [5, 1, 2, 1]

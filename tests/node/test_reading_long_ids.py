@@ -50,7 +50,7 @@ def read(tmp_path, monkeypatch):
         reading = SimpleNamespace(
             live=lambda piece, epoch: Live([stored], piece.span, epoch),
             retried=lambda attempt: attempt(),
-            turn_to=nothing,
+            open=lambda files: True,
             settle=None,
         )
         monkeypatch.setattr(loading, "Reading", lambda *_: reading)

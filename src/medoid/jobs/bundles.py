@@ -49,7 +49,11 @@ Read = Callable[[range, Sieve | None], pa.Table]
 
 def extra_memory(job: Job, task: Task) -> int:
     """What a bundle needs beyond its largest task."""
-    return 6 * min(share_bytes(job, sum(job.rows[p] for p in task.partitions[1:])), AT_ONCE)
+    return 6 * min(share_bytes(job, sum(job.rows[p] for p in task.partitions[1:])), _batch_bytes(job, task))
+
+
+def _batch_bytes(job: Job, task: Task) -> int:
+    return max(AT_ONCE, share_bytes(job, task.batch))
 
 
 def outputs(
@@ -97,7 +101,8 @@ def _loaded(
     for start in range(0, task.count, step):
         shares.append(read(some := task.partitions[start : start + step], sieve))
         # The next is likely as large as this one.
-        if some.stop == task.partitions.stop or row_bytes * sum(map(len, shares + shares[-1:])) > AT_ONCE:
+        is_full = row_bytes * sum(map(len, shares + shares[-1:])) > _batch_bytes(job, task)
+        if is_full or some.stop == task.partitions.stop:
             share = shares[0] if len(shares) == 1 else pa.concat_tables(shares).combine_chunks()
             shares.clear()
             index = task.index + first - task.partitions.start

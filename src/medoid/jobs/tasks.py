@@ -102,6 +102,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     """Its share may lack all but so many first rows. Not for a stage that `joins` or `adds`."""
     borrows: bool = False
     """It has no partition, but may read any through `Inputs.shares`."""
+    batch: int = 0
+    """If its stage `adds`: a bundle should scan so many rows at a time, as fewer cost nearly as much."""
     # No plan sets the rest: see `bundles`.
     count: int = 1
     """It stands for so many tasks, from its index and its partition on."""
@@ -134,6 +136,8 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     """It is the first of a sweep whose replies add up in any order."""
     final_picks: Pull | None = None
     """The outputs that hold the job's picks, if nothing can change or refuse them any more: see `picks`."""
+    setup: float = 0.0
+    """Those of each task's seconds that a bundle spends only once for each `batch`."""
 
     @property
     def size(self) -> int:

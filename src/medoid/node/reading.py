@@ -41,18 +41,19 @@ class Reading:
 
     async def open_own(self, files: Sequence[FileRef]) -> list[SortedRows]:
         """Those that this node has."""
-        disk = self._shelf.disk
+        if any(file.name not in self._own and self._shelf.disk.has(file.name) for file in files):
+            await self._shelf.work(self.open, files)
+        return [self._own[file.name] for file in files if file.name in self._own]
 
-        def open_all() -> None:
-            for file in new:
+    def open(self, files: Sequence[FileRef]) -> bool:
+        """The same, and whether those are all."""
+        for file in files:
+            if file.name not in self._own and self._shelf.disk.has(file.name):
                 try:
-                    self._own[file.name] = disk.rows(file.name, file.digest)
+                    self._own[file.name] = self._shelf.disk.rows(file.name, file.digest)
                 except Unavailable as error:
                     log.warning("%s", error)
-
-        if new := [file for file in files if file.name not in self._own and disk.has(file.name)]:
-            await self._shelf.work(open_all)
-        return [self._own[file.name] for file in files if file.name in self._own]
+        return all(file.name in self._own for file in files)
 
     async def turn_to(self, pieces: Sequence[Piece]) -> None:
         """Make these pieces readable. What was fetched for earlier ones is dropped."""

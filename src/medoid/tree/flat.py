@@ -58,8 +58,9 @@ class Flat:
 
     def budget(self) -> LeafBudget | None:
         """For each leaf's core-set of a group. None if the root takes the group whole."""
-        if self.rows <= self.pool:
-            return None
+        return None if self.rows <= self.pool else self.coreset_budget()
+
+    def coreset_budget(self) -> LeafBudget:
         usual = self._sizes.budget(self.leaves)
         picks, rows = min(usual.picks, self._each(self.pool)), self._each(self.sampled)
         return msgspec.structs.replace(usual, picks=picks, rows=rows)

@@ -33,6 +33,8 @@ class Problem:
     """Whether every row that counts has the weight 1, so that some partitions can stand for all."""
     picks_count: bool = False
     """Whether every candidate is such a row."""
+    least_pairs: float = 0.0
+    """For any one search."""
     before_copying: Callable[[int], None] = lambda _: None
     """Hears of the bytes of large codes beyond the usual int8 ones, before they are made."""
 
@@ -41,7 +43,7 @@ class Problem:
         return int(scramble(np.array([self.seed]), purpose)[0]) >> 40
 
     def effort(self, pairs: float) -> Effort:
-        return Effort(pairs, self.salt(1), self.threads)
+        return Effort(max(pairs, self.least_pairs), self.salt(1), self.threads)
 
     def evidence(self, earned: float, given: float) -> Evidence:
         return Evidence(self.objective, self.k, earned, given)

@@ -29,6 +29,17 @@ class Tuning:
     coarse_error: float = 0.035
     """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
 
+    # Small leaves. journal/pools.md has the trials.
+    pooled_leaf: int = 2048
+    """With fewer eligible rows a leaf only hands them to a pool."""
+    pooled_picks: tuple[int, int] = (500, 1000)
+    """The largest k for that, with short and with long vectors. Past it one root is slower than mergers."""
+    pool_rows: int = 16_384
+    pool_rows_per_pick: int = 50
+    """A hub then has enough rows in a pool, even among noise in 4,096 dimensions."""
+    pool_pairs: int = 8
+    """For each row and dimension. With a leaf's usual effort, long vectors lose 0.02 of the gain."""
+
     # What they keep for the root to read.
     kept_numbers: int = 1 << 29
     kept_per_pick: int = 64

@@ -17,12 +17,14 @@ from medoid.jobs.tasks import Reports, Stage, Task
 from medoid.protocol.files import PartitionRef
 
 _LONGEST = 0.25  # seconds of a bundle. Longer tasks dwarf their fixed cost, and alone can go to an idle box
+_SETUPS = 32  # or so many times what it spends whatever its rows
+_MOST_FILES = 128  # that a bundle has open, unless one partition has more
 _BRIEF = 0.01  # seconds that are not worth spreading over more cores
 _PASSING = 0.05  # of the rows, which a filter is taken to keep where the plan cannot know
 
 
 class Runs(msgspec.Struct, frozen=True):
-    """Of neighbouring partitions in the same files. With the plan, they decide a job's bundles."""
+    """Of neighbouring partitions with the same holders. With the plan, they decide a job's bundles."""
 
     lengths: list[int]
     cores: int
@@ -30,7 +32,14 @@ class Runs(msgspec.Struct, frozen=True):
 
     @staticmethod
     def of(partitions: Sequence[PartitionRef], cores: int) -> "Runs":
-        return Runs([len(list(run)) for _, run in itertools.groupby(partitions, place_of)], cores)
+        lengths, files, holders = list[int](), 0, None
+        for _, run in itertools.groupby(partitions, place_of):
+            first, *others = run
+            more = sum(len(piece.segments) for piece in first.pieces)
+            if first.holders != holders or files + more > _MOST_FILES:
+                lengths.append(files := 0)
+            lengths[-1], files, holders = lengths[-1] + 1 + len(others), files + more, first.holders
+        return Runs(lengths, cores)
 
 
 class Bundler:
@@ -93,9 +102,10 @@ class Bundler:
             return stage
         # A stage that adds comes after the rows that pass have been counted.
         passing = _PASSING if tasks[0].filtered and not stage.adds else 1
-        seconds = max(max(task.seconds for task in tasks) * passing, 1e-6)
+        seconds = max((max(task.seconds for task in tasks) - stage.setup) * passing, 1e-6)
+        longest = max(_LONGEST, _SETUPS * stage.setup)
         most = max(
-            min(_LONGEST / seconds, math.ceil(1.5 * len(tasks) / self._runs.cores) - 1), _BRIEF / seconds
+            min(longest / seconds, math.ceil(1.5 * len(tasks) / self._runs.cores) - 1), _BRIEF / seconds
         )
         if most < 2:
             return stage
@@ -104,7 +114,8 @@ class Bundler:
             for _, group in itertools.groupby(tasks[first:stop], _shared):
                 alike = list(group)
                 for some in parts(alike, -(-len(alike) // int(most))):
-                    memory, total = max(task.memory for task in some), sum(task.seconds for task in some)
+                    memory = max(task.memory for task in some)
+                    total = sum(task.seconds for task in some) - (len(some) - 1) * stage.setup
                     bundles.append(
                         replace(
                             some[0], count=len(some), adds=stage.adds, memory=memory, seconds=total * passing

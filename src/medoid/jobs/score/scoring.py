@@ -32,7 +32,7 @@ from medoid.jobs.score.projection import draw_map
 from medoid.jobs.score.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.shares import eligible, group_objectives, lookup, strata
 from medoid.jobs.shares.rereading import Source
-from medoid.jobs.sweep import FAN_IN, Reducer, Sweep, concatenate, share_bytes
+from medoid.jobs.sweep import FAN_IN, Reducer, Sweep, concatenate, piece_rows, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import Cover, cover_bytes, cover_seconds, has_neighbour, sums_of
 from medoid.rows.attributes import as_list
@@ -115,6 +115,7 @@ def _next_stage(
     share_counted = min((round.counted(job) + job.attachments.get("given", 0)) / max(sum(job.rows), 1), 1)
     dim, lists = job.schema.dim, eligible.id_lists(job)
     filtered = bool(job.request.where) and is_picking(job.request) and not _tries_default(job, round)
+    is_together = _scans_together(job, Task(index=0, params=params))
     all_count = (filtered or not job.request.where) and not (lists or has_target(job.request))
 
     @cache  # partitions are nearly equal, so there are few sizes
@@ -135,6 +136,7 @@ def _next_stage(
             memory=memory,
             seconds=seconds,
             filtered=filtered,
+            batch=min(centres, piece_rows(job)) * is_together,
         )
 
     last_task = Task(
@@ -147,6 +149,8 @@ def _next_stage(
     if job.request.min_gain:  # for `cut_short`
         last_task = avoid.on_demand(job, reports, spare_gain.racing(round.source(job), last_task, centres))
     stage = sweep.next_stage(job, reports, round.number, scan_task, last_task)
+    if stage and stage.adds and is_together:
+        stage = msgspec.structs.replace(stage, setup=round.finalists * cover_seconds(0, centres, dim))
     finalists = next((pull for pull in pulls if pull.name == "finalists"), None)
     if stage and _is_final(job, round):
         return msgspec.structs.replace(stage, final_picks=finalists)

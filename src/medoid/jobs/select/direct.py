@@ -16,6 +16,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
     """The picks and the sampled rows that it must receive."""
     candidates: int
     is_whole: bool
+    round: int = 2
 
     def run(self, job: Job, inputs: Inputs) -> Output:
         problem, received = problem_of(job, inputs), inputs.joined("sent")
@@ -27,7 +28,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
             sets = {"root": all_rows.picks(problem, *rows)}
             if problem.least_gain:
                 sets = with_relisted(problem, sets, *all_rows.roles(*rows))
-            return for_scoring(sets, self.candidates, 2)
+            return for_scoring(sets, self.candidates, self.round)
         sample = wire.sample_in(received, frame_of(job, inputs).space, job.schema.dim)
         check_intake(self.intake, len(candidates), len(sample))
         sets = {
@@ -35,7 +36,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="direct"):
             "leaf": wire.candidates_in(inputs.table("finalist"), job.schema),
         }
         sets = finalists(problem, sets, root.Judges.of(problem, sample))
-        return for_scoring(sets, self.candidates, 2)
+        return for_scoring(sets, self.candidates, self.round)
 
 
 def takes_rows(job: Job, leaves: Leaves) -> bool:

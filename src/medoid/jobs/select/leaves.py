@@ -57,6 +57,8 @@ _FAR = 1e-3  # a mean score. Rows with less do not lie in the regions of their p
 _STRAY_SHARES = (0.1, 0.5)  # in a search for hubs, and otherwise
 _MOST_VISITS = 16  # of a row, unless the regions are very many
 _LEAVES_WITH_NEEDS = 64  # each is a random sample, so a few are enough
+_LONG = 256  # dimensions
+_BARE_SECONDS = 4e-4  # of a leaf that only sends its rows, however few
 _LEAN = 4  # rows for each that is sent
 _SLACK = 4  # a leaf prepares for a route unless it has so many times its part of what the route takes
 
@@ -82,7 +84,7 @@ class LeafOrder(msgspec.Struct, frozen=True, array_like=True):
     budget: LeafBudget
     buckets: int
     whole: int
-    """The rows of all leaves that a root would take."""
+    """The rows of all leaves that a root or the pools would take."""
     bare: int
     """With fewer rows of its own, a leaf sends only those."""
 
@@ -229,7 +231,9 @@ def stage(job: Job, name: str = NAME) -> Stage:
     sizes, costs = sizes_of(job), costs_of(job)
     budget = sizes.budget(1 if name == AGAIN else len(job.rows))
     buckets = sizes.buckets(budget)
-    order = LeafOrder(budget, buckets, sizes.whole, sizes.bare * (name == NAME))
+    pooled = TUNING.pooled_leaf * (name == NAME and may_pool(job))
+    whole, bare = max(sizes.whole, pooled * len(job.rows)), max(sizes.bare * (name == NAME), pooled)
+    order = LeafOrder(budget, buckets, whole, bare)
     is_plain = not (
         eligible.id_lists(job) or has_target(job.request) or job.request.avoid or must_keep_rows(job)
     )
@@ -237,6 +241,8 @@ def stage(job: Job, name: str = NAME) -> Stage:
     @cache
     def cost(rows: int) -> tuple[int, float]:
         memory, seconds = costs.leaf(rows, sizes.k) if buckets else costs.sending(rows)
+        if buckets and rows < bare and not job.request.where:  # a filter already discounts it
+            seconds = costs.sending(rows)[1] + _BARE_SECONDS
         is_lean = buckets and is_plain and _LEAN * (budget.picks + budget.rows) <= rows
         return costs.lean_leaf(rows) if is_lean else memory, seconds
 
@@ -367,6 +373,15 @@ def with_stored_rows(job: Job, inputs: Inputs) -> Inputs:
 def _all_rows(job: Job, inputs: Inputs) -> pa.Table:
     rows, weights, allowed, _ = _eligible(job, inputs, avoid.unlisted)
     return wire.weighted(rows, np.copysign(1.0 if weights is None else weights, allowed - 0.5))
+
+
+def may_pool(job: Job) -> bool:
+    """Under `cosine` any picks earn enough for a pool to judge by. Most options need the round."""
+    request, sizes = job.request, sizes_of(job)
+    is_usual = request.objective == "cosine" and sizes.by_region and sizes.asked_capacity >= TUNING.flat_rows
+    has_options = is_uneven(job) or has_target(request) or request.avoid or request.min_gain
+    most = TUNING.pooled_picks[job.schema.dim >= _LONG]
+    return is_usual and not has_options and sizes.k <= most and sizes.whole >= 2 * TUNING.pool_rows
 
 
 def must_keep_rows(job: Job) -> bool:

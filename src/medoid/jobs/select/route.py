@@ -1,6 +1,7 @@
 """The one decision on how a select goes on from its leaves, and each route's stages and tasks.
 
 direct      one root takes every row, or every leaf's core-set
+pools       small leaves' rows are gathered into larger shares, and one root takes their core-sets
 by_region   mergers take a region each, and send the root their best offers with their edges
 by_hash     mergers take random picks, and all of them and the root take the whole sample
 for_target  a sample of the demand goes to every leaf
@@ -26,6 +27,7 @@ from medoid.jobs.select import (
     idle_picks,
     leaves,
     mergers,
+    pools,
     stored,
 )
 from medoid.jobs.select.common import LEADS, costs_of, for_scoring, problem_of, relisting_memory, sizes_of
@@ -72,7 +74,8 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         return mergers.trial(job, reports) or leaves.stage(job)
     totals = Leaves.of(job, reports)
     if not all(leaf.packed_counts for leaf in totals.reports) and not direct.takes_rows(job, totals):
-        return leaves.stage(job, leaves.FULL)
+        is_pooled = leaves.may_pool(job) and totals.all("has_rows")
+        return (is_pooled and pools.after_leaves(job, totals, reports)) or leaves.stage(job, leaves.FULL)
     budget = sizes_of(job).budget(len(job.rows)).picks
     has_more = any(budget <= leaf.picks < leaf.candidates for leaf in totals.reports)
     is_short = has_more and totals.count("picks") < job.request.k
@@ -146,6 +149,7 @@ class _ThenRows(msgspec.Struct, frozen=True, array_like=True, tag="rows"):
 
 _Order = (
     direct.RootOrder
+    | pools.PoolOrder
     | mergers.MergeOrder
     | by_region.RootOrder
     | by_hash.RootOrder

@@ -54,10 +54,12 @@ class Loader:
         async def attempt() -> T:
             files = {file for piece in self._partitions.pieces for file in piece.segments}
             elsewhere = sum(file.size for file in files if not self._shelf.disk.has(file.name))
-            self._has_all = min(elsewhere, self._partitions.size) <= 4 * AT_ONCE
+            # Its own files are opened only as they are read, since an earlier stage may have kept the rows.
+            self._has_all = elsewhere > 0 and min(elsewhere, self._partitions.size) <= 4 * AT_ONCE
             try:
-                async with self._fetching() if elsewhere else nullcontext():
-                    await self._reading.turn_to(self._partitions.pieces if self._has_all else ())
+                if self._has_all:
+                    async with self._fetching():
+                        await self._reading.turn_to(self._partitions.pieces)
                 return await work(self._read)
             finally:  # also after an error, of which changed bytes may be the true cause
                 await self._shelf.work(self._reading.settle)
@@ -66,7 +68,8 @@ class Loader:
 
     def _read(self, some: range, sieve: Sieve | None) -> pa.Table:
         pieces = self._pieces(some)
-        if not self._has_all:
+        files = [file for piece in pieces for file in piece.segments]
+        if files and not (self._has_all or self._reading.open(files)):
             asyncio.run_coroutine_threadsafe(self._reading.turn_to(pieces), self._loop).result()
         parts = [self._reading.live(piece, self._partitions.epoch) for piece in pieces]
         if sum(map(len, parts)) != sum(self._rows[some.start : some.stop]):
