@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from medoid.jobs import bundles
 from medoid.jobs.kinds import resolve
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.request import Request
@@ -104,6 +105,21 @@ async def test_only_the_first_task_of_a_stage_starts_over_for_more_memory(node, 
     for index in range(3):
         await node.run(index)
     assert tries == [0, 0, 1, 2]
+
+
+@pytest.mark.parametrize("passing", [1, 100, 2_000])
+def test_a_filtered_task_asks_for_its_full_memory_only_if_many_rows_pass(passing):
+    def read(_, sieve):
+        marks = sieve.marks(share := pa.table({ID: np.arange(2_000)}))
+        had.append(max(asked, default=task.first_memory))
+        return share.filter(marks)
+
+    job, asked, had = job_of((2_000,) * 1_000, 768, 5_000), [], []
+    job = msgspec.structs.replace(job, request=msgspec.structs.replace(job.request, where=f"id < {passing}"))
+    task = leaves.stage(job).tasks[1]
+    inputs = Inputs(None, {}, {}, memory=task.first_memory, grow=lambda size: not asked.append(size))
+    list(bundles.outputs(lambda *_: None, job, "leaf", task, inputs, read))
+    assert task.first_memory < task.memory and had == [task.memory if passing > 125 else task.first_memory]
 
 
 def heap_at_each_start(folder):

@@ -19,7 +19,7 @@ from medoid.jobs.request import ID_LISTS
 from medoid.jobs.shares import eligible
 from medoid.jobs.slicing import BUCKET, SOURCE, sorted_by
 from medoid.jobs.sweep import apart, share_bytes
-from medoid.jobs.tasks import Inputs, Job, Output, Task, by_name
+from medoid.jobs.tasks import NARROW, Inputs, Job, Output, Task, by_name
 from medoid.rows.filters import columns_in, filter_mask
 from medoid.rows.schema import ID
 
@@ -100,6 +100,7 @@ def _loaded(
     step = max(AT_ONCE // (row_bytes * max(1, *(job.rows[p] for p in task.partitions))), 1)
     for start in range(0, task.count, step):
         shares.append(read(some := task.partitions[start : start + step], sieve))
+        _make_room(job, task, inputs, len(shares[-1]))
         # The next is likely as large as this one.
         is_full = row_bytes * sum(map(len, shares + shares[-1:])) > _batch_bytes(job, task)
         if is_full or some.stop == task.partitions.stop:
@@ -123,12 +124,22 @@ def _sieve(job: Job, task: Task, inputs: Inputs) -> Sieve | None:
     lists = [inputs.attachments[name].column(0) for name in names]
     named = columns_in(where)
     columns = [name for name in job.schema.attributes if name in named]
-    passes = partial(filter_mask, where, schema=job.schema)
+
+    def marks(rows: pa.Table) -> np.ndarray:
+        found = filter_mask(where, rows, job.schema)
+        for ids in lists:
+            found = found | eligible.has_id(rows, ids)
+        _make_room(job, task, inputs, int(np.count_nonzero(found)))
+        return found
+
     return Sieve(
-        [ID] * bool(lists or "id" in named or not columns) + columns,
-        lambda rows: np.logical_or.reduce([passes(rows), *(eligible.has_id(rows, ids) for ids in lists)]),
-        " or ".join(["where", *names]),
+        [ID] * bool(lists or "id" in named or not columns) + columns, marks, " or ".join(["where", *names])
     )
+
+
+def _make_room(job: Job, task: Task, inputs: Inputs, passing: int) -> None:
+    if task.narrow_memory and NARROW * passing > job.rows[task.partitions.start]:
+        inputs.require(task.memory)
 
 
 def _by_size(outputs: Iterable[Output]) -> Iterator[list[Output]]:

@@ -28,6 +28,7 @@ from medoid.rows.schema import Schema
 T = TypeVar("T")
 Reports = Mapping[str, Sequence[bytes]]
 
+NARROW = 16
 OUTPUT_COPIES = 3
 """Of a task's output at one time: as it is made, put together and encoded."""
 NO_FRAME = "the task needs the snapshot's frame"
@@ -98,6 +99,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     """Rough time on one core. It only guides scheduling."""
     filtered: bool = False
     """Its share may lack the rows that fail the request's `where` and are in none of its lists of IDs."""
+    narrow_memory: int = 0
+    """If it is `filtered`: enough while under one row in NARROW passes. A node starts it with that."""
     head: int | None = None
     """Its share may lack all but so many first rows. Not for a stage that `joins` or `adds`."""
     borrows: bool = False
@@ -112,6 +115,10 @@ class Task(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     """Its output is what it pulls."""
     near: tuple[int, ...] = ()
     """It is best run on one of these crews."""
+
+    @property
+    def first_memory(self) -> int:
+        return min(self.narrow_memory or self.memory, self.memory)
 
     @property
     def partitions(self) -> range:

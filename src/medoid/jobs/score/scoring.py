@@ -33,7 +33,7 @@ from medoid.jobs.score.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.shares import eligible, group_objectives, lookup, strata
 from medoid.jobs.shares.rereading import Source
 from medoid.jobs.sweep import FAN_IN, Reducer, Sweep, concatenate, piece_rows, share_bytes
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tasks import NARROW, Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.exact import Cover, cover_bytes, cover_seconds, has_neighbour, sums_of
 from medoid.rows.attributes import as_list
 from medoid.rows.placement import partition_of
@@ -125,6 +125,9 @@ def _next_stage(
         freed = min(share_bytes(job, rows), cover_bytes(rows, centres, dim)) * all_count
         return _memory(job, rows, centres, others) - freed, seconds + rows * 3e-8 + 0.0002
 
+    is_narrow = filtered and NARROW * share_counted < 1
+    narrow = _memory(job, max(job.rows) // NARROW, centres, others) * is_narrow
+
     def scan_task(partition: int) -> Task:
         memory, seconds = cost(job.rows[partition])
         return Task(
@@ -136,6 +139,7 @@ def _next_stage(
             memory=memory,
             seconds=seconds,
             filtered=filtered,
+            narrow_memory=narrow,
             batch=min(centres, piece_rows(job)) * is_together,
         )
 

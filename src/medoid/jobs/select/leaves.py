@@ -27,7 +27,7 @@ from medoid.jobs.select.common import (
     sizes_of,
 )
 from medoid.jobs.shares import eligible
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tasks import NARROW, Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import Codes, spread, total
 from medoid.kernels.objectives import FAINT, Rbf
 from medoid.kernels.search import sort_by_cell
@@ -253,6 +253,9 @@ def stage(job: Job, name: str = NAME) -> Stage:
             "sampled rows, or more if hubs may hide"
         )
     tasks = on_partitions(job, map(cost, job.rows), (), order, ("frame",) if buckets else (), filtered=True)
+    if job.request.where and buckets:
+        narrow = costs.leaf(max(job.rows) // NARROW, sizes.k)[0]
+        tasks = tuple(msgspec.structs.replace(task, narrow_memory=narrow) for task in tasks)
     return Stage(name=name, round=1, tasks=tasks, reason=reason, joins=True)
 
 

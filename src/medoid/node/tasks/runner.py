@@ -184,8 +184,8 @@ class Runner:
         kind = key if start.task.partition is None else f"{order.digest}/{order.stage}"
         with self._meter.account() as account, self._following(key, start):
             while True:
-                if (memory := self._outgrown.get(kind, 0)) > start.task.memory:
-                    task = msgspec.structs.replace(start.task, memory=memory)
+                if (memory := self._outgrown.get(kind, 0)) > start.task.first_memory:
+                    task = msgspec.structs.replace(start.task, memory=max(memory, planned), narrow_memory=0)
                     start = msgspec.structs.replace(start, task=task)
                 try:
                     return await self._attempt(key, order, start, tell, account, planned)
@@ -238,12 +238,12 @@ class Runner:
                 tell(Copied((pull.stage, pull.tasks[0], keeper)))
 
         pulling = time.monotonic() - began
-        threads = self._board.threads_for(task.memory, order.size, start.threads)
+        threads = self._board.threads_for(task.first_memory, order.size, start.threads)
         if task.seconds >= _SPARE_THREADS_FROM:
             threads = min(2 * threads, self._config.cores)
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
-            memory = task.memory + bundles.extra_memory(order.unpack_job(), task)
+            memory = task.first_memory + bundles.extra_memory(order.unpack_job(), task)
             memory += attribute_bytes(start.partition) // (len(rows) if task.borrows else 1)
             need = Need(memory, 0 if crews else threads, order.team, order.size, order.age + pulling, True)
             turn = await stack.enter_async_context(self._board.turn(need))
@@ -278,7 +278,7 @@ class Runner:
                 by_name(task.pulls, pulled),
                 named,
                 threads,
-                task.memory,
+                task.first_memory,
                 grow,
                 once,
                 shares=borrowed if task.borrows else None,
