@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 import medoid
 from medoid.jobs.request import objective_of
+from medoid.jobs.score import estimates
 from medoid.jobs.score.projection import draw_map
 from medoid.kernels.exact import cover
 from tests.support import plain
@@ -49,6 +50,23 @@ def test_the_random_estimate_is_near_real_random_subsets(objective, given_rows):
     real = cover(objective_of(job.request), data.vectors[:20_000], data.vectors[rows], None).gains.sum()
     assert summary.random_value_estimate == pytest.approx(real, rel=0.02)
     assert summary.certified_share == summary.value / 20_000
+
+
+@pytest.mark.parametrize("weight", [None, "weight"])
+@pytest.mark.parametrize("given_rows", [[], list(range(5000))], ids=["alone", "given"])
+def test_so_it_is_if_the_first_share_makes_it_alone(weight, given_rows, monkeypatch):
+    data, rng, sizes = Snapshot(60_000, partitions=3, dim=16), np.random.default_rng(0), []
+    tried = estimates.tried_in_place
+    monkeypatch.setattr(
+        estimates, "tried_in_place", lambda *own: sizes.append(len(own[1]["sample"])) or tried(*own)
+    )
+    job = data.job("score", weight=weight)
+    summary = summary_of(data.run(job, ids=range(5000, 7000), given=given_rows))
+    assert sorted(sizes) == [0, 0, pytest.approx(estimates.sample_size(2000), rel=0.03)]
+    rows = [*given_rows, *rng.choice(range(len(given_rows), 60_000), 2000, replace=False)]
+    real = cover(objective_of(job.request), data.vectors, data.vectors[rows], data.weights ** bool(weight))
+    assert summary.random_value_estimate == pytest.approx(real.gains.sum(), rel=0.005)
+    assert len(summary.map.sample) == 1000
 
 
 def test_the_map_shows_the_two_main_axes():

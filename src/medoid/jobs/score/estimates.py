@@ -1,7 +1,7 @@
 """What a value is worth: a proven share of the optimum, and an estimate of a random subset's value."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
@@ -9,6 +9,7 @@ import pyarrow as pa
 from medoid.jobs.parts import Parts
 from medoid.jobs.request import Request, allotted_by, has_target, objective_of
 from medoid.jobs.score import totals
+from medoid.jobs.score.projection import MAP_SAMPLE
 from medoid.jobs.shares import group_objectives, strata
 from medoid.jobs.shares.group_objectives import scores_under
 from medoid.kernels.codes import scramble, spread
@@ -28,20 +29,23 @@ def sample_size(picks: int) -> int:
     return picks + 2 * PROBES
 
 
+def fits_one_share(request: Request, picks: int, candidates: int, partitions: int) -> bool:
+    """Whether any share is nearly sure to hold a whole sample, which then need not travel."""
+    return is_plain(request) and not request.min_gain and candidates >= 1.25 * partitions * sample_size(picks)
+
+
 def sample_share(
-    points: pa.Table,
-    owners: np.ndarray,
-    weights: np.ndarray | None,
-    given: np.ndarray,
-    picks: int,
-    candidates: int,
+    points: pa.Table, owners: np.ndarray, weights: np.ndarray | None, given: np.ndarray, rates: np.ndarray
 ) -> Parts:
-    """Some shares' totals, and their part of a uniform sample of the candidates. `owners` numbers them."""
+    """Some shares' totals, and their part of a uniform sample of the candidates.
+
+    `owners` numbers the shares, and `rates` has the part of its candidates that each gives.
+    """
     rows = np.flatnonzero(~given)
     starts = np.flatnonzero(np.diff(owners[rows], prepend=-1))
     sizes = np.diff(starts, append=len(rows))
     # A share is sorted by a keyed hash, so its first rows are as good as any random ones.
-    each = np.minimum(-(-sizes * sample_size(picks) // max(candidates, 1)), sizes)
+    each = np.minimum(np.ceil(sizes * rates[owners[rows[starts]]]).astype(np.int64), sizes)
     sampled = rows[np.arange(each.sum()) + np.repeat(starts + each - each.cumsum(), each)]
 
     def weight(marks: np.ndarray) -> pa.Array:
@@ -87,6 +91,18 @@ class Sample:
         )
 
 
+def tried_in_place(
+    request: Request, own: Parts, given: pa.Table, picks: int, candidates: int, threads: int
+) -> Parts:
+    """From a `sample_share` that has the whole sample or none: what its random subsets earn, and a few rows."""
+    earned, at_stake = 0.0, 0.0
+    if len(own["sample"]):
+        drawn = replace(Sample.of(own), candidates=candidates)
+        earned, at_stake = _earned(request, drawn, to_matrix(given[VECTOR]), picks, threads)
+    tried = pa.table({"earned": [earned], "at_stake": [at_stake]})
+    return {"sample": own["sample"][:MAP_SAMPLE], "tried": tried[: len(own["sample"])]}
+
+
 def random_value(
     request: Request,
     drawn: Sample,
@@ -98,7 +114,9 @@ def random_value(
 ) -> float:
     """The given points' exact value, and the part of the rest that random picks earn on a sample."""
     left = max(drawn.given_weight + drawn.open_weight - given_value, 0)
-    if is_plain(request):
+    if "tried" in parts:
+        earned, at_stake = (sum(column.to_pylist()) for column in parts["tried"].columns)
+    elif is_plain(request):
         earned, at_stake = _earned(request, drawn, to_matrix(given[VECTOR]), picks, threads)
     else:
         earned, at_stake = _earned_apart(request, parts, given, picks, threads)

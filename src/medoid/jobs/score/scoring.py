@@ -28,7 +28,7 @@ from medoid.jobs.request import (
     objective_of,
 )
 from medoid.jobs.score import estimates, examples, groups, totals
-from medoid.jobs.score.projection import draw_map
+from medoid.jobs.score.projection import MAP_SAMPLE, draw_map
 from medoid.jobs.score.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.shares import eligible, group_objectives, lookup, strata
 from medoid.jobs.shares.rereading import Source
@@ -108,7 +108,11 @@ def _next_stage(
     params = msgspec.msgpack.encode(round)
     centres = round.picks + job.attachments.get("given", 0)
     others = round.picks * (round.finalists - 1)
-    sample = estimates.sample_size(round.picks) + len(job.rows)
+    in_first, trying = (
+        _samples_first_share(job, round),
+        cover_seconds(estimates.PROBES, centres, job.schema.dim),
+    )
+    sample = MAP_SAMPLE if in_first else estimates.sample_size(round.picks) + len(job.rows)
     sample += parameter.sample_size(job) * _tries_default(job, round)
     sample += round.finalists * round.picks * bool(job.request.min_gain)  # the rows that were missed
 
@@ -130,6 +134,11 @@ def _next_stage(
 
     def scan_task(partition: int) -> Task:
         memory, seconds = cost(job.rows[partition])
+        if partition == 0 and in_first:
+            memory, seconds = (
+                memory + share_bytes(job, 3 * estimates.sample_size(round.picks)),
+                seconds + trying,
+            )
         return Task(
             index=partition,
             partition=partition,
@@ -148,7 +157,7 @@ def _next_stage(
         pulls=pulls,
         params=params,
         memory=_memory(job, sample, centres, others) + FAN_IN * 40 * centres * round.finalists,
-        seconds=cover_seconds(estimates.PROBES, centres, dim) + 0.02,
+        seconds=trying * (not in_first) + 0.02,
     )
     if job.request.min_gain:  # for `cut_short`
         last_task = avoid.on_demand(job, reports, spare_gain.racing(round.source(job), last_task, centres))
@@ -222,6 +231,10 @@ def _tries_default(job: Job, round: Round) -> bool:
     return is_picking(job.request) and parameter.is_default(job.request) and not round.is_second
 
 
+def _samples_first_share(job: Job, round: Round) -> bool:
+    return estimates.fits_one_share(job.request, round.picks, round.counted(job), len(job.rows))
+
+
 def _scans_together(job: Job, task: Task) -> bool:
     """The other parts of a reply are drawn from each partition by itself."""
     round = msgspec.msgpack.decode(task.params, type=Round)
@@ -236,9 +249,13 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     given, finalists = inputs.once("subsets", lambda: _subsets(inputs))
     finalists = {name: picks for name, picks in finalists.items() if name != least_gain.ENDS}
     owners = partition_of(points[HASH].to_numpy(), len(job.rows) if task.count > 1 else 1)
-    reply = estimates.sample_share(
-        points, owners, weights, eligible.given(inputs)[keep], round.picks, round.counted(job)
-    )
+    rates = np.full(len(job.rows), estimates.sample_size(round.picks) / max(round.counted(job), 1))
+    if in_first := _samples_first_share(job, round):
+        rates[0], rates[1:] = rates[0] * len(job.rows) * (task.partition == 0), 0
+    reply = estimates.sample_share(points, owners, weights, eligible.given(inputs)[keep], rates)
+    if in_first:
+        counts = round.picks, round.counted(job)
+        reply |= estimates.tried_in_place(job.request, reply, given, *counts, inputs.threads)
     if not estimates.is_plain(job.request):
         candidates = eligible.allowed(job, inputs) & ~eligible.given(inputs)
         reply["random"] = estimates.random_picks(share, candidates, round.picks, round.candidates)
