@@ -5,6 +5,7 @@ nothing that was written, just as `kill -9` does not.
 """
 
 import asyncio
+import contextlib
 import os
 import random
 import shutil
@@ -32,7 +33,8 @@ def install(patches, scheduler, seed):
     patches.function(box, "default_cores", lambda: _CORES)
     patches.function(box, "default_memory", lambda: _MEMORY)
     patches.function(shutil, "disk_usage", lambda folder: os.stat(folder) and _DISK)
-    patches.value(board, "Heap", lambda: SimpleNamespace(size=lambda: _HELD, shrink=_nothing))
+    heap = SimpleNamespace(size=lambda: _HELD, shrink=_nothing, keeping_pages=contextlib.nullcontext)
+    patches.value(board, "Heap", lambda: heap)
     resident = SimpleNamespace(memory_info=lambda: SimpleNamespace(rss=_HELD))
     patches.value(runner, "psutil", SimpleNamespace(Process=lambda: resident))
     patches.value(loops, "os", SimpleNamespace(getpid=lambda: scheduler.process.pid))
