@@ -94,7 +94,7 @@ class Sample:
 def tried_in_place(
     request: Request, own: Parts, given: pa.Table, picks: int, candidates: int, threads: int
 ) -> Parts:
-    """From a `sample_share` that has the whole sample or none: what its random subsets earn, and a few rows."""
+    """From a `sample_share` with the whole sample or none: what random subsets earn, and a few rows."""
     earned, at_stake = 0.0, 0.0
     if len(own["sample"]):
         drawn = replace(Sample.of(own), candidates=candidates)
