@@ -92,15 +92,18 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--points", type=int, default=3_200_000)
     parser.add_argument("--dim", type=int, default=768)
+    parser.add_argument("--partitions", type=int, help=f"by default of {PARTITION:,} rows each")
+    parser.add_argument("--nodes", type=int, help="by default one for each core")
     parser.add_argument("--pause", metavar="MACHINE", help=f"for {PAUSED_FOR} s of every {2 * PAUSED_FOR}")
     options, rest = parser.parse_known_args()
     cores = len(os.sched_getaffinity(0))
     os.environ["MEDOID_DIR"] = str(options.folder.absolute())
-    command("up", "--nodes", max(cores, 4), "--memory", f"{2 * cores}G")
+    command("up", "--nodes", options.nodes or max(cores, 4), "--memory", f"{2 * cores}G")
     try:
         if not (loaded := options.folder / "loaded").exists():
+            partitions = options.partitions or -(-options.points // PARTITION)
             collection = medoid.Client().create_collection(
-                "big", dim=options.dim, partitions=-(-options.points // PARTITION), vector_type="float16"
+                "big", dim=options.dim, partitions=partitions, vector_type="float16"
             )
             load("big", Corpus(options.points, options.dim, dtype="float16"), writers=min(cores, 16))
             collection.snapshot("v1")
