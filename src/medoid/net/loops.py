@@ -51,12 +51,7 @@ def _log_failure(name: str, error: BaseException) -> None:
 
 
 async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
-    """Run `step` for ever, resting between runs. A failed run is logged, and the next one tries again.
-
-    A process's rounds start on common beats, so that their reads of the catalog share a trip.
-    """
-    loop, beat = asyncio.get_running_loop(), min(seconds, 1.0)
-    offset = os.getpid() * 0.618 % 1  # or all the processes of a box would wake together
+    """Run `step` for ever, resting between runs. A failed run is logged, and the next one tries again."""
     while True:
         try:
             await step()
@@ -66,8 +61,15 @@ async def every(seconds: float, step: Callable[[], Awaitable[object]]) -> None:
             if (task := asyncio.current_task()) is None or task.cancelling():
                 raise
             log.warning("%s awaited work that was cancelled", step.__qualname__)
-        late = (loop.time() + offset + seconds + beat / 2) % beat - beat / 2 if beat else 0
-        await asyncio.sleep(seconds - late)
+        await until_beat(seconds)
+
+
+async def until_beat(seconds: float) -> None:
+    """About so long. A process's loops wake together, so that their reads of the catalog share a trip."""
+    now, beat = asyncio.get_running_loop().time(), min(seconds, 1.0)
+    offset = os.getpid() * 0.618 % 1  # or all the processes of a box would wake together
+    late = (now + offset + seconds + beat / 2) % beat - beat / 2 if beat else 0
+    await asyncio.sleep(seconds - late)
 
 
 @contextlib.asynccontextmanager

@@ -313,6 +313,9 @@ class Peers:
         if time.monotonic() - self._peers[url].quiet_since > PING_AFTER:
             self._start_probe(url)
 
+    def was_just_heard(self, url: str) -> bool:
+        return time.monotonic() - self._peers[url].heard_at < _TICK
+
     async def is_gone(self, url: str) -> bool:
         """Whether nothing listens there. Unlike silence, that is never a sign of load."""
         try:

@@ -52,7 +52,7 @@ from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.match.against import AGAINST
 from medoid.jobs.score.summary import Summary
 from medoid.jobs.tasks import NO_FRAME, Job, Output
-from medoid.net.loops import SingleFlight, running
+from medoid.net.loops import SingleFlight, running, until_beat
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
 
@@ -223,7 +223,7 @@ class Run:
     async def _watch_token(self) -> None:
         """It only saves work, since the commits compare the token themselves."""
         while True:
-            await asyncio.sleep(_LOOK_AT_TOKEN_EVERY)
+            await until_beat(_LOOK_AT_TOKEN_EVERY)
             with contextlib.suppress(Unavailable, OSError):
                 await permit_of(self._data.context.etcd, self._record.token, self._record.work)
 

@@ -44,6 +44,7 @@ from medoid.coordinator.jobs.picks import EarlyPicks
 from medoid.coordinator.jobs.requests import Requests, set_aside, set_given_aside
 from medoid.coordinator.jobs.run import Run, end_job
 from medoid.coordinator.jobs.saving import require_free
+from medoid.coordinator.jobs.takeover import has_stopped
 from medoid.coordinator.jobs.verdict_requests import common_part, own_fields, sent_source, take_against
 from medoid.coordinator.jobs.verdict_run import VerdictRun
 from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, Unavailable, from_status
@@ -243,8 +244,9 @@ class Jobs:
                 log.info("offering the job to a coordinator that can reach the nodes", extra={"job": job})
                 self._offers[job] = _Offer(time.monotonic(), down)
                 await self.catalog.resign(job, url)
-        gone = await self._gone({each.driver for each in running.values() if each.driver} - {url})
         self._taken_over &= running.keys()
+        drivers = {each.driver for job, each in running.items() if job not in self._taken_over}
+        gone = await self._gone({driver for driver in drivers if driver} - {url})
         for job in random.sample(list(running), len(running)):
             driver = running[job].driver
             if driver and driver in gone and job not in self._taken_over:
@@ -269,8 +271,7 @@ class Jobs:
         )
 
     async def _gone(self, drivers: set[str]) -> set[str]:
-        """Those whose process has ended, which their leases will only show in some seconds."""
-        answers = await asyncio.gather(*map(self._context.peers.is_gone, drivers))
+        answers = await asyncio.gather(*(has_stopped(self._context, driver) for driver in drivers))
         return set(itertools.compress(drivers, answers))
 
     async def _ask_driver(self, url: str, watch: Watch) -> JobInfo | None:
