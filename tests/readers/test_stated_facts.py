@@ -39,6 +39,7 @@ from tests.readers.saving import (
     text,
     with_classes,
 )
+from tests.support.lake import delta_commit
 
 pytestmark = pytest.mark.usefixtures("in_own_folder")
 
@@ -375,9 +376,17 @@ def test_a_header_may_have_64_bit_counts(ending, dtype):
 )
 def test_a_delta_file_is_refused_if_it_may_not_say_all(protocol, added):
     shards("t/a.parquet")
-    jsonl(f"t/_delta_log/{0:020}.json", {"protocol": {"minReaderVersion": 1}}, {"add": {"path": "a.parquet"}})
+    delta_commit(
+        f"t/_delta_log/{0:020}.json", {"protocol": {"minReaderVersion": 1}}, {"add": {"path": "a.parquet"}}
+    )
     assert read("t/a.parquet")[ID] == IDS
-    jsonl(f"t/_delta_log/{0:020}.json", {"protocol": protocol}, {"add": {"path": "a.parquet", **added}})
+    mapping = "name" if protocol == {"minReaderVersion": 2} or "columnMapping" in str(protocol) else "none"
+    delta_commit(
+        f"t/_delta_log/{0:020}.json",
+        {"protocol": protocol},
+        {"add": {"path": "a.parquet", **added}},
+        mapping=mapping,
+    )
     with pytest.raises(BadRequest, match="table of Delta"):
         read("t/a.parquet")
 
@@ -421,7 +430,7 @@ def test_icebergs_files_are_known_far_from_its_metadata():
 @pytest.mark.parametrize("log", ["metadata/v1.metadata.json", f"_delta_log/{0:020}.json"])
 def test_a_link_into_a_table_does_not_hide_its_log(log):
     shards("t/files/a.parquet")
-    jsonl(f"t/{log}", {"protocol": {"minReaderVersion": 1}}, {"add": {"path": "files/a.parquet"}})
+    delta_commit(f"t/{log}", {"protocol": {"minReaderVersion": 1}}, {"add": {"path": "files/a.parquet"}})
     Path("d").symlink_to("t/files")
     with pytest.raises(BadRequest, match="in a table of"):
         read()

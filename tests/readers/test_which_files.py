@@ -12,6 +12,7 @@ from medoid.readers import read_ids
 from medoid.rows.schema import ID, VECTOR
 from tests.client.helpers import attempt, cli_json
 from tests.readers.saving import IDS, NAMES, ROWS, X, jsonl, npy, parquet, raw, read, shards, text
+from tests.support.lake import delta_commit, inline_vector
 
 pytestmark = pytest.mark.usefixtures("in_own_folder")
 
@@ -144,15 +145,22 @@ def test_a_logged_table_is_refused_when_a_shell_names_its_files(log):
 def test_the_files_that_deltas_log_has_as_current_may_be_named():
     shards("t/old.parquet", "t/marked.parquet", "t/a=1/new one.parquet", "t/stray.parquet")
     added = ({"add": {"path": f"{name}.parquet"}} for name in ("old", "marked"))
-    jsonl(
+    delta_commit(
         f"t/_delta_log/{0:020}.json",
         {"protocol": {"minReaderVersion": 3, "readerFeatures": ["deletionVectors"]}},
         *added,
     )
-    jsonl(
+    delta_commit(
         f"t/_delta_log/{1:020}.json",
         {"remove": {"path": "old.parquet"}},
-        {"add": {"path": "marked.parquet", "deletionVector": {"cardinality": 1}}},
+        {"remove": {"path": "marked.parquet"}},
+        {
+            "add": {
+                "path": "marked.parquet",
+                "stats": '{"numRecords": 3}',
+                "deletionVector": inline_vector([0]),
+            }
+        },
         {"add": {"path": "a=1/new%20one.parquet"}},
     )
     assert read("t/a=1/new one.parquet")[ID] == IDS[6:9]

@@ -33,6 +33,7 @@ from tests.readers.saving import (
     table,
     text,
 )
+from tests.support.lake import delta_commit
 from tests.support.stores import web_server
 
 pytestmark = pytest.mark.usefixtures("in_own_folder")
@@ -180,7 +181,7 @@ def test_urls_that_are_named_bring_no_deleted_rows_of_a_table(tmp_path, log):
     with web_server(tmp_path) as server:
         urls = [f"{server.url}/t/data/{name}.parquet" for name in "ab"]
         assert read(urls)[ID] == IDS
-        jsonl(
+        delta_commit(
             f"t/{log}",
             {"protocol": {"minReaderVersion": 1}},
             {"add": {"path": "data/a.parquet"}},

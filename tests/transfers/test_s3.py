@@ -1,5 +1,6 @@
 """Against a real S3 server on loopback."""
 
+import os
 from functools import partial
 from unittest import mock
 
@@ -12,6 +13,8 @@ import medoid
 from medoid.exporting.bucket import Bucket
 from tests.client.helpers import cli_json, refusal
 from tests.support.exports import Steps
+from tests.support.importing import column
+from tests.support.lake import Iceberg, each_kind, points
 from tests.support.stores import s3_server, write_points
 
 
@@ -156,3 +159,22 @@ def test_a_bad_row_deletes_only_its_own_id_whatever_the_folder_is_called(client,
         pattern = f"s3://bucket/{name}/*/*.npy"
         client.import_files(name, pattern, id_from_path="p", replace=True, on_bad_row="skip")
     assert client.collection(name).snapshot().rows == 39
+
+
+@each_kind
+def test_a_table_in_a_bucket_is_followed(client, name, s3, kind):
+    endpoint, key, secret = (
+        os.environ[f"AWS_{each}"] for each in ("ENDPOINT_URL", "ACCESS_KEY_ID", "SECRET_ACCESS_KEY")
+    )
+    options = {"endpoint": endpoint, "allow_http": "true"}
+    if kind is Iceberg:
+        options = {"s3.endpoint": endpoint, "s3.access-key-id": key, "s3.secret-access-key": secret}
+        options |= {"s3.region": "us-east-1", "py-io-impl": "pyiceberg.io.fsspec.FsspecFileIO"}
+    table = kind(f"s3://bucket/{name}/t", points(range(10)), storage_options=options)
+    client.allow_location(f"s3://bucket/{name}", team="admin")
+    client.import_files(name, table.path, read_by="nodes")
+    ways = [(given, by) for given in (lambda: table.path, table.open) for by in ("client", "nodes")]
+    for row, (given, read_by) in enumerate(ways):
+        table.delete(f"id = {row}")
+        assert client.import_files(name, given(), read_by=read_by).deleted == 1
+    assert sorted(column(client.collection(name))) == list(range(4, 10))

@@ -31,6 +31,7 @@ import msgspec
 
 from medoid.api.export import Selecting
 from medoid.api.purges import PurgeInfo
+from medoid.api.tables import TableImport, TableVersion
 from medoid.errors import HIDDEN, without_credentials
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
@@ -191,6 +192,8 @@ class SnapshotInfo(msgspec.Struct, frozen=True, kw_only=True):
     automatic: bool
     created: float
     """Unix time."""
+    tables: tuple[TableVersion, ...] = ()
+    """The version of each of the last eight tables that had been imported by then."""
 
 
 class Fresh(msgspec.Struct, forbid_unknown_fields=True):
@@ -242,6 +245,7 @@ class ImportPlan(msgspec.Struct, frozen=True):
     schema: Schema
     passed: Annotated[bytes, msgspec.Meta(max_length=1 << 17)] = b""
     """A bit for each file, which is set if it is known and so passed over."""
+    table: TableImport | None = None
 
 
 class TakeTurn(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -297,6 +301,8 @@ class ImportInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Once finished: how many of its rows had an ID that was there already."""
     gave_way: int = 0
     """Once finished: how many of its rows lost to changes that started after it."""
+    deleted: int = 0
+    """Once finished: how many rows of its table's earlier version it has deleted."""
     outdated: dict[str, int | None] = {}
     """In the reply to a beginning: the files that replace others, each with the most rows that those had, if
     that is known. Before it finishes, the importer deletes those of their IDs that it has not written."""

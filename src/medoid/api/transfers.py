@@ -21,6 +21,7 @@ from medoid.api.collections import RequestId
 from medoid.api.export import Selecting
 from medoid.api.jobs import Failure
 from medoid.api.locations import decoded
+from medoid.api.tables import TableVersion
 from medoid.errors import BadRequest, Conflict, without_credentials
 from medoid.rows.schema import AttributeType
 
@@ -44,6 +45,7 @@ class ImportFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     attributes: list[_Text] | None = None
     types: dict[_Text, AttributeType] | None = None
     id_from_path: _Text | None = None
+    table_version: int | _Text | None = None
     on_bad_row: Literal["refuse", "skip"] = "refuse"
     as_given: bool = False
     replace: bool = False
@@ -122,6 +124,8 @@ class TransferInfo(msgspec.Struct, kw_only=True):
     """Those of them that an earlier transfer had written."""
     replaced: int = 0
     gave_way: int = 0
+    deleted: int = 0
+    table: TableVersion | None = None
     bytes_written: int = 0
     skipped_rows: int = 0
     skipped: list[SkippedRow] = []

@@ -7,6 +7,7 @@ from msgspec import UNSET, UnsetType
 from xxhash import xxh3_64_hexdigest
 
 from medoid.api.collections import ImportPlan
+from medoid.api.tables import TableInfo, TableVersion
 from medoid.catalog.etcd import Op
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import TABLES, InBackup, Stored, Table
@@ -147,6 +148,7 @@ class Head(_Splittable, frozen=True, kw_only=True):
     """For the same case, the `checksum` of some earlier epochs since which rows have only been added."""
     shifts: dict[int, int] = {}
     """For the same case, the `shift` of its staged files, by their import's turn."""
+    tables: tuple[TableVersion, ...] = ()
 
     @property
     def least_format(self) -> int:
@@ -204,6 +206,7 @@ class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
     weights: Weights | None = None
     imports: int = 0
     """Its collection's first so many had ended before it. A restore does not keep revisions."""
+    tables: tuple[TableVersion, ...] = ()
 
     @property
     def least_format(self) -> int:
@@ -239,6 +242,7 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     rows: int = 0
     replaced: int | None = None
     gave_way: int = 0
+    deleted: int = 0
     claim: str | None = None
     """Its key in ID_CLAIMS."""
     tag: str = ""
@@ -271,6 +275,10 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
 
     def leapt(self, seconds: int) -> Self:
         return msgspec.structs.replace(self, used=self.used + seconds)
+
+
+class ImportedTable(TableInfo, frozen=True, kw_only=True):
+    least_format: ClassVar[int] = 7
 
 
 class Reserved(msgspec.Struct, frozen=True):
@@ -335,6 +343,7 @@ IMPORT_ENDS = Table("import-ends/", str, InBackup.DROPPED, by_uid=True)
 # uid/prefix/import number; the content and rows of each file that IDs were made from. Prefixes and names are
 # digests.
 ID_CLAIMS = Table("id-claims/", dict[str, str], InBackup.SAVED, by_uid=True, field="claims")
+IMPORTED_TABLES = Table("imported-tables/", ImportedTable, InBackup.SAVED, by_uid=True)  # uid/key
 BLOBS = _Blobs("blobs/", File, InBackup.SAVED_APART)  # logical name
 
 

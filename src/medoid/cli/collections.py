@@ -109,6 +109,8 @@ def create(name: str, snapshot_name: str, partial: bool, as_json: bool) -> None:
     if as_json:
         return print_json(info)
     click.echo(f"created {name}@{info.name}: {counted(info.rows, 'row')}, digest {info.digest}")
+    for table in info.tables:
+        click.echo(f"it has {table}")
 
 
 @snapshot.command("list")

@@ -27,7 +27,9 @@ _DETACH = click.option("--detach", is_flag=True, help="Leave it to the nodes, an
 @click.argument("paths", nargs=-1, required=True, metavar="PATH...")
 @click.option("--annotates", metavar="COLLECTION", help="The files have IDs and columns for its rows.")
 @options.reading
-@click.option("--replace", is_flag=True, help="With --id-from-path: replace earlier files of the same names.")
+@click.option(
+    "--replace", is_flag=True, help="Take the place of earlier files of the same names, or of a table."
+)
 @click.option("--skip-known", is_flag=True, help="Pass over unchanged files that were imported before.")
 @click.option("--read-by", type=_WORKERS, help="By default the nodes, if all files lie in allowed locations.")
 @_DETACH
@@ -38,6 +40,8 @@ def import_(collection: str, paths: tuple[str, ...], as_json: bool, detach: bool
 
     Reads Parquet, Arrow, .npy and .npz shards with metadata, JSONL, CSV, fvecs and fbin. Other scalar
     columns become attributes. Writing an ID again replaces its point. Run a stopped import again to resume.
+
+    A PATH may be a Lance, Delta or Iceberg table. Importing another version deletes the rows that it lacks.
     """
     if detach:
         _refuse_client(values.pop("read_by"))
@@ -53,14 +57,16 @@ def import_(collection: str, paths: tuple[str, ...], as_json: bool, detach: bool
     if as_json:
         return print_json(vars(done) | {"skipped": [bad._asdict() for bad in done.skipped]})
     facts = [f"replaced {done.replaced:,}"]
+    facts += [f"deleted {done.deleted:,} that it no longer has"] if done.deleted else []
     facts += [f"{done.gave_way:,} gave way to later writes"] if done.gave_way else []
     facts += [f"skipped {done.expected_rows - done.rows:,}"] if done.expected_rows > done.rows else []
     facts += [f"passed over {counted(done.known_files, 'known file')}"] if done.known_files else []
     facts += [f"{done.resumed:,} were written by an earlier run"] if done.resumed else []
     facts += ["read by the nodes"] if done.transfer and done.rows else []
     seconds = time.monotonic() - began
+    of = f" of {done.table}" if done.table else ""
     click.echo(
-        f"imported {counted(done.rows, 'row')} into {collection} in {seconds:.1f} s; {', '.join(facts)}"
+        f"imported {counted(done.rows, 'row')}{of} into {collection} in {seconds:.1f} s; {', '.join(facts)}"
     )
 
 

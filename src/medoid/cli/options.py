@@ -51,6 +51,9 @@ reading = together(
         callback=_types,
         help="Read columns as string, float64, int64, ...",
     ),
+    click.option(
+        "--table-version", metavar="V", help="Of a Lance, Delta or Iceberg table. Default: the newest."
+    ),
     click.option("--metadata", metavar="PATH", help="The Parquet shards that go with .npy or .npz shards."),
     click.option(
         "--id-from-path", metavar="PREFIX", help="Make IDs from PREFIX, the file's name and the row."

@@ -22,6 +22,7 @@ _FILE_OPTIONS = (
     "attributes",
     "types",
     "id_from_path",
+    "table_version",
     "on_bad_row",
     "as_given",
     "partitions",

@@ -14,7 +14,15 @@ from medoid.client.against import open_against, open_like_rows
 from medoid.client.verdicts import Verdicts
 from medoid.readers.files import File
 
-_FOR_AGAINST = ("id_column", "vector_column", "metadata", "id_from_path", "on_bad_row", "as_given")
+_FOR_AGAINST = (
+    "id_column",
+    "vector_column",
+    "metadata",
+    "id_from_path",
+    "table_version",
+    "on_bad_row",
+    "as_given",
+)
 _COMMON = options.together(
     options.where,
     options.seed,

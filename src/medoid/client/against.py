@@ -8,7 +8,7 @@ from typing import Any, cast
 import pyarrow as pa
 
 from medoid.api.verdicts import digest_of_pieces
-from medoid.client.options import FileOptions, is_table, open_files
+from medoid.client.options import FileOptions, in_memory, is_table, open_files
 from medoid.client.writers import PathLike
 from medoid.jobs.match import against
 from medoid.readers import Source
@@ -59,7 +59,9 @@ def rows_to_match(rows: Any, schema: Schema, of_rows: Mapping[str, Any] | None =
         if replaced := len(read) - len(batch):
             _log.warning(f"replaced {replaced:,} rows to match against, since a later row has the same ID")
     else:
-        batch = from_table(rows, for_collection=False) if is_table(rows) else from_arrays(None, rows)
+        batch = (
+            from_table(in_memory(rows), for_collection=False) if is_table(rows) else from_arrays(None, rows)
+        )
     checked = against.checked(batch, schema)
     against.check_size(checked.nbytes)
     return checked

@@ -20,7 +20,7 @@ from medoid.rows.annotating import NEAREST
 from medoid.rows.columns import MATCHES, listed
 from medoid.rows.schema import Schema
 
-_OPTIONS = ("id_column", "attributes", "types", "on_bad_row", "as_given", "expected_rows")
+_OPTIONS = ("id_column", "attributes", "types", "on_bad_row", "as_given", "expected_rows", "table_version")
 
 
 def import_entries(
@@ -36,13 +36,17 @@ def import_entries(
     if annotation:
         _require_parent(annotation, parent)
     for option in (
-        option for option, value in options.items() if value is not None and option not in _OPTIONS
+        option
+        for option, value in options.items()
+        if value is not None and option not in (*_OPTIONS, "replace")
     ):
         raise BadRequest(f"--{option.replace('_', '-')} does not apply to an annotation")
     given = cast(FileOptions, {option: options.get(option) for option in _OPTIONS})
     into = annotation.schema if annotation else Schema(dim=0, id_type=parent.schema.id_type)
 
     def target(source: Source) -> Collection:
+        if options.get("replace") and not source.tables:
+            raise BadRequest("--replace does not apply to an annotation, unless its entries are in a table")
         if given["id_column"] is None:
             _refuse_other_ids(source, parent.info)
         found = annotation or _create_or_join(transport, name, parent, source.schema)
@@ -51,7 +55,9 @@ def import_entries(
             _link(found, links.sure or _by_erased(links.erased, source, found, bool(given["as_given"])))
         return found
 
-    with (files := FileImport(transport, name, annotation)).in_turn(parent.name):
+    with (files := FileImport(transport, name, annotation, bool(options.get("replace")))).in_turn(
+        parent.name
+    ):
         return files.run(paths, file_options(given), into, target, progress)
 
 

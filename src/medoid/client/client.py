@@ -23,7 +23,7 @@ from medoid.client.exporter import Exported, ExportOptions, export, export_reque
 from medoid.client.file_import import FileImport
 from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
-from medoid.client.options import FileOptions, Paths, file_options, path_list, plain
+from medoid.client.options import FileOptions, Input, file_options, path_list, plain
 from medoid.client.status import WAIT, ask, until_healthy
 from medoid.client.streams import in_even_pieces
 from medoid.client.transfer import Transfer, for_nodes
@@ -32,6 +32,7 @@ from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from medoid.readers.files import PathLike, shown
 from medoid.readers.options import read_options
 from medoid.readers.source import Source
+from medoid.readers.tables.objects import InPython
 from medoid.rows.placement import DEFAULT_PLACEMENT_KEY
 from medoid.rows.schema import AttributeType, IdType, Schema, VectorType
 
@@ -155,7 +156,7 @@ class Client:
     def import_files(
         self,
         name: str,
-        paths: Paths,
+        paths: Input,
         *,
         replace: bool = False,
         annotates: str | None = None,
@@ -171,6 +172,9 @@ class Client:
         With `id_from_path`, a file may take the IDs of another of its name only if `replace` is true.
         None of the other file's rows then stay. With `annotates`, the files have only IDs and columns, and
         go into an annotation of that collection.
+
+        A table of Lance, Delta or Iceberg may be given by its path or as its library's object, and so may a
+        `pyarrow.dataset` or a LazyFrame. A table's import deletes its earlier rows that it now lacks.
         """
         paths, collection = path_list(paths), self._find(name)
         if parent := annotates or (collection and collection.info.annotates):
@@ -230,7 +234,7 @@ class Client:
     def submit_import(
         self,
         name: str,
-        paths: Paths,
+        paths: Input,
         *,
         replace: bool = False,
         skip_known: bool = False,
@@ -241,7 +245,10 @@ class Client:
         return self._submit_import(name, path_list(paths), asked)
 
     def _submit_import(self, name: str, paths: list[str], options: Mapping[str, Any]) -> Transfer:
-        asked = {**options, "paths": paths}
+        asked: dict[str, Any] = {**options, "paths": list(map(str, paths))}
+        for each in paths:
+            if isinstance(each, InPython) and (version := each.version_with(asked.get("table_version"))):
+                asked["table_version"] = version
         asked |= {key: list(map(for_nodes, asked[key])) for key in ("paths", "metadata") if key in asked}
         return self._submit(name, "import", asked, [*asked["paths"], *asked.get("metadata", ())])
 

@@ -39,6 +39,7 @@ from medoid.api.headers import COLLECTION, ID_COLUMNS, LEFT_OUT_COLUMNS, MAX_NOT
 from medoid.api.jobs import ARROW, JobInfo, Submit
 from medoid.api.losses import AcceptedLoss
 from medoid.api.purges import PurgeInfo
+from medoid.api.tables import TableInfo
 from medoid.api.transfers import KnownFiles
 from medoid.api.verdicts import SubmitDedup, SubmitDownsample, SubmitMatch, SubmitVerdicts
 from medoid.client.against import open_against, rows_to_match
@@ -50,6 +51,7 @@ from medoid.client.options import (
     VerdictJobOptions,
     as_ids,
     check_names,
+    in_memory,
     is_table,
     plain,
     scalars_only,
@@ -144,7 +146,7 @@ class Collection:
         elif is_table(ids):
             check_names(attributes, ("id_column", "vector_column"))
             stored = self.schema.attributes
-            batch = from_table(ids, **attributes, has_vectors=bool(self.schema.dim), stored=stored)
+            batch = from_table(in_memory(ids), **attributes, has_vectors=bool(self.schema.dim), stored=stored)
             batch = scalars_only(batch, stored)
         elif not self.schema.dim:
             batch = entries_from_arrays(ids, attributes)
@@ -420,6 +422,10 @@ class Collection:
     def known_files(self) -> dict[str, str]:
         """The marks of the files that finished imports have brought."""
         return self._call("GET", "known-files", reply=KnownFiles).marks
+
+    def tables(self) -> list[TableInfo]:
+        """Those of Lance, Delta or Iceberg that have been imported, each with its last version."""
+        return self._call("GET", "tables", reply=list[TableInfo])
 
     def note_files(self, import_id: str, marks: dict[str, str]) -> None:
         self._call("POST", "imports", import_id, "files", message=KnownFiles(marks))

@@ -15,13 +15,14 @@ from medoid.api.transfers import MAX_FILES
 from medoid.client.collection import Collection
 from medoid.client.importer import Import, Imported, Part, Progress
 from medoid.client.transport import Transport, path_of
-from medoid.errors import Error, NotFound
+from medoid.errors import Conflict, Error, NotFound
 from medoid.pool import Pool
 from medoid.readers.cutting import feeds_of, parts_of
 from medoid.readers.files import shown
 from medoid.readers.options import read_options
 from medoid.readers.planning import AllKnown, Earlier, plan_import
 from medoid.readers.source import THREADS, Source
+from medoid.readers.tables.objects import InPython
 from medoid.rows.schema import Schema
 
 Target = Callable[[Source], Collection]
@@ -78,8 +79,12 @@ class FileImport:
             if self.found:
                 done.note_others(self.found)
             return done
-        (source := planned.source).tell()
+        if (source := planned.source).tables and not self.turn:
+            raise Conflict("a table can be imported once the cluster has been upgraded")
+        source.tell()
         spelled = [shown(path) if "://" in path else os.path.abspath(path) for path in paths]
+        if isinstance(paths[0], InPython) and not source.tables:  # nothing else tells two of them apart
+            spelled.append(planned.plan.input)
         begin = BeginImport(
             fingerprint=source.fingerprint,
             source=describe_input(spelled, options),
@@ -97,6 +102,7 @@ class FileImport:
         feeds = [partial(_feed, source, own, running.part_bytes) for own in places]
         done = running.run(feeds, source.expected_rows, progress, source)
         done.ignored_columns, done.known_files = source.ignored_columns, planned.known_files
+        done.table = next(iter(source.tables), None)
         return done
 
     def _claimed(self, paths: Sequence[str], options: Mapping[str, Any]) -> set[str]:
@@ -111,7 +117,7 @@ class FileImport:
         # In this order, so that an import which ends just now is seen in one or the other.
         plans = [each.plan for each in self.found.imports() if each.plan]
         known = self.found.known_files() if self.skip_known or claimed else {}
-        return Earlier(into, known, self.skip_known, plans, claimed)
+        return Earlier(into, known, self.skip_known, plans, claimed, self.found.tables() if self.turn else [])
 
 
 def _feed(source: Source, places: list[int], part_bytes: int) -> Iterator[Part]:

@@ -31,6 +31,7 @@ from medoid.api.importing import (
     restaged_note,
     unfinished_note,
 )
+from medoid.api.tables import TableVersion
 from medoid.api.transfers import TransferInfo
 from medoid.client.collection import Collection
 from medoid.client.transport import Transport
@@ -71,6 +72,9 @@ class Imported:
     """Those of them whose ID was there already. Known at the end."""
     gave_way: int = 0
     """Those of them that lost to changes which started after the import. Known at the end."""
+    deleted: int = 0
+    """The rows of its table's earlier version that this one lacks. Known at the end."""
+    table: TableVersion | None = None
     bytes_sent: int = 0
     ignored_columns: list[str] = field(default_factory=list)
     skipped: list[BadRow] = field(default_factory=list)
@@ -85,8 +89,8 @@ class Imported:
 
     @classmethod
     def by_nodes(cls, info: TransferInfo) -> Self:
-        counts = "expected_rows", "rows", "resumed", "replaced", "gave_way", "known_files"
-        same = "collection", "ignored_columns", *counts
+        counts = "expected_rows", "rows", "resumed", "replaced", "gave_way", "deleted", "known_files"
+        same = "collection", "ignored_columns", "table", *counts
         skipped = [BadRow(*msgspec.structs.astuple(row)) for row in info.skipped]
         return cls(**{name: getattr(info, name) for name in same}, skipped=skipped, transfer=info.transfer)
 
@@ -150,6 +154,7 @@ class Import:
             raise self._explained(self._failures[0])
         done = self._finish()
         self._state.replaced, self._state.gave_way = done.replaced or 0, done.gave_way
+        self._state.deleted = done.deleted
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
         self._state.note_others(self._collection)
         return self._state

@@ -21,10 +21,11 @@ from medoid.client.against import against_digest, rows_to_match
 from medoid.client.options import (
     FileOptions,
     IdList,
+    Input,
     Options,
-    Paths,
     check_names,
     file_options,
+    in_memory,
     is_table,
     open_files,
     plain,
@@ -92,7 +93,9 @@ class Points:
                 raise BadRequest("id_column and vector_column name columns of a table, and this is an array")
             batch = from_arrays(ids, vectors, attributes)
         elif ids is None and attributes is None:
-            batch = scalars_only(from_table(vectors, id_column, vector_column, for_collection=False))
+            batch = scalars_only(
+                from_table(in_memory(vectors), id_column, vector_column, for_collection=False)
+            )
         else:
             raise BadRequest("a table holds its own IDs and attributes; name the IDs with id_column")
         if not len(batch):
@@ -124,7 +127,7 @@ class Points:
             _log.warning(f"replaced {replaced:,} of {len(rows):,} rows, since a later row has the same ID")
 
     @classmethod
-    def read(cls, paths: Paths, *, threads: int | None = None, **options: Unpack[FileOptions]) -> Self:
+    def read(cls, paths: Input, *, threads: int | None = None, **options: Unpack[FileOptions]) -> Self:
         """The rows of files or folders, read as an import reads them. Without IDs, rows are numbered."""
         source = open_files(paths, options, row_numbers=True)
         rows, skipped = source.read_all()

@@ -17,16 +17,19 @@ from medoid.jobs.request import ID_LISTS, ObjectiveName, Request, Routing
 from medoid.readers import Source, open_source
 from medoid.readers.files import shown
 from medoid.readers.options import read_options
+from medoid.readers.tables.objects import InPython, rows_of, table_of
 from medoid.rows.attributes import attribute_type
 from medoid.rows.columns import listed
 from medoid.rows.filters import all_of
-from medoid.rows.foreign import is_dataset, is_stored_table, native
+from medoid.rows.foreign import is_dataset, native, reads_itself, table_kind
 from medoid.rows.ids import are_padded, cast_ids
 from medoid.rows.schema import ID, VECTOR, AttributeType, Schema
 
 _log = logging.getLogger(__name__)
 
 Paths: TypeAlias = PathLike | Iterable[PathLike]
+Input: TypeAlias = Paths | Any
+"""Or a table of Lance, Delta or Iceberg, a data set of Arrow's, or a LazyFrame."""
 IdList: TypeAlias = Result | PathLike | Iterable[Any]
 """An earlier result, a file of IDs, or any list, array or column of them."""
 IdLists: TypeAlias = IdList | Sequence[IdList]
@@ -101,6 +104,7 @@ class FileOptions(TypedDict, total=False):
     attributes: Sequence[str]
     types: Mapping[str, AttributeType]
     id_from_path: str
+    table_version: int | str
     on_bad_row: Literal["refuse", "skip"]
     as_given: bool
     partitions: int
@@ -109,7 +113,7 @@ class FileOptions(TypedDict, total=False):
 
 
 def open_files(
-    paths: Paths, options: FileOptions, into: Schema | None = None, row_numbers: bool = False
+    paths: Input, options: FileOptions, into: Schema | None = None, row_numbers: bool = False
 ) -> Source:
     return open_source(path_list(paths), read_options(file_options(options), row_numbers), into)
 
@@ -125,8 +129,15 @@ def file_options(options: FileOptions) -> dict[str, Any]:
     return given
 
 
-def path_list(paths: Paths) -> list[str]:
-    return [os.fspath(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
+def path_list(paths: Input) -> list[str]:
+    if reads_itself(paths):
+        return [InPython(paths)]
+    if is_table(paths) or not isinstance(paths, Iterable | os.PathLike):
+        raise BadRequest(
+            f"give paths or a stored table, not {type(paths).__name__}; `insert` takes rows in memory"
+        )
+    several = [paths] if isinstance(paths, str | os.PathLike) else paths
+    return [InPython(path) if reads_itself(path) else os.fspath(path) for path in several]
 
 
 def check_names(names: Iterable[str], known: Iterable[str]) -> None:
@@ -207,8 +218,14 @@ def plain(value: Any) -> Any:
 
 def is_table(rows: Any) -> bool:
     """Whether `rows` has named columns, as Arrow tables and data frames do."""
-    is_foreign = is_dataset(rows) or is_stored_table(rows)
-    return isinstance(rows, Mapping | pa.RecordBatchReader) or hasattr(rows, "columns") or is_foreign
+    is_foreign = is_dataset(rows) or reads_itself(rows)
+    return is_foreign or isinstance(rows, Mapping | pa.RecordBatchReader) or hasattr(rows, "columns")
+
+
+def in_memory(table: Any) -> Any:
+    """The rows of a Delta or Iceberg table, in the order that an import has. Any other table as it is."""
+    stored = table_of(InPython(table), None) if table_kind(table) in ("Delta", "Iceberg") else None
+    return rows_of(stored) if stored else table
 
 
 def scalars_only(batch: pa.Table, attributes: Container[str] = ()) -> pa.Table:

@@ -4,6 +4,7 @@ from functools import partial
 
 import pyarrow as pa
 
+from medoid.node.computing import compute
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Patch, Patched, Piece
@@ -12,8 +13,8 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH
 from medoid.storage.recounting import fingerprints
-from medoid.storage.rivals import Rivals, find_rivals, patch_of
-from medoid.storage.segment import CHECKSUM, WIDTH, join
+from medoid.storage.rivals import Rivals, find_ended, find_rivals, patch_of, tombstones_of
+from medoid.storage.segment import CHECKSUM, WIDTH, join, merge
 
 
 class Patching:
@@ -21,6 +22,7 @@ class Patching:
         self._shelf = shelf
         self._order = order
         self._later: list[pa.Table] = []
+        self._ended: list[pa.Table] = []
         self._hidden: list[bytes] | None = [b""] * (len(order.staged) + 1)
         self._change = Tally((0,) * order.span.width, (0,) * order.span.width)
         self._died_bytes = self._replacing = self._gave_way = 0
@@ -32,31 +34,47 @@ class Patching:
         order, keys = self._order, Reading(self._shelf, ())
         own, staged = Piece(tuple(order.segments), span), Piece(tuple(order.staged), span)
 
-        def find() -> Rivals | None:
-            return find_rivals(keys.segments(own), keys.segments(staged), span, order.turn)
+        def find() -> tuple[Rivals | None, pa.Table | None]:
+            old, new = keys.segments(own), keys.segments(staged)
+            rivals = find_rivals(old, new, span, order.turn) if new else None
+            return rivals, find_ended(old, new, span, order.ends) if order.ends else None
 
-        if (found := await keys.run([own, staged], find)) is None:
-            return
-        for lost in found.replaced, found.gave_way:
-            gone = Tally.of(order.span, lost[HASH].to_numpy(), lost[CHECKSUM].to_numpy())
+        found, ended = await keys.run([own, staged], find)
+        if found:
+            self._lose(found.replaced, found.gave_way)
+            self._replacing += found.replacing
+            self._gave_way += len(found.gave_way)
+            self._later.append(found.later)
+            self.size += int(found.later[WIDTH].to_numpy().sum())
+            self._hide(found.met, found.later)
+        if ended:
+            self._lose(ended)
+            self._ended.append(ended)
+            self.size += ended.nbytes
+            self._hide([b""] * len(order.staged), ended)
+
+    def _lose(self, *rows: pa.Table) -> None:
+        for lost in rows:
+            gone = Tally.of(self._order.span, lost[HASH].to_numpy(), lost[CHECKSUM].to_numpy())
             self._change = self._change.plus(gone, -1)
             self._died_bytes += int(lost[WIDTH].to_numpy().sum())
-        self._replacing += found.replacing
-        self._gave_way += len(found.gave_way)
-        self._later.append(found.later)
-        self.size += int(found.later[WIDTH].to_numpy().sum())
+
+    def _hide(self, by_staged: list[bytes], by_patch: pa.Table) -> None:
         if self._hidden:
-            more = *found.met, fingerprints(found.later[HASH].to_numpy())
+            more = *by_staged, fingerprints(by_patch[HASH].to_numpy())
             hidden = [earlier + own for earlier, own in zip(self._hidden, more, strict=True)]
-            self._hidden = hidden if sum(map(len, hidden)) <= order.most_outdated else None
+            self._hidden = hidden if sum(map(len, hidden)) <= self._order.most_outdated else None
 
     async def versions(self, span: Span) -> Ragged | None:
         """Of the patch, once all has been compared."""
-        if not (self._later and len(later := span.cut(join(self._later)))):
-            return None
-        rows, own = Reading(self._shelf), Piece(tuple(self._order.segments), span)
-        copy = partial(patch_of, span=span, later=later, epoch=self._order.epoch)
-        return await rows.run([own], lambda: copy(rows.segments(own)))
+        parts = []
+        if self._later and len(later := span.cut(join(self._later))):
+            rows, own = Reading(self._shelf), Piece(tuple(self._order.segments), span)
+            copy = partial(patch_of, span=span, later=later, epoch=self._order.epoch)
+            parts.append(await rows.run([own], lambda: copy(rows.segments(own))))
+        if self._ended and len(ended := span.cut(join(self._ended))):
+            parts.append(await compute(tombstones_of, ended, self._order.epoch))
+        return await compute(merge, parts) if parts[1:] else next(iter(parts), None)
 
     @property
     def counts(self) -> Patched:
@@ -67,5 +85,6 @@ class Patching:
             by_partition=self._change,
             replacing=self._replacing,
             gave_way=self._gave_way,
+            ended=sum(map(len, self._ended)),
             hidden=self._hidden,
         )

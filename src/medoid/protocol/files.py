@@ -288,7 +288,7 @@ class Patch(msgspec.Struct, frozen=True, kw_only=True):
     segments: list[FileRef]
     staged: list[FileRef]
     versions: int
-    """About how many the staged segments have in the span."""
+    """About how many are compared in the span."""
     turn: int
     epoch: int
     most_outdated: int
@@ -296,6 +296,8 @@ class Patch(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     stamp: int
     targets: list[Target]
+    ends: list[int] = []
+    """The turns whose rows are deleted, unless the stage has their IDs."""
 
 
 class MadeFrom(msgspec.Struct, frozen=True):
@@ -381,6 +383,7 @@ class Patched(Built, frozen=True, kw_only=True):
     replacing: int = 0
     """The staged rows that take the place of a live one."""
     gave_way: int = 0
+    ended: int = 0
     hidden: list[bytes] | None = None
     """Fingerprints of the older IDs in each staged segment, and last in the patch. None if too many."""
 

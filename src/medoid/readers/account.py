@@ -2,14 +2,22 @@
 
 from collections.abc import Collection, Sequence
 
+from medoid.api.tables import TableVersion
 from medoid.readers.shard import Shard
 from medoid.rows.columns import is_frame_index, listed
 from medoid.rows.schema import Schema
 
 
-def summary(shards: Sequence[Shard], schema: Schema, id_column: str | None, prefix: str | None) -> str:
+def summary(
+    shards: Sequence[Shard],
+    schema: Schema,
+    id_column: str | None,
+    prefix: str | None,
+    tables: Sequence[TableVersion],
+) -> str:
     first = next((shard for shard in shards if shard.rows), shards[0])
     files = first.name if len(shards) == 1 else f"{len(shards):,} files such as {first.name}"
+    files = " and ".join(map(str, tables)) or files
     what = f"rows of {schema.dim:,} values" if schema.dim else "entries"
     facts = [f"reading {sum(shard.rows for shard in shards):,} {what} from {files}"]
     if first.vectors.vector is not None:

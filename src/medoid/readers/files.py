@@ -279,6 +279,8 @@ class Found(NamedTuple):
     is_folder: bool
     hidden: list[str]  # writers' leftovers, such as `_temporary`, and names that start with a dot
     set_apart: list[File]  # the files under those of these names that are no known leftovers
+    filesystem: Any = None  # of a folder
+    root: str = ""
 
 
 def shown(path: PathLike) -> str:
@@ -445,7 +447,7 @@ def _found(filesystem: Any, root: str, name: str, keys: ListedKeys) -> Found:
             set_apart += [file] if file else []
         elif file:  # what a folder holds twice, by way of a link, is judged as a copy would be
             files[replace(file, resolved=inside) if file in files else file] = None
-    return Found(name, list(files), True, sorted(hidden), set_apart)
+    return Found(name, list(files), True, sorted(hidden), set_apart, filesystem, root)
 
 
 def _file(filesystem: Any, path: str, name: str, keys: ListedKeys | None = None) -> File:

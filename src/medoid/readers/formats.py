@@ -12,6 +12,7 @@ from medoid.readers.json_shapes import BARE
 from medoid.readers.lists import ListReader, read_list
 from medoid.readers.questions import Question
 from medoid.readers.reader import Reader
+from medoid.readers.tables.table import Piece
 from medoid.readers.typed_tables import ArrowReader, ParquetReader
 from medoid.rows.attributes import is_text
 from medoid.rows.vector_columns import NoVectors
@@ -45,6 +46,8 @@ _OTHER_SIGNATURES = {
 
 
 def format_of(file: File) -> str | None:
+    if isinstance(file, Piece):
+        return "piece"
     if file.suffix in FORMATS and not (file.compression and FORMATS[file.suffix] == "Parquet"):
         return FORMATS[file.suffix]
     return (
@@ -64,6 +67,9 @@ def open_reader(
     attributes: Sequence[str] | None = None,
 ) -> Reader:
     """Unless it `stands_alone`, a file without vectors is metadata: its rows go with another's, by place."""
+    if isinstance(file, Piece):
+        with reading(file.name):
+            return file.rows.reader(file, vector_column, has_vectors)
     is_metadata = not (has_vectors or stands_alone)
     kind = format_of(file)
     try:

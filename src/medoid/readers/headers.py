@@ -1,7 +1,7 @@
 """Files, readers and shards as messages, so that one machine decides from what others have opened."""
 
 from collections.abc import Callable, Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, Self
 
 import msgspec
@@ -13,6 +13,9 @@ from medoid.readers.files import File, reading
 from medoid.readers.formats import Open
 from medoid.readers.reader import Columns, Reader
 from medoid.readers.shard import LeftOut, Shard
+from medoid.readers.tables.lance import LanceRows
+from medoid.readers.tables.parquet_rows import ParquetRows
+from medoid.readers.tables.table import Piece
 from medoid.rows.schema import AttributeType, Origin, VectorType
 
 FilesystemAt = Callable[[str], Any]
@@ -27,6 +30,8 @@ class FileHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
     resolved: str
     etag: str
     ends: str = ""
+    rows: ParquetRows | LanceRows | None = None
+    """If it is a piece of a table."""
 
     @classmethod
     def of(cls, file: File) -> Self:
@@ -34,14 +39,18 @@ class FileHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
         origin, paths = file.filesystem.origin, file.path + file.resolved
         if encodable(paths) != paths:
             raise BadRequest(f"{file.name}: its name is not UTF-8; rename it")
-        return cls(origin, file.path, file.name, file.size, file.changed, file.resolved, file.tag, file.ends)
+        rows: Any = file.rows if isinstance(file, Piece) else None
+        return cls(
+            origin, file.path, file.name, file.size, file.changed, file.resolved, file.tag, file.ends, rows
+        )
 
     @property
     def files(self) -> list[Self]:
         return [self]
 
     def on(self, at: FilesystemAt) -> File:
-        return File(
+        make = partial(Piece, rows=self.rows) if self.rows else File
+        return make(
             at(self.origin),
             self.path,
             self.name,

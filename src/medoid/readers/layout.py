@@ -32,6 +32,9 @@ from medoid.readers.options import ReadOptions
 from medoid.readers.reader import Reader
 from medoid.readers.shard import Shard
 from medoid.readers.table_logs import refuse_logged_table, table_refusal
+from medoid.readers.tables.finding import tables_among
+from medoid.readers.tables.objects import InPython, pieces_of, table_of
+from medoid.readers.tables.table import Piece, Table
 from medoid.readers.typed_tables import OF_ICEBERG, refuse_cut_streams
 from medoid.rows.columns import ID_NAMES, listed
 from medoid.rows.vector_columns import FEW, VECTOR_WORD, NoVectors
@@ -60,11 +63,22 @@ class Layout:
         self._attempt = Open(self._named, has_vectors, not has_vectors, kept)
         self._tables: dict[File, Reader | BadRequest] = {}
         self.one_by_one, self._doubted = set[File](), list[File]()
+        self.tables: list[Table] = []
+        if objects := [each for each in paths if isinstance(each, InPython)]:
+            if len(paths) > 1:
+                raise BadRequest("give one table or data set at a time")
+            self.tables += filter(None, [table_of(objects[0], options.table_version)])
+            self._take_pieces(options, metadata, [] if self.tables else pieces_of(objects[0]))
+            return
         # fsspec gives each thread a filesystem of its own, on which the same file would be another.
         each_of: Any = pool.map if confinement else map
         searches = list(each_of(partial(search_for, confinement=confinement), named := [*paths, *metadata]))
         by_path = list(pool.map(self._find, named, searches))
         found, given = (list(chain(*own)) for own in (by_path[: len(paths)], by_path[len(paths) :]))
+        self.tables = tables_among(found, options.table_version, confinement)
+        if self.tables or options.table_version is not None:
+            self._take_pieces(options, metadata, [])
+            return
         doubted = [] if options.as_given else self._doubted
         if not options.as_given:
             refuse_logged_table(
@@ -108,6 +122,20 @@ class Layout:
         self.notes += filter(None, [folders.shortfall(folders.with_counted_folders(taken))])
         hidden = [name for each in found + given for name in each.hidden]
         self._leave_out(_without(files, taken + paired), readers, hidden)
+
+    def _take_pieces(self, options: ReadOptions, metadata: Paths, loose: list[Piece]) -> None:
+        """A table says itself which files are its rows, so none of the rules for folders apply."""
+        if options.table_version is not None and len(self.tables) != 1:
+            raise BadRequest("--table-version goes with one table of Lance, Delta or Iceberg")
+        if metadata or options.id_from_path is not None:
+            raise BadRequest(
+                "--metadata and --id-from-path do not apply to a table, whose rows move between its files; "
+                "it needs a column of IDs"
+            )
+        pieces = [*loose, *(piece for table in self.tables for piece in table.pieces)]
+        opened = list(self._pool.map(self._attempt, pieces))
+        self.shards = [Shard(_sound(each), None) for each in opened]
+        self.notes += [note for table in self.tables for note in table.notes]
 
     def _is_readable(self, file: File) -> bool:
         return file in self._by_name or folders.has_format(file)

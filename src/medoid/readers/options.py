@@ -22,6 +22,7 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
     as_given: bool = False  # go on although rows may be missing, deleted, or known by other IDs
     is_share: bool = False  # other importers bring the other shards
     types: Mapping[str, AttributeType] = {}  # of columns, in place of those that their values suggest
+    table_version: str | None = None  # by default the newest
 
 
 def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOptions:
@@ -37,6 +38,7 @@ def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOpt
         skip_bad_rows=on_bad_row == "skip",
         as_given=given.get("as_given", False),
         is_share=given.get("expected_rows") is not None,
+        table_version=None if (version := given.get("table_version")) is None else str(version),
         types=_types(given.get("types") or {}),
     )
 

@@ -4,6 +4,7 @@ import msgspec
 
 from medoid.api.collections import ImportPlan, MadeIds
 from medoid.api.export import Stamp
+from medoid.api.tables import TableInfo
 from medoid.api.transfers import SkippedRow
 from medoid.net.wire import Rpc
 from medoid.protocol.files import Taken
@@ -36,6 +37,7 @@ class Examine(msgspec.Struct, frozen=True, kw_only=True):
     skip_known: bool = False
     plans: list[ImportPlan] = []
     claimed: set[str] = set()
+    tables: list[TableInfo] = []
 
 
 class Input(msgspec.Struct, frozen=True, kw_only=True):

@@ -12,6 +12,8 @@ import msgspec
 import numpy as np
 
 from medoid.api.collections import ImportPlan, MadeIds
+from medoid.api.tables import TableInfo
+from medoid.errors import BadRequest
 from medoid.readers.earlier_names import adopted_marks, keep_spelling
 from medoid.readers.files import PathLike, UrlToFs
 from medoid.readers.guessed_types import refuse_types_of_bad_rows
@@ -20,6 +22,7 @@ from medoid.readers.options import ReadOptions
 from medoid.readers.overlaps import Overlaps
 from medoid.readers.shard import LeftOut
 from medoid.readers.source import Source, checked_source, lay_out
+from medoid.readers.tables.succession import as_addition, import_of
 from medoid.rows.schema import Schema
 
 
@@ -33,6 +36,7 @@ class Earlier(msgspec.Struct, frozen=True):
     """Of its unfinished imports."""
     claimed: Collection[str] = ()
     """Digests of the names that have made IDs with this prefix."""
+    tables: Sequence[TableInfo] = ()
 
 
 class Planned(NamedTuple):
@@ -65,7 +69,11 @@ def plan_import(
         keep_spelling(shards, options.id_from_path, earlier.claimed, earlier.known)
     found = pool.map(lambda shard: marks_of(shard.files, options, shard.stem), shards)
     marks = dict(zip(shards, found, strict=True))
-    name, may_pass = digest(list(marks.values())), earlier.skip_known
+    if layout.tables[1:]:
+        raise BadRequest(
+            "an import takes one table, so that it can follow its versions; give each its own command"
+        )
+    name, may_pass = digest([*marks.values(), *(each.at for each in layout.tables)]), earlier.skip_known
     begun = [each for each in earlier.plans if each.input == name and (may_pass or not each.passed)]
     plan = begun[-1] if begun else None
     source = checked_source(layout, options, plan.schema if plan else earlier.schema, pool)
@@ -78,6 +86,16 @@ def plan_import(
         had = {**known, **adopted}
         versions = [version_known(shard.files, marks[shard], had) for shard in shards]
         is_passed = _known(versions, overlaps)
+    table = None
+    if layout.tables and not plan:
+        table, notes = import_of(
+            layout.tables[0], list(marks.values()), earlier.tables, replace, options.as_given
+        )
+        source.notes += notes
+        addition = is_passed.any() and as_addition(
+            table, list(compress(marks.values(), is_passed)), earlier.tables
+        )
+        table, is_passed = addition or table, is_passed & bool(addition)
     read, passed = np.flatnonzero(~is_passed).tolist(), np.flatnonzero(is_passed).tolist()
     for place, is_lost in list(overlaps.outranked(read, passed)) if overlaps else ():
         shards[place].left_out = LeftOut.of(is_lost)
@@ -88,7 +106,7 @@ def plan_import(
         raise AllKnown(len(passed))
     if not plan:
         refuse_types_of_bad_rows(source.files, source.recipe, earlier.schema, pool)
-        plan = ImportPlan(name, schema, np.packbits(is_passed).tobytes().rstrip(b"\0"))
+        plan = ImportPlan(name, schema, np.packbits(is_passed).tobytes().rstrip(b"\0"), table)
     # An empty file that makes IDs has had its effect only once it has replaced the rows of its name.
     done = [
         shard

@@ -13,6 +13,7 @@ import pyarrow as pa
 import xxhash
 
 from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, ColumnsRead, MadeIds
+from medoid.api.tables import TableVersion
 from medoid.errors import BadRequest
 from medoid.pool import Pool
 from medoid.readers import account, common_schema, erasing, repeats
@@ -71,7 +72,7 @@ def lay_out(
 
 def checked_source(layout: Layout, options: ReadOptions, into: Schema | None, pool: Executor) -> "Source":
     """The other rules about the input as a whole."""
-    source = Source(layout.shards, options, into, pool)
+    source = Source(layout.shards, options, into, pool, [each.at for each in layout.tables])
     source.notes = layout.notes + source.notes
     if source.id_column is not None and not options.as_given:
         erasing.refuse_erasing(layout.shards, source.recipe)
@@ -87,13 +88,22 @@ class Content(Question, frozen=True):
 class Source:
     """The same files and options always give the same batches, so an import can resume."""
 
-    def __init__(self, files: list[Shard], options: ReadOptions, into: Schema | None, pool: Executor) -> None:
-        self.files = files
+    def __init__(
+        self,
+        files: list[Shard],
+        options: ReadOptions,
+        into: Schema | None,
+        pool: Executor,
+        tables: Sequence[TableVersion] = (),
+    ) -> None:
+        self.files, self.tables = files, tables
         self._pool = pool
         self.options = options
         shards = [shard for shard in files if shard.rows or shard.vectors.stamp]
         if is_no_match := not shards and into is not None and not into.dim:
             shards = [shard for shard in files if set(shard.columns) >= MATCHES]
+        if tables and into and not shards:  # every row that the collection has of it has been deleted
+            shards = files[:1]
         if not shards:
             raise BadRequest(f"there are no rows in {listed([shard.name for shard in files], 3)}")
         if len(files) == 1 and shards[0].vectors.is_one_vector and not shards[0].vectors.is_text:
@@ -179,7 +189,9 @@ class Source:
 
     @property
     def summary(self) -> str:
-        return account.summary(self.files, self.schema, self.id_column, self.options.id_from_path)
+        return account.summary(
+            self.files, self.schema, self.id_column, self.options.id_from_path, self.tables
+        )
 
     @property
     def columns_read(self) -> ColumnsRead:
@@ -210,7 +222,7 @@ class Source:
         options = ascii(msgspec.structs.replace(self.options, metadata=None, skip_bad_rows=False))
         options = options.rpartition(", as_given=")[0] + ")"
         text = f"[{facts!a}, {self._contents!a}, {options}, {self.schema!a}, {BATCH_BYTES}, {_READING}]"
-        return xxhash.xxh3_64_hexdigest(text.encode())
+        return xxhash.xxh3_64_hexdigest((text + "".join(map(ascii, self.tables))).encode())
 
     def made_ids(self, replace: bool) -> MadeIds | None:
         """What the IDs are made from, so that the cluster can refuse to make the same from other files."""
@@ -294,8 +306,9 @@ class Source:
         if not self.options.row_numbers:
             raise BadRequest(
                 f"{shards[0].name} has no ID column. Name one with --id-column (the columns are "
-                f"{listed(list(shards[0].columns))}), "
-                "or make IDs of file names and rows with --id-from-path PREFIX"
+                f"{listed(list(shards[0].columns))})"
+                + ", or make IDs of file names and rows with --id-from-path PREFIX"
+                * (not self.tables)
             )
         return None, "int64"
 

@@ -1,7 +1,6 @@
-"""Tables that keep the files of deleted and rewritten rows, so that only their log says which files count."""
+"""Refusing a table's files where they are given without it. They include deleted and rewritten rows."""
 
 import glob
-import json
 import posixpath
 import re
 from collections import defaultdict
@@ -9,32 +8,31 @@ from collections.abc import Container, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
-from urllib.parse import unquote
 
 from medoid.errors import BadRequest, Error, Forbidden, Unavailable
 from medoid.readers import listing
-from medoid.readers.files import File, reading
+from medoid.readers.files import File, name_of, reading
 from medoid.readers.listed_keys import ListedKeys
+from medoid.readers.tables.delta import open_delta
+from medoid.readers.tables.iceberg import METADATA
+from medoid.readers.tables.places import Places
+from medoid.readers.tables.table import by_library
 
 _LOGS = {"_delta_log": "Delta", ".hoodie": "Hudi", "_spark_metadata": "Spark streaming"}
 # Files that only such a table has, whatever its folders are called.
-_ICEBERG = re.compile(r".*/((metadata/|v)[0-9]+|[0-9]+-[0-9a-f-]{36})(\.gz)?\.metadata\.json(\.gz)?")
 _LANCE = re.compile(r".*/(_versions/[0-9]+\.manifest|_deletions/[0-9-]+\.(arrow|bin)|data/[^/]*\.lance)")
 _SITE = re.compile("https?://[^/]*")
-# Neither changes what a file without a deletion vector means.
-_DELTA_FEATURES = {"deletionVectors", "timestampNtz"}
 
 
 def refuse_logged_table(files: Sequence[File], advice: str, named: Container[File] = ()) -> None:
-    """Only Delta's log is read, and only to let its current files be `named` one by one."""
+    """A Delta table's current files may be `named` one by one."""
     under = defaultdict[Any, defaultdict[str, list[File]]](lambda: defaultdict(list))
     for file in files:
         if _LANCE.fullmatch(file.place):
             raise BadRequest(
-                f"{file.name} is in a table of Lance, which only its own library can read; write the rows as "
-                "Parquet, or in Python pass lance.dataset(PATH) to medoid.select or insert"
+                f"{file.name} is in a table of Lance; to read its rows, give the table's folder by itself"
             )
-        if _ICEBERG.fullmatch(file.place):
+        if METADATA.fullmatch(file.place):
             raise table_refusal(file, "Iceberg", advice)
         for folder in _folders_above(file, file in named):
             under[file.filesystem][folder].append(file)
@@ -44,9 +42,11 @@ def refuse_logged_table(files: Sequence[File], advice: str, named: Container[Fil
 
 
 def table_refusal(file: File, kind: str, advice: str) -> BadRequest:
+    is_read = kind in ("Delta", "Iceberg")
+    way = "give the table's folder by itself" if is_read else "write the current rows as plain Parquet"
     return BadRequest(
         f"{file.name} is in a table of {kind}, whose files include deleted and outdated rows, and may lack "
-        f"what only its log has; write the current rows as plain Parquet with its own library, or {advice}"
+        f"what only its log has; {way}, or {advice}"
     )
 
 
@@ -116,25 +116,20 @@ def _kind(filesystem: Any, folder: str, by_page: bool, keys: ListedKeys | None) 
         )
     except PermissionError:  # many folders have that name, and not all are this user's
         return None
-    return "Iceberg" if any(map(_ICEBERG.fullmatch, notes)) else None
+    return "Iceberg" if any(map(METADATA.fullmatch, notes)) else None
 
 
 def _current_files(filesystem: Any, table: str) -> set[str]:
-    """Those that a commit added, and that have lost no row since. Old commits are cleaned up first.
+    """Those that say all by themselves: they have lost no row, and have their columns' names and values."""
+    places = Places(filesystem, partial(_inside_only, table))
+    try:
+        with by_library("Delta", name_of(filesystem, table)):
+            return {
+                listing.unquoted(filesystem, each) for each in open_delta(places, table, None).plain_files
+            }
+    except BadRequest:
+        return set()
 
-    There are none unless the log states a protocol under which its JSON commits and its files say all.
-    """
-    is_current, log, is_plain = {}, f"{table}/_delta_log", False
-    for commit in sorted(listing.matches(filesystem, f"{log}/{'[0-9]' * 20}.json", log.count("/") + 1)):
-        with filesystem.open(commit, "rb") as file:
-            lines = file.read().decode().split("\n")
-        for line in map(json.loads, filter(str.strip, lines)):
-            if protocol := line.get("protocol"):
-                version, features = protocol.get("minReaderVersion"), protocol.get("readerFeatures") or ()
-                is_plain = version in (1, 3) and _DELTA_FEATURES.issuperset(features)
-            if action := line.get("add") or line.get("remove"):
-                path = unquote(action["path"])
-                has_partition = all(f"{key}=" in unquote(path) for key in action.get("partitionValues") or ())
-                is_whole = "add" in line and has_partition and not action.get("deletionVector")
-                is_current[f"{listing.unquoted(filesystem, table)}/{path}"] = is_whole
-    return set(filter(is_current.get, is_current)) if is_plain else set()
+
+def _inside_only(table: str, url: str) -> tuple[Any, str]:
+    raise BadRequest(f"{url} may lie outside {table}")

@@ -35,7 +35,7 @@ _ICEBERGS_NAME = re.compile(r"[0-9]{5}-[0-9]+-[0-9a-f-]{36}.*")
 _LONE_BATCH = "its stream has one batch and no end mark, so it may be cut short after that batch"
 
 
-class _TypedReader(Reader):
+class TypedReader(Reader):
     def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
         super().__init__(file)
         self._vectors: VectorColumns | None = None
@@ -85,6 +85,10 @@ class _TypedReader(Reader):
                 for name, kind in columns.items()
             }
             yield pa.table(own | (vectors.read(table) if vectors else {}))
+
+    def whole(self) -> pa.Table:
+        """Every column, as it is stored."""
+        return pa.Table.from_batches(self._batches(self._schema.names, _SCAN_ROWS), self._schema)
 
     def _as_text(self, name: str, column: Column) -> Column:
         if name in self._classes:
@@ -147,7 +151,7 @@ class _TypedReader(Reader):
         return attribute_type(field.type)
 
 
-class ParquetReader(_TypedReader):
+class ParquetReader(TypedReader):
     def _infer_schema(self) -> pa.Schema:
         with self.file.open(in_order=False) as source:
             parquet = _open(source)
@@ -165,13 +169,16 @@ class ParquetReader(_TypedReader):
         return schema
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
+        return self._stored_batches(columns, rows, columns)
+
+    def _stored_batches(self, columns: list[str], rows: int, known_as: list[str]) -> Iterator[pa.RecordBatch]:
         with self.file.open(in_order=False) as source:
-            has_text = any(self.kinds.get(name) == "string" for name in columns)
+            has_text = any(self.kinds.get(name) == "string" for name in known_as)
             step = min(rows, _TEXT_ROWS) if has_text else rows
             yield from _joined(_open(source).iter_batches(step, columns=columns, use_threads=False), rows)
 
 
-class ArrowReader(_TypedReader):
+class ArrowReader(TypedReader):
     def _infer_schema(self) -> pa.Schema:
         with self.file.open() as source:
             schema = (reader := self._opened(source)).schema

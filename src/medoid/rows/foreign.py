@@ -1,7 +1,7 @@
 """Other libraries' tensors, data sets and tables as NumPy and Arrow. None of the libraries is imported."""
 
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +18,30 @@ def is_dataset(value: Any) -> bool:
 
 def is_stored_table(value: Any) -> bool:
     """Such as Lance's and Arrow's data sets, which read their own files."""
-    return hasattr(type(value), "to_table")
+    return hasattr(type(value), "to_table") or hasattr(type(value), "to_arrow_batch_reader")
+
+
+def is_lazy_frame(value: Any) -> bool:
+    return hasattr(type(value), "sink_parquet")
+
+
+def table_kind(value: Any) -> Literal["Lance", "Delta", "Iceberg"] | None:
+    """If it is one version of a whole table."""
+    classes = {(each.__module__.partition(".")[0], each.__name__) for each in type(value).__mro__}
+    if ("lance", "LanceDataset") in classes:
+        return None if value._default_scan_options else "Lance"  # they may leave rows out
+    return (
+        "Delta"
+        if ("deltalake", "DeltaTable") in classes
+        else "Iceberg"
+        if ("pyiceberg", "Table") in classes
+        else None
+    )
+
+
+def reads_itself(value: Any) -> bool:
+    """Whether it stands for rows that it does not hold."""
+    return is_stored_table(value) or is_lazy_frame(value) or table_kind(value) is not None
 
 
 def native(value: Any) -> Any:
@@ -37,7 +60,9 @@ def native(value: Any) -> Any:
     if hasattr(value, "__array__") and str(getattr(value, "dtype", "")) == "bfloat16":  # as in JAX
         return np.asarray(value).astype(np.float32)
     if is_stored_table(value):
-        return value.to_table()
+        return value.to_table() if hasattr(value, "to_table") else value.to_arrow()
+    if is_lazy_frame(value):
+        return value.collect()
     if is_dataset(value) and hasattr(value, "iter"):
         if _has_transform(value):
             raise BadRequest(

@@ -11,8 +11,18 @@ from medoid.rows import ragged
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID
+from medoid.storage.part_origins import as_part, import_in
 from medoid.storage.recounting import fingerprints
-from medoid.storage.segment import ALL_KEYS, DELETED, EPOCH, ORIGIN, group_by_id, join, outlasts
+from medoid.storage.segment import (
+    ALL_KEYS,
+    DELETED,
+    EPOCH,
+    ORIGIN,
+    as_tombstones,
+    group_by_id,
+    join,
+    outlasts,
+)
 from medoid.storage.sorted_rows import SortedRows
 
 
@@ -53,6 +63,24 @@ def find_rivals(
         both.take(olds[is_later]),
         [fingerprints(each[HASH].to_numpy()) for each in new],
     )
+
+
+def find_ended(
+    own: Sequence[SortedRows], staged: Sequence[SortedRows], span: Span, turns: Sequence[int]
+) -> pa.Table:
+    """The keys of the live rows that the imports of those turns wrote, and whose IDs the stage lacks."""
+    keys = [each.lent(each.rows_of(span), ALL_KEYS).full.select(ALL_KEYS) for each in (*own, *staged)]
+    order, followed = group_by_id(both := join(keys))
+    newest = order[~followed]
+    newest = newest[newest < sum(map(len, keys[: len(own)]))]
+    is_theirs = np.isin(import_in(as_part(both[ORIGIN].to_numpy()[newest])), turns)
+    return both.take(newest[is_theirs & ~both[DELETED].to_numpy()[newest]])
+
+
+def tombstones_of(ended: pa.Table, epoch: int) -> Ragged:
+    """They keep their rows' origins, and so keep out just the imports that those rows did."""
+    tombstones = as_tombstones(Ragged(ended), np.ones(len(ended), bool))
+    return tombstones.with_column(EPOCH, np.full(len(ended), epoch, np.uint32))
 
 
 def patch_of(own: Sequence[SortedRows], span: Span, later: pa.Table, epoch: int) -> Ragged:

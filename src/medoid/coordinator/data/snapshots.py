@@ -515,6 +515,7 @@ def _record(
         died=head.died,
         weights=head.weights,
         imports=collection.imports,
+        tables=head.tables,
         digest=digest,
         created=time.time(),
         used=now,

@@ -459,6 +459,7 @@ class _Handlers:
             partitions=collection.partitions_of(record),
             automatic=record.name.startswith(api.AUTOMATIC),
             created=record.created,
+            tables=record.tables,
         )
 
     async def _with_snapshots(

@@ -7,8 +7,10 @@ from msgspec.structs import asdict
 
 from medoid.api import transfers as api
 from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
+from medoid.api.tables import TableInfo
 from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, TRANSFERS, Transfer
 from medoid.coordinator.data.imports.claims import claimed_names
+from medoid.coordinator.data.imports.tables import tables_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import own_uid_if_any, owned
 from medoid.coordinator.http.downloads import chosen
@@ -41,6 +43,7 @@ class TransferRoutes:
             Route("GET", one + "/running", self.transfer_is_running, "read", reply=bool),
             Route("DELETE", one, self.cancel_transfer, "read", reply=info),
             Route("GET", of + "/known-files", self.list_known_files, "write", reply=api.KnownFiles),
+            Route("GET", of + "/tables", self.list_tables, "read", reply=list[TableInfo]),
             Route("GET", of + "/unfinished-files", self.list_unfinished, "write", reply=dict[str, str]),
             Route("GET", of + "/id-claims/{prefix}", self.list_id_claims, "write", reply=list[str]),
             Route("POST", of + "/imports/{import_id}/files", self.note_files, "write", body=api.KnownFiles),
@@ -104,6 +107,12 @@ class TransferRoutes:
         stored = owned(await self._data.collections.get(call.path["collection"], call.uid), call)
         await call.confirm()  # a client that knows all its files sends nothing, and says that they are there
         return api.KnownFiles(await self._data.known_files.of(stored.record))
+
+    async def list_tables(self, call: Call) -> list[TableInfo]:
+        """List the tables of Lance, Delta or Iceberg that have been imported, each with its last version."""
+        stored = await self._data.collections.get(call.path["collection"], call.uid)
+        await call.confirm()
+        return await tables_of(self._data.context.etcd, stored.record)
 
     async def list_unfinished(self, _: Call) -> dict[str, str]:
         """Give no files, since an unfinished import has brought none. Clients of release 0.6.0 ask."""

@@ -23,6 +23,7 @@ from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import RUNNING, TRANSFERS, Transfer
 from medoid.coordinator.data.export import export_rows
 from medoid.coordinator.data.imports import claims
+from medoid.coordinator.data.imports.tables import tables_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.transfers.feeds import Feeds, part_bytes_for
 from medoid.coordinator.transfers.run import Run
@@ -100,6 +101,7 @@ class _Import:
         if (files := found.new) is None:
             return await self._data.imports.turns.give_back(info.collection, self._request.turn)
         info.files, info.expected_rows = len(files.shards), files.recipe.rows
+        info.table = files.plan.table.new.table if files.plan and files.plan.table else None
         info.notes, info.ignored_columns = list(files.notes), files.ignored_columns
         plan = await self._run.decided("plan", _Plan, partial(self._begin, files))
         info.import_id, info.resumed = plan.import_id, plan.resumed
@@ -141,6 +143,8 @@ class _Import:
         if collection and (asked.skip_known or claimed):
             known = await self._data.known_files.of(collection)
 
+        tables = await tables_of(self._etcd, collection) if collection else []
+
         async def examine_on(url: str) -> Examined:
             order = Examine(
                 reach=self._reach,
@@ -153,6 +157,7 @@ class _Import:
                 skip_known=asked.skip_known,
                 plans=[each.record.plan for each in unfinished if each.record.plan],
                 claimed=claimed,
+                tables=tables,
             )
             with patiently(len(order.helpers) >= WIDE):
                 return await self._data.context.peers.call(url, EXAMINE, order, timeout=None)
@@ -266,7 +271,12 @@ class _Import:
 def _counted(info: Transfer, done: ImportInfo) -> Transfer:
     rows, replaced = min(done.rows, info.expected_rows), done.replaced or 0
     return replace(
-        info, rows=rows, replaced=replaced, gave_way=done.gave_way, skipped_rows=info.expected_rows - rows
+        info,
+        rows=rows,
+        replaced=replaced,
+        gave_way=done.gave_way,
+        deleted=done.deleted,
+        skipped_rows=info.expected_rows - rows,
     )
 
 

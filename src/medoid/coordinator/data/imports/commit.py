@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from medoid.api.collections import ImportInfo, Sent
 from medoid.api.headers import MAX_NOTED_COLUMNS
-from medoid.api.importing import is_same_source, lacks_rows
+from medoid.api.importing import NOT_WHOLE, is_same_source, lacks_rows
 from medoid.catalog.answers import Concluding
 from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import Clock
@@ -37,6 +37,7 @@ from medoid.coordinator.data.imports import claims, stages
 from medoid.coordinator.data.imports.erasing import StageEraser
 from medoid.coordinator.data.imports.grafting import Graft, Grafter, Sealed
 from medoid.coordinator.data.imports.stages import Open
+from medoid.coordinator.data.imports.tables import succession_of, with_version
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas.files import Replicas
@@ -124,9 +125,15 @@ class Commits:
         async with self._sealer.holding_off(collection), self._clock.stamp() as stamp:
             await self._erase_purged(collection, open_one, erased)
             own, staged = await self._sealed(collection, running), await self._sealed(stage)
-            graft = None
-            if any(tablet.segments for tablet in staged.layout.tablets):
-                graft = await self._grafter.prepare(collection, running.number, own, staged, stamp)
+            graft, follows = None, await succession_of(self._etcd, collection, running)
+            if follows.is_baseless:
+                await self._etcd.txn(*stages.discarding(open_one.running, open_one.stage))
+                raise Conflict(f"another import has changed this table's rows meanwhile: {NOT_WHOLE}")
+            has_rows = any(tablet.segments for tablet in staged.layout.tablets)
+            if (has_rows or (follows.ops and own.head.layout)) and not follows.is_outdated:
+                graft = await self._grafter.prepare(
+                    collection, running.number, own, staged, stamp, follows.ends
+                )
             patches, lease = graft.patches if graft else [], await self._lease()
             repeated = staged.head.replaced.get(running.number, 0) + sum(
                 each.record.repeated for each in parts
@@ -135,7 +142,8 @@ class Commits:
                 running,
                 rows=rows,
                 replaced=repeated + sum(each.replacing for each in patches),
-                gave_way=sum(each.gave_way for each in patches),
+                gave_way=rows - repeated if follows.is_outdated else sum(each.gave_way for each in patches),
+                deleted=sum(each.ended for each in patches),
                 plan=UNSET,
                 draft=UNSET,
             )
@@ -149,7 +157,7 @@ class Commits:
                 )
                 if step is None or not (await self._etcd.txn(no_more, ())).succeeded:
                     return None
-                if await apply([*step[0], *no_more], [*step[1], record], info):
+                if await apply([*step[0], *no_more, *follows.when], [*step[1], *follows.ops, record], info):
                     self._quota.tally(collection.owner, RECORD_BYTES + open_one.running.size)
                     return info
         return None
@@ -212,7 +220,8 @@ class Commits:
             if grafted is None:
                 return None
             splits = grafted.layout.partitions.bit_length() - own.partitions.bit_length()
-            new = replace(grafted.head, schema=own.schema, splits=splits), grafted.layout
+            tables = with_version(grafted.head.tables, running.record)
+            new = replace(grafted.head, schema=own.schema, splits=splits, tables=tables), grafted.layout
             fallback = await FALLBACKS.get(self._etcd, uid + "/")
             _, in_place, listing = await self._layouts.replacing(own, old, fallback, before, new, stamp)
             when, ops = when + in_place, ops + listing

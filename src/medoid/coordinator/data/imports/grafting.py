@@ -1,7 +1,8 @@
 """Listing a stage's segments as the next epochs of its collection. No staged row is written again.
 
 Each tablet compares the staged keys with its own. Where its newest version has the import's turn or a later
-one, that version is copied into a *patch*, which is listed after the staged segments.
+one, that version is copied into a *patch*, which is listed after the staged segments. The patch also has the
+tombstones of the rows that a table's new version lacks.
 """
 
 from collections.abc import Sequence
@@ -87,10 +88,17 @@ class Grafter:
         self._splits = Splits(context, replicas)
 
     async def prepare(
-        self, collection: Collection, turn: int, own: Sealed, staged: Sealed, stamp: int
+        self,
+        collection: Collection,
+        turn: int,
+        own: Sealed,
+        staged: Sealed,
+        stamp: int,
+        ends: Sequence[int] = (),
     ) -> Graft:
-        shift = own.head.epoch - STAGED
-        epoch, added, before = staged.head.epoch + shift + 1, staged.layout, None
+        """The rows that the turns `ends` wrote last are deleted, unless the stage has their IDs."""
+        shift, added = own.head.epoch - STAGED, staged.layout if staged.head.layout else own.layout.emptied()
+        epoch, before = staged.head.epoch + shift + 1, None
         layout = own.layout if own.head.layout else added.emptied()
         await self._replicas.know(each.file for some in (layout, added) for each, _ in some.stored())
         if (times := _doublings(added, layout)) > 0:
@@ -108,9 +116,9 @@ class Grafter:
                 replace(s, file=_shifted(s.file, shift), first_epoch=s.first_epoch + shift)
                 for s in new.segments
             ]
-            if not (old.segments and segments):
+            if not (old.segments and (segments or ends)):
                 return replace(new, segments=tuple(segments))
-            versions = sum(each.own_versions for each in segments)
+            versions = sum(each.own_versions for each in [*segments, *(old.segments if ends else ())])
 
             def order(name: str, targets: list[Target]) -> Patch:
                 return Patch(
@@ -119,6 +127,7 @@ class Grafter:
                     staged=[ref(each.file) for each in segments],
                     versions=versions,
                     turn=turn,
+                    ends=list(ends),
                     epoch=epoch,
                     most_outdated=layout.most_outdated_in(old.span),
                     name=name,
@@ -127,7 +136,7 @@ class Grafter:
                 )
 
             # At worst all of its rows give way, and as many of the tablet's are copied.
-            size = new.size
+            size = new.size + old.size * bool(ends)
             file, built = await builds.run(old, PATCH, order, size)
             patches.append(built)
             if built.versions:

@@ -179,6 +179,7 @@ def info_of(
         rows=record.rows,
         replaced=record.replaced,
         gave_way=record.gave_way,
+        deleted=record.deleted,
         plan=record.plan or None,
         superseded=record.superseded,
     )

@@ -122,6 +122,7 @@ class Epochs:
                     replaced={number: count for number, count in replaced.items() if number in imports},
                     grown_from=grown_from(now, new, sealed.built),
                     shifts=now.shifts,
+                    tables=now.tables,
                 ), new
 
             return await self._layouts.update(collection, publish, stamp, batches)

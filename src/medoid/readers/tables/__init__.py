@@ -1,0 +1,1 @@
+"""Tables of Lance, Delta and Iceberg, and Python's objects that stand for stored rows."""

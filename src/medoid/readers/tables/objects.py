@@ -1,0 +1,175 @@
+"""Python's objects in place of paths."""
+
+import hashlib
+import os
+import posixpath
+import re
+import tempfile
+from collections.abc import Iterator
+from typing import Any, Self
+from urllib.parse import unquote
+
+import pyarrow as pa
+
+from medoid.errors import BadRequest
+from medoid.pool import Pool
+from medoid.readers.files import reading, shown
+from medoid.readers.reader import Reader
+from medoid.readers.tables.delta import Delta
+from medoid.readers.tables.iceberg import Iceberg
+from medoid.readers.tables.lance import Lance, branch_of
+from medoid.readers.tables.places import Places
+from medoid.readers.tables.table import Piece, Rows, Table, by_library, library, plain_schema, top_level
+from medoid.readers.typed_tables import TypedReader
+from medoid.rows.foreign import is_lazy_frame, is_stored_table, table_kind
+
+
+class InPython(str):
+    """An object where a path is due. As text it is that of its table, if it has one."""
+
+    value: Any
+    version: str | None
+
+    def __new__(cls, value: Any) -> Self:
+        url, version = f"python://{type(value).__name__}", None
+        match table_kind(value):
+            case "Lance":
+                with by_library("Lance", shown(value.uri)):
+                    url, version = value.uri.rstrip("/") + branch_of(value), str(value.version)
+            case "Delta":
+                url, version = value.table_uri, str(value.version())
+            case "Iceberg":
+                url = value.metadata_location  # which has its current version
+        self = super().__new__(cls, _path_of(url, is_quoted=table_kind(value) != "Iceberg"))
+        self.value, self.version = value, version
+        return self
+
+    def version_with(self, asked: str | None) -> str | None:
+        if asked is not None and self.version is not None:
+            name = type(self.value).__name__
+            raise BadRequest(f"this {name} has a version already: open it at the one that is wanted")
+        return self.version
+
+
+def _path_of(url: str, is_quoted: bool) -> str:
+    path = re.sub("^file:(//)?(?=/)", "", url)
+    path = unquote(path) if is_quoted and path != url else path
+    return re.sub("^s3a://", "s3://", path).rstrip("/") if "://" in path else os.path.abspath(path)
+
+
+def table_of(given: InPython, version: str | None) -> Table | None:
+    """It is read by its own means, which may have credentials that nothing else has."""
+    if (kind := table_kind(value := given.value)) is None:
+        return None
+    given.version_with(version)
+    root = posixpath.dirname(posixpath.dirname(given)) if kind == "Iceberg" else str(given)
+    places = Places(_filesystem(is_local := "://" not in root), None)
+    location = os.path.realpath(root) if is_local else shown(root)
+    with by_library(kind, location):
+        if kind == "Lance":
+            return Lance(value, places.filesystem, root, location, {})
+        if kind == "Iceberg":
+            return Iceberg(value.metadata, version, places, location, None if is_local else value.io)
+        if is_local:
+            return Delta(value, places, root, location)
+        import pyarrow.fs
+
+        handler = library("Delta", "fs").DeltaStorageHandler(value.table_uri, value._storage_options)
+        return Delta(value, places, root, location, pyarrow.fs.PyFileSystem(handler))
+
+
+def rows_of(table: Table) -> pa.Table:
+    def read(piece: Piece) -> pa.Table:
+        with reading(piece.name):
+            reader = piece.rows.reader(piece, None, False)
+            assert isinstance(reader, TypedReader)
+            return reader.whole()
+
+    with Pool(8) as pool:
+        return pa.concat_tables(pool.map(read, table.pieces), promote_options="permissive")
+
+
+def pieces_of(given: InPython) -> list[Piece]:
+    """Of an object with no versions. Rows are read more than once, so all but plain files are first saved."""
+    import pyarrow.dataset as ds  # slow to import
+
+    value, filesystem = given.value, _filesystem(is_local=False)
+    with by_library("Arrow" if is_stored_table(value) else type(value).__name__, type(value).__name__):
+        if type(value) is ds.FileSystemDataset and value.files and _is_unfiltered(value):
+            found = zip(value.get_fragments(), value.filesystem.get_file_info(value.files), strict=True)
+            return [
+                Piece.at(filesystem, f"{at}/{file.path}", file.path, facts, _Held(), (fragment, value.schema))
+                for at, (fragment, file) in enumerate(found)
+                if (
+                    facts := (file.size, file.mtime_ns, str(fragment.partition_expression), str(value.schema))
+                )
+            ]
+        saved, content = _saved(value)
+        fragment = ds.IpcFileFormat().make_fragment(saved)
+        held = fragment, fragment.physical_schema
+        return [Piece.at(filesystem, given, f"the {type(value).__name__}", content, _Held(), held)]
+
+
+def _is_unfiltered(dataset: Any) -> bool:
+    try:
+        return dataset.get_fragments() is not None
+    except ValueError:
+        return False
+
+
+def _saved(value: Any) -> tuple[pa.Buffer, str]:
+    """As a mapped file that has no name, and a digest of it."""
+    with tempfile.NamedTemporaryFile(prefix="medoid-") as file:
+        batches = _batches_of(value)
+        with pa.OSFile(file.name, "wb") as sink, pa.ipc.new_file(sink, _plain(batches.schema)) as writer:
+            for batch in batches:
+                writer.write_batch(batch.cast(_plain(batches.schema)))
+        return pa.memory_map(file.name).read_buffer(), hashlib.file_digest(file, "sha1").hexdigest()
+
+
+def _batches_of(value: Any) -> pa.RecordBatchReader:
+    if is_lazy_frame(value):
+        schema = value.clear().collect().to_arrow().schema
+        tables = (frame.to_arrow() for frame in value.collect_batches(maintain_order=True))
+        return pa.RecordBatchReader.from_batches(
+            schema, (each for table in tables for each in table.to_batches())
+        )
+    if hasattr(value, "to_arrow_batch_reader"):
+        return value.to_arrow_batch_reader()
+    return (value.scanner() if hasattr(value, "scanner") else value).to_reader()
+
+
+def _plain(schema: pa.Schema) -> pa.Schema:
+    """A file can have only one dictionary for each column."""
+    fields = (
+        each.with_type(each.type.value_type) if pa.types.is_dictionary(each.type) else each for each in schema
+    )
+    return pa.schema(fields, schema.metadata)
+
+
+def _filesystem(is_local: bool) -> Any:
+    """No piece is opened through the one in memory."""
+    import fsspec  # slow to import
+
+    return fsspec.filesystem("file" if is_local else "memory")
+
+
+class _Held(Rows, frozen=True):
+    def reader(self, piece: Piece, vector_column: str | None, has_vectors: bool) -> Reader:
+        return _FragmentReader(piece, vector_column, has_vectors)
+
+
+class _FragmentReader(TypedReader):
+    def __init__(self, piece: Piece, vector_column: str | None, has_vectors: bool) -> None:
+        self._fragment, self._columns = piece.held
+        super().__init__(piece, vector_column, has_vectors)
+
+    def _infer_schema(self) -> pa.Schema:
+        self.rows = self._fragment.count_rows()
+        return plain_schema(self._columns)
+
+    def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
+        import pyarrow.dataset as ds
+
+        named = {name: ds.field(name) for name in top_level(self._columns, columns)}
+        return self._fragment.to_batches(self._columns, named, batch_size=rows, batch_readahead=1)
