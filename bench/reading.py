@@ -1,9 +1,10 @@
-"""CPU milliseconds in which a node reads one partition of 200,000 x 768 float16 from its page cache.
+"""CPU milliseconds in which a node reads one partition of 200,000 x 768 float16.
 
 python -m bench.reading [--repeats 7]
 """
 
 import argparse
+import os
 import statistics
 import tempfile
 import time
@@ -12,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pyarrow as pa
 
 from bench.corpus import Corpus
@@ -20,7 +22,9 @@ from medoid.rows.placement import Span, arrange
 from medoid.rows.schema import ID, VECTOR, Schema, from_matrix, to_matrix
 from medoid.storage import segment, writes
 from medoid.storage.disk import Disk
+from medoid.storage.index import Index, IndexedRows
 from medoid.storage.live import Live
+from medoid.storage.sorted_rows import SortedRows
 
 ROWS, DIM = 200_000, 768
 SCHEMA = Schema(dim=DIM, vector_type="float16", attributes={"source": "string", "day": "int64"})
@@ -35,6 +39,7 @@ LAYOUTS = {
     "one segment": [_IDS],
     "and two of inserts": [_IDS, _IDS[:2000], _IDS[1990:2100]],
     "six segments": np.array_split(_IDS, 6),
+    "forty segments": np.array_split(_IDS, 40),
 }
 
 
@@ -52,35 +57,58 @@ def written(disk: Disk, epochs: list[np.ndarray]) -> Iterator[tuple[str, str]]:
         yield name, file.digest
 
 
-def read(disk: Disk, files: list[tuple[str, str]], where: str | None) -> float:
+def read(disk: Disk, files: list[tuple[str, str]], where: str | None, index: Index | None = None) -> float:
     """As a task does, which then touches each row."""
-    began = time.thread_time()
-    segments = [disk.rows(*file) for file in files]
+
+    def opened(number: int) -> SortedRows:
+        own.append(disk.rows(*files[number]))
+        return own[-1]
+
+    began, own = time.thread_time(), []
+    if index:
+        segments = [IndexedRows(index, lambda number, *rest: disk.peek(files[number][0], *rest), opened)]
+    else:
+        segments = list(map(opened, range(len(files))))
     live = Live(segments, Span(), len(files))
     assert len(live) == ROWS
     if where:
         live = live.where(SCHEMA, columns_in(where), partial(filter_mask, where, schema=SCHEMA))
     to_matrix(live.table(SCHEMA)[VECTOR])[:, 0].copy()
-    for each in segments:
+    for each in own:
         each.settle()
         each.release()
-    del live, segments
+    del live, segments, own[:]
     return 1000 * (time.thread_time() - began)
+
+
+def evicted(folder: str) -> int:
+    """Drop its files from the page cache. Returns the bytes that this process has read from disks."""
+    for path in Path(folder).iterdir():
+        with path.open() as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return psutil.Process().io_counters().read_bytes
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=7)
-    repeats = parser.parse_args().repeats
+    repeats = range(parser.parse_args().repeats)
     for layout, epochs in LAYOUTS.items():
         with tempfile.TemporaryDirectory() as folder:
-            files = list(written(Disk(Path(folder)), epochs))
+            files = list(written(disk := Disk(Path(folder)), epochs))
+            began = time.thread_time()
+            index = Index([disk.rows(*file) for file in files], Span(), SCHEMA.attributes)
+            print(f"{layout}: its index takes {1000 * (time.thread_time() - began):.0f}")
             for name, where in FILTERS.items():
-                firsts = [read(Disk(Path(folder)), files, where) for _ in range(repeats)]
-                disk = Disk(Path(folder))
-                later = [read(disk, files, where) for _ in range(repeats + 1)][1:]
-                first, again = map(statistics.median, (firsts, later))
-                print(f"{layout:20} {name:6} first {first:6.1f}   again {again:6.1f}", flush=True)
+                cached = statistics.median(read(disk, files, where) for _ in repeats)
+                indexed = statistics.median(read(disk, files, where, index) for _ in repeats)
+                before, from_disk = evicted(folder), read(disk, files, where)
+                size = (evicted(folder) - before) / 1e6
+                read(disk, files, None)
+                print(
+                    f"  {name:6} {cached:6.1f}; by the index {indexed:6.1f};",
+                    f"from disk {from_disk:6.1f}, {size:.0f} MB",
+                )
 
 
 if __name__ == "__main__":

@@ -3,56 +3,22 @@
 import os
 
 import numpy as np
-import pyarrow as pa
 import pytest
 
 from medoid.rows.ipc import encode_table
-from medoid.rows.placement import Span, arrange
-from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix, to_matrix
-from medoid.storage import pages, segment, sorted_rows, writes
+from medoid.rows.placement import Span
+from medoid.rows.schema import HASH, ID, VECTOR, to_matrix
+from medoid.storage import segment, sorted_rows
 from medoid.storage.batch import kind_of, pack_ranged
 from medoid.storage.container import Container, Damaged, pack
 from medoid.storage.disk import Disk
-from medoid.storage.drafts import Mapped
 from medoid.storage.live import Live
+from medoid.storage.mapped import Mapped
 from medoid.storage.sorted_rows import SortedRows
 from tests.data.helpers import flip
+from tests.support.segments import SCHEMA, SPAN, batch, segments, small_pages
 
-SCHEMA = Schema(dim=8, id_type="string", attributes={"text": "string", "flag": "bool", "rare": "int64"})
-SPAN = Span.of(3, 7)
-
-
-@pytest.fixture(autouse=True)
-def small_pages(monkeypatch):
-    monkeypatch.setattr(pages, "PAGE", 64)
-    monkeypatch.setattr(pages, "READ_WHOLE", 0)
-    monkeypatch.setattr("medoid.storage.disk.READ_WHOLE", 0)
-
-
-def batch(numbers, deletes=False):
-    random, numbers = np.random.default_rng(len(numbers)), np.array(numbers)
-    columns = {ID: pa.array(map(str, numbers), pa.large_string())}
-    if not deletes:
-        columns |= {
-            VECTOR: from_matrix(random.normal(size=(len(numbers), 8)).astype(np.float32)),
-            "text": pa.array(
-                ["é" * (each % 50) for each in numbers], pa.large_string(), mask=numbers % 9 == 0
-            ),
-            "flag": pa.array(numbers % 3 == 0),
-            "rare": pa.array(numbers, mask=numbers % 5 > 0),
-        }
-    return arrange(pa.table(columns), 1)[0]
-
-
-@pytest.fixture
-def segments():
-    """The second has tombstones, and so sparse vectors."""
-    first = writes.apply(writes.label([(batch(range(400)), 1, 0)]), [], 1).versions
-    later = [(batch(range(300, 500)), 2, 0), (batch(range(60), deletes=True), 3, 0)]
-    return [
-        segment.as_stored(each)
-        for each in (first, writes.apply(writes.label(later), [first.full], 2).versions)
-    ]
+__all__ = ["segments", "small_pages"]
 
 
 def flagged(rows):
@@ -170,9 +136,9 @@ def test_a_file_that_is_cut_short_under_its_mapping_does_not_end_the_process(tmp
 def test_few_rows_that_are_not_in_the_page_cache_ask_for_just_their_bytes(tmp_path, segments, monkeypatch):
     (disk := Disk(tmp_path)).write("file", 1, (file := segment.pack_segment(segments[0])).data)
     asked = []
-    monkeypatch.setattr(
-        Mapped, "expect", lambda _, at, size: asked.extend(file.data[i : i + size] for i in at)
-    )
+    monkeypatch.setattr(Mapped, "_is_cached", lambda *_: False)
+    monkeypatch.setattr(Mapped, "will_read", lambda *_: None)
+    monkeypatch.setattr(Mapped, "_advise", lambda _, __, start, stop: asked.append(file.data[start:stop]))
     rows = Live([disk.rows("file", file.digest)], SPAN, 1).table(SCHEMA, rows=np.array([5, 30]))
     assert b"".join(asked) == to_matrix(rows[VECTOR]).tobytes()
 

@@ -55,6 +55,9 @@ class Reading:
                     log.warning("%s", error)
         return all(file.name in self._own for file in files)
 
+    def is_ready(self, files: Sequence[FileRef]) -> bool:
+        return all(file.name in self._own or file.name in self._fetched for file in files)
+
     async def turn_to(self, pieces: Sequence[Piece]) -> None:
         """Make these pieces readable. What was fetched for earlier ones is dropped."""
         spans = defaultdict[FileRef, list[Span]](list)

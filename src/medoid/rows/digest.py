@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
 
-from medoid.rows.placement import Span, hash_ids, mix, partition_of
+from medoid.rows.placement import Span, hash_ids, mix, partition_of, unmix
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, VECTOR, Schema, to_matrix
 
@@ -45,17 +45,26 @@ class Tally(NamedTuple):
 def checksums(rows: pa.Table | Ragged) -> np.ndarray:
     """A uint64 for each row, of its HASH, VECTOR and attributes. A null counts as a missing attribute."""
     rows = rows if isinstance(rows, Ragged) else Ragged(rows)
+    return mix(mix(_sums(rows), 1) ^ rows.full[HASH].to_numpy(), 2)
+
+
+def vector_hashes_in(sums: np.ndarray, rows: Ragged) -> np.ndarray:
+    """From the checksums of rows that have all but their vectors."""
+    hashes: np.ndarray = unmix(unmix(sums, 2) ^ rows.full[HASH].to_numpy(), 1) - _sums(rows)
+    return hashes
+
+
+def _sums(rows: Ragged) -> np.ndarray:
     sums = np.zeros(len(rows), np.uint64)
     for name in rows.names:
         if name == VECTOR or not name.startswith("$"):
             places, values = rows.cells(name)
             key = xxh3_64_intdigest(name.encode())
-            sums[places] += _hash_vectors(values) if name == VECTOR else _hash_values(values, key)
-    return mix(mix(sums, 1) ^ rows.full[HASH].to_numpy(), 2)
+            sums[places] += hash_vectors(to_matrix(values)) if name == VECTOR else _hash_values(values, key)
+    return sums
 
 
-def _hash_vectors(vectors: pa.ChunkedArray) -> np.ndarray:
-    matrix = to_matrix(vectors)
+def hash_vectors(matrix: np.ndarray) -> np.ndarray:
     words: np.ndarray = matrix.view(np.uint16 if matrix.shape[1] * matrix.itemsize % 4 else np.uint32)
     return np.einsum("ij,j->i", words, mix(np.arange(words.shape[1]), 0) | np.uint64(1), dtype=np.uint64)
 

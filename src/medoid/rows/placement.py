@@ -51,15 +51,27 @@ def check_partitions(partitions: int) -> int:
 
 def mix(words: np.ndarray, key: int) -> np.ndarray:
     """Two keyed SplitMix64 rounds over 64-bit words. For each key this is a bijection."""
-    round_keys = np.array([(key + splitmix.GOLDEN) & _WORD, (key + 2 * splitmix.GOLDEN) & _WORD], np.uint64)
-    splitmix.finish(round_keys)
-    mixed = words.astype(np.uint64)
+    mixed, round_keys = words.astype(np.uint64), _round_keys(key)
     for start in range(0, len(mixed), _BLOCK):
         block = mixed[start : start + _BLOCK]
         for round_key in round_keys:
             block ^= round_key
             splitmix.finish(block)
     return mixed
+
+
+def unmix(mixed: np.ndarray, key: int) -> np.ndarray:
+    words = mixed.copy()
+    for round_key in _round_keys(key)[::-1]:
+        splitmix.undo_finish(words)
+        words ^= round_key
+    return words
+
+
+def _round_keys(key: int) -> np.ndarray:
+    keys = np.array([(key + splitmix.GOLDEN) & _WORD, (key + 2 * splitmix.GOLDEN) & _WORD], np.uint64)
+    splitmix.finish(keys)
+    return keys
 
 
 def hash_ids(ids: pa.Array | pa.ChunkedArray, key: int = DEFAULT_PLACEMENT_KEY) -> np.ndarray:

@@ -11,7 +11,7 @@ import secrets
 import shutil
 import threading
 import weakref
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO
@@ -21,7 +21,8 @@ import numpy as np
 
 from medoid.errors import BadRequest, Unavailable, is_shortage
 from medoid.storage.container import Container, Damaged
-from medoid.storage.drafts import UNFINISHED, Draft, Mapped
+from medoid.storage.drafts import UNFINISHED, Draft
+from medoid.storage.mapped import Mapped
 from medoid.storage.pages import READ_WHOLE
 from medoid.storage.reads import read_into
 from medoid.storage.sorted_rows import MappedRows, SortedRows
@@ -51,6 +52,7 @@ class Disk:
         self._folder = folder
         self._lock = threading.Lock()  # keeps the folder and `_copies` in step
         self._copies: dict[str, _Copy] = {}
+        self._watchers: dict[str, set[Callable[[str], None]]] = {}
         self._refused: int | None = None
         """The size of the largest write that has failed since a probe last passed."""
         self._discarded: set[Path] = set()
@@ -228,11 +230,32 @@ class Disk:
                 if copy and copy.stamp < stamped_before:
                     try:
                         self._path(name, copy).unlink(missing_ok=True)
-                        del self._copies[name]
+                        self._forget(name)
                     except OSError as error:
                         copy.stuck, refusal = True, error
         if refusal:
             raise Unavailable(f"its disk refused a delete: {refusal.strerror}")
+
+    def when_gone(self, name: str, tell: Callable[[str], None]) -> None:
+        """Call that with the name once the copy is not here. A delete waits for it."""
+        with self._lock:
+            if name in self._copies:
+                self._watchers.setdefault(name, set()).add(tell)
+            else:
+                tell(name)
+
+    def _forget(self, name: str) -> None:
+        del self._copies[name]
+        for tell in self._watchers.pop(name, ()):
+            tell(name)
+
+    def peek(self, name: str, start: int, rows: np.ndarray, into: np.ndarray) -> bool:
+        """As `Mapped.take`, if the file has those bytes."""
+        with contextlib.suppress(Unavailable), self._open(name, None) as (descriptor, size):
+            if start + (int(rows[-1]) + 1) * into.strides[0] <= size:
+                Mapped(descriptor, size, True).take(start, rows, into)
+                return True
+        return False
 
     def read(self, name: str, digest: str | None, sections: Sequence[int] | None = None) -> list[memoryview]:
         """Verified sections, in memory of their own."""
@@ -264,7 +287,7 @@ class Disk:
             if size <= READ_WHOLE:
                 return SortedRows.of(_reader(descriptor, size, digest).sections(), size, is_batch)
             container = _reader(own := os.dup(descriptor), size, digest, closes=True)
-            mapped, watched = Mapped(own, size), partial(_watched, name, self._copies.get(name), digest)
+            mapped, watched = Mapped(own, size, True), partial(_watched, name, self._copies.get(name), digest)
         return MappedRows(container, mapped, watched, is_batch)
 
     def read_part(self, name: str, digest: str, offset: int, size: int) -> bytes:
@@ -310,7 +333,7 @@ class Disk:
             status = (self._folder / f"{name}.{stamp}").stat()
         except FileNotFoundError:
             if is_that:
-                del self._copies[name]
+                self._forget(name)
             return False
         except OSError:  # one unreadable inode must not hide the rest
             self._copies.setdefault(name, _Copy(stamp, 0, 0, damaged=True))

@@ -1,7 +1,6 @@
 """Files that are too large to hold: written and read a block at a time."""
 
 import contextlib
-import mmap
 import os
 import secrets
 import weakref
@@ -9,47 +8,13 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Self
 
-import pyarrow as pa
 from xxhash import xxh3_64
 
 from medoid.errors import Unavailable
 from medoid.storage.container import BLOCK, Bytes, Container, Damaged
-from medoid.storage.reads import populate
+from medoid.storage.mapped import Mapped
 
 UNFINISHED = ".tmp"
-_PROBES = 8
-
-
-class Mapped:
-    """A file's bytes, which take memory only from when they are touched until `release`."""
-
-    def __init__(self, descriptor: int, size: int) -> None:
-        self._map = mmap.mmap(descriptor, size, mmap.MAP_SHARED, mmap.PROT_READ)
-        self.data = memoryview(self._map)
-        self.address: int = pa.py_buffer(self.data).address
-        self._descriptor = descriptor
-
-    def load(self, start: int, stop: int) -> bool:
-        """Whether these bytes can now be touched. Otherwise an I/O error would end the process."""
-        start -= start % mmap.PAGESIZE
-        return populate(self.address + start, stop - start)
-
-    def expect(self, starts: list[int], size: int) -> None:
-        """Start reading so many bytes at each place. A touch would wait, and read megabytes around them."""
-        if not all(map(self._is_cached, starts[:: len(starts) // _PROBES + 1])):
-            for start in starts:
-                self._map.madvise(
-                    mmap.MADV_WILLNEED, start - start % mmap.PAGESIZE, size + start % mmap.PAGESIZE
-                )
-
-    def _is_cached(self, at: int) -> bool:
-        try:
-            return os.preadv(self._descriptor, [bytearray(1)], at, getattr(os, "RWF_NOWAIT", 0)) > 0
-        except OSError as error:  # a file system in memory does not know the flag
-            return not isinstance(error, BlockingIOError)
-
-    def release(self) -> None:
-        self._map.madvise(mmap.MADV_DONTNEED)
 
 
 class Draft:

@@ -74,7 +74,7 @@ class Live:
         fields = _fields(schema, columns)
         if not len(places := self._places() if rows is None else self._places()[rows]):
             return pa.Table.from_arrays([pa.array([], field.type) for field in fields], schema=fields)
-        if len(self._cuts) == 1 and len(places) == self._ends[-1]:
+        if len(self._cuts) == 1 and len(places) == self._ends[-1] and self._cuts[0][0].lends_vectors:
             ((whole, own),) = self._cuts
             return _as_table(whole.lent(own, fields.names), fields)
         found = self._gathered([name for name in fields.names if name != VECTOR], places)

@@ -11,14 +11,14 @@ import pyarrow as pa
 from xxhash import xxh3_64_digest
 
 from medoid.storage.container import BLOCK, Bytes, Container, Damaged, padded
-from medoid.storage.drafts import Mapped
+from medoid.storage.mapped import Mapped
 
 PAGE = 32 << 10
 READ_WHOLE = 256 << 10
 """A file up to this size is read and verified at once."""
 _DIGEST = 8
 _AT_ONCE = 2 * BLOCK // PAGE
-_FEW = 3  # pages in a run, for which the mapping would read too much of the disk around them
+_LONG = 8  # pages in a run, from which the mapping is cheaper than a copy
 
 Rows = np.ndarray | None
 """Some of an array's places, or None for all."""
@@ -108,21 +108,28 @@ class Pages:
         """Bytes that `are_touched` have just been read through the mapping."""
         if self._digests is None:
             return self._container.verify(sorted(pages))
-        runs: list[list[int]] = []
-        for page in sorted(pages):
-            if runs and runs[-1][1] == page < runs[-1][0] + _AT_ONCE:
-                runs[-1][1] += 1
-            else:
-                runs.append([page, page + 1])
-        for first, stop in runs:
-            start, end = self.extent(range(first, stop))
-            is_mapped = are_touched or (stop - first > _FEW and self._mapped.load(start, end))
-            data = (
-                self._mapped.data[start:end] if is_mapped else self._container.unverified(start, end - start)
-            )
-            found = b"".join([xxh3_64_digest(data[at : at + PAGE]) for at in range(0, len(data), PAGE)])
-            if not found or found != self._digests[_DIGEST * first : _DIGEST * stop]:
-                raise Damaged(f"a page between bytes {start} and {start + len(data)} has the wrong digest")
+        for run in _runs(pages):
+            is_long = not are_touched and len(run) >= _LONG
+            if is_long:
+                self._mapped.will_read(*self.extent(run))
+            for at in range(0, len(run), _AT_ONCE):
+                self._verify(
+                    some := run[at : at + _AT_ONCE],
+                    are_touched or (is_long and self._mapped.load(*self.extent(some))),
+                )
+
+    def expect(self, pages: Iterable[int]) -> None:
+        """They are about to be touched."""
+        for run in _runs(pages) if self.are_small else ():
+            self._mapped.will_read(*self.extent(run))
+
+    def _verify(self, run: range, is_mapped: bool) -> None:
+        assert self._digests
+        (start, end), first, stop = self.extent(run), run.start, run.stop
+        data = self._mapped.data[start:end] if is_mapped else self._container.unverified(start, end - start)
+        found = b"".join([xxh3_64_digest(data[at : at + PAGE]) for at in range(0, len(data), PAGE)])
+        if not found or found != self._digests[_DIGEST * first : _DIGEST * stop]:
+            raise Damaged(f"a page between bytes {start} and {start + len(data)} has the wrong digest")
 
     def _of_bits(self, buffer: pa.Buffer | None, first: int, count: int) -> set[int]:
         return self._of_bytes(buffer, first // 8, (first + count + 7) // 8)
@@ -156,3 +163,15 @@ class Pages:
         """None if it is not in the file."""
         at = -1 if buffer is None else buffer.address - self._address
         return at if 0 <= at < self._size else None
+
+
+def _runs(pages: Iterable[int]) -> list[range]:
+    if isinstance(pages, range):
+        return [pages] if pages else []
+    runs: list[list[int]] = []
+    for page in sorted(pages):
+        if runs and runs[-1][1] == page:
+            runs[-1][1] += 1
+        else:
+            runs.append([page, page + 1])
+    return [range(*each) for each in runs]

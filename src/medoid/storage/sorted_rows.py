@@ -5,6 +5,7 @@ A search runs over unverified hashes. They were written in order, so the two bes
 
 import contextlib
 from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -15,7 +16,7 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Cells, Ragged
 from medoid.rows.schema import HASH, ID, VECTOR, from_matrix, to_matrix
 from medoid.storage.container import Container, Damaged
-from medoid.storage.drafts import Mapped
+from medoid.storage.mapped import Mapped
 from medoid.storage.pages import PAGE, Pages, Rows
 from medoid.storage.segment import ALL_KEYS, CHECKSUM, EPOCH, places_with, read_segment, with_widths
 
@@ -24,14 +25,31 @@ Names = Collection[str] | None
 
 _MANY, _MERGED_UP_TO = 1024, 8  # hashes that are looked up, and times as many rows
 _BLOCK = 512 << 10  # bytes that are copied, and then hashed from the core's cache
-_SPARSE = 5  # under one row in so many, checksums of rows cost less than digests of pages
+SPARSE = 5
+"""Under one row in so many, checksums of rows cost less than digests of pages."""
 _PAGES_A_CALL = 16  # take as long to verify as a column of a few rows does
 _LONG_RUN = 16 << 10  # bytes, which as one piece are copied twice as fast as by rows
+_A_SEARCH = 1 << 20  # bytes that a disk reads in the time of one search's small reads
 _MARK = 8  # bytes that start each message of an Arrow stream with its length, and that end the stream
+
+
+class VectorPlaces(NamedTuple):
+    """Where the vectors of some rows are in their file."""
+
+    start: int
+    """The first one's byte."""
+    rows: np.ndarray | None
+    """Those that have one, unless all do."""
+
+    def cells(self, only: np.ndarray) -> np.ndarray:
+        return only if self.rows is None else self.rows.searchsorted(only)
 
 
 class SortedRows:
     """Rows in memory, which have been verified. Every method may block."""
+
+    lends_vectors = True
+    """Otherwise it only copies them."""
 
     def __init__(self, rows: Ragged) -> None:
         self._rows = rows
@@ -60,18 +78,34 @@ class SortedRows:
         """The bytes of the mean ID, with its offset. None is read."""
         return float(self._rows.full[ID].get_total_buffer_size() / max(len(self._hashes), 1))
 
+    @property
+    def attributes(self) -> list[str]:
+        return [name for name in self._some(None).names if not name.startswith("$")]
+
+    def width_of(self, names: Collection[str]) -> float:
+        """The same of these columns and the hash together."""
+        own = self._some(names)
+        cells = (4 * len(places) + values.get_total_buffer_size() for places, values in own.sparse.values())
+        return float(own.full.get_total_buffer_size() + sum(cells)) / max(len(self._hashes), 1)
+
+    def vector_places(self, rows: slice) -> VectorPlaces | None:
+        """None if they are not in a mapped file."""
+        return None
+
     def detached(self) -> "SortedRows":
         """A copy, which keeps no larger buffer alive."""
         count = len(self._hashes)
         return SortedRows(self.copied(slice(0, count), None, np.arange(count)))
 
     def rows_of(self, span: Span) -> slice:
+        self._will_search(2)
         rows = span.among(self._hashes)
         self._prove(np.array([rows.start, rows.stop]))
         return rows
 
     def keys_with(self, sorted_hashes: np.ndarray) -> pa.Table:
         """A copy of the keys of the versions that have one of the hashes."""
+        self._will_search(len(sorted_hashes))
         if len(sorted_hashes) >= _MANY:
             sorted_hashes = self._among(sorted_hashes)
         starts, stops = (
@@ -126,6 +160,9 @@ class SortedRows:
     def _some(self, names: Names) -> Ragged:
         return self._rows if names is None else self._rows.select(list(dict.fromkeys([*names, HASH])))
 
+    def _will_search(self, times: int) -> None:
+        pass
+
     def _prove(self, places: np.ndarray) -> None:
         pass
 
@@ -147,6 +184,15 @@ class ShiftedRows(SortedRows):
     def copying(self, rows: slice, names: Names = None, only: Rows = None) -> Iterator[Ragged]:
         with self._staged.copying(rows, names, only) as own:
             yield self._shifted(own)
+
+    def vector_places(self, rows: slice) -> VectorPlaces | None:
+        return self._staged.vector_places(rows)
+
+    def _some(self, names: Names) -> Ragged:
+        return self._staged._some(names)
+
+    def _will_search(self, times: int) -> None:
+        self._staged._will_search(times)
 
     def _prove(self, places: np.ndarray) -> None:
         self._staged._prove(places)
@@ -191,11 +237,12 @@ class MappedRows(SortedRows):
             self._pages.ensure(
                 pages := self._under(own, [name for name in own.names if name != VECTOR], only)
             )
+            self._pages.expect(vectors := self._under(own, {VECTOR}.intersection(own.names), only))
         try:
             yield own
         finally:
             with self._watched():
-                self._pages.verify(pages | self._under(own, {VECTOR}.intersection(own.names), only))
+                self._pages.verify(pages | vectors)
 
     def copy_vectors(self, rows: slice, only: np.ndarray, into: np.ndarray, places: np.ndarray) -> None:
         """Each byte comes from memory once, and is verified after its copy."""
@@ -205,13 +252,14 @@ class MappedRows(SortedRows):
             vectors, cells = _vectors_of(self._cut(rows, [VECTOR]), only)
             width, base = into.strides[0], vectors.ctypes.data - self._mapped.address
             starts = base + width * cells.astype(np.int64)
-            if _SPARSE * len(cells) < cells[-1] - cells[0] + 1 or len(cells) == 1:
-                self._mapped.expect(starts.tolist(), width)
-                into[places] = found = vectors[cells]
+            if SPARSE * len(cells) < cells[-1] - cells[0] + 1 or len(cells) == 1:
+                self._mapped.take(base, cells, found := np.empty((len(cells), into.shape[1]), into.dtype))
+                into[places] = found
                 pages = self._pages.of_ranges(starts, starts + width)
                 if not self._have_checksums(rows, only, found, len(pages)):
                     self._pages.verify(pages)
             else:
+                self._mapped.will_read(int(starts[0]), int(starts[-1]) + width)
                 for block in _blocks(into, len(only)):
                     start, stop = int(starts[block][0]), int(starts[block][-1]) + width
                     pages_between = self._pages.between(start, stop)
@@ -221,10 +269,18 @@ class MappedRows(SortedRows):
         if len(only) > _MANY:  # or a task would hold its share twice
             self.release()
 
+    def vector_places(self, rows: slice) -> VectorPlaces | None:
+        with self._watched():
+            own = self._cut(rows, [VECTOR])
+        if not len(own) or VECTOR not in own.names:
+            return None
+        cells = own.sparse.get(VECTOR)
+        start = to_matrix(cells.values if cells else own.full[VECTOR]).ctypes.data - self._mapped.address
+        return VectorPlaces(start, cells.places if cells else None)
+
     def _have_checksums(self, rows: slice, only: np.ndarray, vectors: np.ndarray, pages: int) -> bool:
         """Whether the rows' own checksums prove these vectors, if that takes less than so many pages."""
-        attributes = [name for name in self._rows.names if not name.startswith("$")]
-        names = [*attributes, HASH, CHECKSUM]
+        names = [*(attributes := self.attributes), HASH, CHECKSUM]
         beside = len(self._mapped.data) - len(self._hashes) * vectors.strides[0]
         beside = beside * (rows.stop - rows.start) // len(self._hashes)
         if not _checksums_pay(pages, len(only), len(names), beside):
@@ -266,8 +322,10 @@ class MappedRows(SortedRows):
 
     def _some(self, names: Names) -> Ragged:
         if not self._has_all and (names is None or not set(ALL_KEYS).issuperset(names)):
-            sections = [self._stream(0), self._stream(1)]
-            self._rows, self._has_all = SortedRows.of(sections, len(self._mapped.data), False)._rows, True
+            with self._watched():
+                values, keys = Ragged.unfolded(decode_table(self._stream(1))), self._rows.full
+                columns = keys.columns + values.full.columns, keys.column_names + values.full.column_names
+            self._rows, self._has_all = Ragged(pa.Table.from_arrays(*columns), values.sparse), True
         return super()._some(names)
 
     def _cut(self, rows: slice, names: Names) -> Ragged:
@@ -292,6 +350,11 @@ class MappedRows(SortedRows):
             for chunk in column.chunks:
                 pages |= self._pages.under(chunk, own if column.num_chunks == 1 else None)
         return pages
+
+    def _will_search(self, times: int) -> None:
+        start = self._hashes.ctypes.data - self._mapped.address
+        if self._hashes.nbytes <= times * _A_SEARCH and 0 <= start < len(self._mapped.data):
+            self._mapped.will_read(start, start + self._hashes.nbytes)
 
     def _prove(self, places: np.ndarray) -> None:
         beside = np.clip(np.append(places - 1, places), 0, len(self._hashes) - 1)
@@ -319,7 +382,7 @@ def _blocks(like: np.ndarray, rows: int) -> Iterator[slice]:
 
 def _copy(matrix: np.ndarray, rising: np.ndarray, into: np.ndarray, places: np.ndarray) -> None:
     first, stop = int(rising[0]), int(rising[-1]) + 1
-    if _SPARSE * len(rising) < stop - first:
+    if SPARSE * len(rising) < stop - first:
         into[places] = matrix[rising]
         return
     if len(rising) < stop - first:  # a row that is not wanted lands where the next one overwrites it

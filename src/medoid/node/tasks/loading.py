@@ -13,8 +13,9 @@ from medoid.jobs.bundles import AT_ONCE, Read, Sieve
 from medoid.jobs.sweep import USUAL_ID
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
+from medoid.node.tasks.indexes import Indexes
 from medoid.protocol.annotations import fetch_entries
-from medoid.protocol.files import PartitionRef, Piece
+from medoid.protocol.files import FileRef, PartitionRef, Piece
 from medoid.rows.placement import TOPS, Span
 from medoid.rows.schema import HASH, ID
 from medoid.storage.live import Live
@@ -30,12 +31,14 @@ class Loader:
         rows: Sequence[int],
         fetching: Callable[[], AbstractAsyncContextManager[None]] = nullcontext,
         make_room: Callable[[int], None] = lambda _: None,
+        indexes: Indexes | None = None,
     ) -> None:
         """`rows` counts each of the snapshot's partitions. `fetching()` surrounds waits for other nodes.
 
         Before it copies long IDs, `make_room` gets the bytes by which they pass the usual length.
         """
         self._make_room = make_room
+        self._indexes = indexes
         self._fetching = fetching
         self._shelf = shelf
         self._partitions = partitions
@@ -68,14 +71,31 @@ class Loader:
 
     def _read(self, some: range, sieve: Sieve | None) -> pa.Table:
         pieces = self._pieces(some)
-        files = [file for piece in pieces for file in piece.segments]
-        if files and not (self._has_all or self._reading.open(files)):
-            asyncio.run_coroutine_threadsafe(self._reading.turn_to(pieces), self._loop).result()
-        parts = [self._reading.live(piece, self._partitions.epoch) for piece in pieces]
+        parts = self._indexed(pieces) if sieve and not sieve.by_place and len(some) == 1 else None
+        if not parts:
+            self._open(*pieces)
+            parts = [self._reading.live(piece, self._partitions.epoch) for piece in pieces]
         if sum(map(len, parts)) != sum(self._rows[some.start : some.stop]):
             raise Unavailable(f"partition {some.start} no longer has the rows of that snapshot")
         tables = [self._table(live, sieve) for live in parts]
         return tables[0] if len(tables) == 1 else pa.concat_tables(tables).combine_chunks()
+
+    def _open(self, *pieces: Piece) -> None:
+        files = [file for piece in pieces for file in piece.segments]
+        if files and not self._reading.open(files) and not self._has_fetched(files):
+            asyncio.run_coroutine_threadsafe(self._reading.turn_to(pieces), self._loop).result()
+
+    def _has_fetched(self, files: list[FileRef]) -> bool:
+        """Those that are not here were fetched at the start, for all of the partitions, and still are."""
+        self._has_all = self._has_all and self._reading.is_ready(files)
+        return self._has_all
+
+    def _indexed(self, pieces: list[Piece]) -> list[Live] | None:
+        own, disk = self._partitions, self._shelf.disk
+        if not self._indexes or len(pieces) > 1:
+            return None
+        live = self._indexes.live(disk, self._reading, pieces[0], own.epoch, own.schema, self._open)
+        return None if live is None else [live]
 
     def _table(self, live: Live, sieve: Sieve | None) -> pa.Table:
         schema, fill = self._partitions.schema, self._fill or (lambda table: table)

@@ -36,6 +36,7 @@ from medoid.node.tasks.columns import attribute_bytes, row_bytes, with_long_ids,
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
 from medoid.node.tasks.inbox import Inbox
+from medoid.node.tasks.indexes import Indexes
 from medoid.node.tasks.loading import Loader
 from medoid.node.tasks.meter import Account, Meter
 from medoid.node.tasks.pieces import Pieces, Unpulled
@@ -70,13 +71,14 @@ class Runner:
         self._config = config
         self._crew = crew_of(config.box, config.machine)
         self._peers = peers
-        self._loader = partial(Loader, files.shelf)
         self._borrowed = partial(Borrowed, files.shelf)
         self._once = WeakValueDictionary[tuple[str, str], Once]()
         self._partitions: dict[str, PartitionRef | None] = {}
         """Where the rows of each task that has begun are now."""
         self._board = board
         self._cache = Cache(board, config.data_dir)
+        self._indexes = Indexes(self._cache)
+        self._loader = partial(Loader, files.shelf, indexes=self._indexes)
         self._exchange = Exchange(config.url, peers, self._cache)
         self._broadcast = Broadcast(config.url, peers, files, self._cache)
         self._new_inbox = partial(Inbox, config.url, self._crew, peers, self._exchange)
@@ -102,7 +104,9 @@ class Runner:
         serve(app, outputs.PIECE, self._broadcast.serve_piece)
 
     async def background(self) -> None:
-        await asyncio.gather(every(10, self._cache.expire), self._cache.watch_disk())
+        await asyncio.gather(
+            every(10, self._cache.expire), every(10, self._indexes.expire), self._cache.watch_disk()
+        )
 
     async def run(self, order: Order, start: Start, tell: Callable[[Copied], None]) -> Done | Lost:
         name = self._config.name
