@@ -18,6 +18,7 @@ _SHAPES = {  # rows, dimensions, type, partitions
     "flat": (9_000, 3, "float32", 4),
     "large": (300_000, 32, "float32", 6),
     "main": (4_500_000, 16, "float16", 48),
+    "long": (460_000, 300, "float16", 5),
     "wide": (400_000, 64, "float32", 25),
 }
 _OBJECTIVES = {"cosine": {}, "rbf": {"gamma": 0.5}, "coverage": {"threshold": 0.85}}
@@ -32,6 +33,7 @@ ROUTES = {  # words that only that route's trace has
     "all-rows": "eligible rows",
     "core-sets": "one task can take the picks",
     "by-region": "judged by their edges",
+    "challengers": "challengers from all",
     "by-hash": "all the mergers' offers",
     "little-demand": "most of the demand lies in a few rows",
     "target-at-once": "no leaf needs to see the target",
@@ -65,6 +67,8 @@ CASES = {
     "wide-by-region": ("wide", {"k": 400, "merge_capacity": 20_000}),
     "wide-by-hash": ("wide", {"k": 400, "merge_capacity": 40_000, "routing": "hash"}),
     "wide-core-sets": ("wide", {"k": 100, "merge_capacity": 200_000}),
+    "long-challengers": ("long", {"k": 30}),
+    "given-and-weights-challengers": ("main", {"k": 50, "given": range(100), "weight": "weight"}),
     "hubs-by-region": (
         "wide",
         {"k": 30, "merge_capacity": 20_000, "objective": "coverage", "threshold": 0.8},

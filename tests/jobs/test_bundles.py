@@ -23,6 +23,7 @@ from medoid.protocol import grid
 from medoid.protocol.files import FileRef, PartitionRef, Piece
 from medoid.protocol.tasks import Order, Start, output_key, pack_relays, pack_rows
 from medoid.rows.placement import Span
+from medoid.tree.tuning import TUNING
 from tests.support.copies import with_small_regions
 from tests.support.room import with_little_room
 from tests.support.simulation import make_nodes
@@ -37,6 +38,7 @@ JOBS = {
     "split regions": ("select", {"k": 8, "merge_capacity": 64}, {}),
     "hash": ("select", {"k": 10, "merge_capacity": 600, "routing": "hash", "where": "id > 'é/2'"}, {}),
     "lists": ("select", {"k": 10, "where": "label = 'label 1'", "objective": "rbf", "gamma": 0.1}, LISTS),
+    "challengers": ("select", {"k": 3, "where": "row > 900"}, {"exclude": range(950), "given": [2999]}),
     "default": ("select", {"k": 20, "objective": "rbf", "where": "row > 9"}, {}),
     "least gain": ("select", {"k": 40, "min_gain": 3.0, "merge_capacity": 600}, {}),
     "pieces": ("select", {"k": 9, "objective": "coverage", "threshold": 0.9, "merge_capacity": 1500}, {}),
@@ -118,6 +120,9 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
         monkeypatch.setattr(cache, "_FOR_BUCKETS", 0)
     if name == "pieces":
         with_little_room(monkeypatch.setattr, 1500, is_routed=False)
+    if name == "challengers":
+        for field, size in {"whole_rows": 1000, "first_rows": (96, 900), "challengers": (8, 100)}.items():
+            monkeypatch.setitem(vars(TUNING), field, size)
     if name == "one region":
         monkeypatch.setattr(borders, "may_do_without", lambda *_: True)
         monkeypatch.setattr(borders, "cost_too_much", lambda *_: True)
@@ -144,6 +149,8 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     assert max(stage.tasks for stage in trace) >= PARTITIONS
     if name == "direct" and not large:  # its filter is narrow
         assert sorted(reads) == list(range(PARTITIONS))
+    if name == "challengers":
+        assert {"sample.more", "challenge.1"} <= {stage.name for stage in trace}
     if name in ("direct", "region"):
         assert {"leaf.1", "score.1"} <= {stage.name for stage in trace}
 

@@ -46,5 +46,5 @@ def test_no_job_needs_less_than_was_foreseen(request_, lists):
 
 def test_a_stage_past_the_limit_refuses_the_job_before_any_row_is_read():
     job = Job(kind="select", request=Request(k=10), schema=Schema(dim=768), rows=(5_000_000,))
-    with pytest.raises(TooLarge, match=r"'leaf' would need [\d.]+ GiB"):
+    with pytest.raises(TooLarge, match=r"'sample' would need [\d.]+ GiB"):
         local.run(job, lambda _: pytest.fail("a row was read"))

@@ -3,6 +3,8 @@
 from contextlib import contextmanager
 from unittest import mock
 
+from medoid.tree.tuning import TUNING
+
 
 @contextmanager
 def tuned(tuning, **numbers):
@@ -10,3 +12,9 @@ def tuned(tuning, **numbers):
     assert numbers.keys() <= vars(tuning).keys()
     with mock.patch.dict(vars(tuning), numbers):
         yield
+
+
+def with_small_challenges():
+    """Over 2,500 rows then go by challengers."""
+    sizes = {"first_rows": (96, 4096), "challengers": (8, 512), "challenged_rows": (250, 4096)}
+    return tuned(TUNING, whole_rows=2500, challengers_per_leaf=2, **sizes)

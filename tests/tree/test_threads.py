@@ -21,7 +21,7 @@ from medoid.tree import target
 from medoid.tree.leaf import coreset
 from medoid.tree.tuning import TUNING
 from tests.support.snapshot import Snapshot
-from tests.support.tuning import tuned
+from tests.support.tuning import tuned, with_small_challenges
 
 ROWS, DIM, PARTITIONS, K = 12_000, 64, 4, 60
 THREADS = 1, 3, 16
@@ -125,3 +125,13 @@ def test_every_task_gives_the_same_bytes_on_any_threads(route, mix):
     assert {name for name, choices in decided.items() if len(choices) > 1} >= disputed, decided
     if route in ("core-sets", "by region", "by hash", "for a target"):
         assert ("hubs are searched for" in reasons) == mix.endswith("hubs")
+
+
+@pytest.mark.parametrize("dim", [DIM, 300])
+def test_challengers_give_the_same_bytes_on_any_threads(dim):
+    snapshot = Snapshot(ROWS, PARTITIONS, dim=dim)
+    job = snapshot.job("select", k=5, where="row > 100")
+    with with_small_challenges():
+        (digests, stages, _), *others = (run(snapshot, job, threads) for threads in THREADS)
+    assert "challenge" in [stage.name for stage in stages]
+    assert all(other[0] == digests for other in others)

@@ -17,6 +17,7 @@ from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.packing import deal
 from medoid.tree.tuning import TUNING
 from tests.support.snapshot import job_of
+from tests.support.tuning import tuned
 
 
 def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288, is_blind=False):
@@ -26,7 +27,8 @@ def simulate(job, skew=0.0, kept=1.0, sample=None, edges=288, is_blind=False):
     """
     rng, reports, stages = np.random.default_rng(0), {}, {}
     route.check_capacity(job)
-    stage = stages["leaf"] = route.next_stage(job, reports)
+    with tuned(TUNING, challenged_picks=0):  # as if that route had declined
+        stage = stages["leaf"] = route.next_stage(job, reports)
     order = msgspec.msgpack.decode(stage.tasks[0].params, type=LeafOrder)
     budget, by_region, buckets = order.budget, job.request.routing != "hash", max(order.buckets, 1)
     chance = 1 / rng.permutation(np.arange(1.0, buckets + 1)) ** (skew * by_region)

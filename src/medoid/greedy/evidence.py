@@ -40,12 +40,12 @@ class Evidence:
     @property
     def is_served(self) -> bool:
         """Whether the rows that are left score so well that hubs lie close to them, as ordinary picks do."""
-        return self._score > _SAFE_SHARE * self.objective.best_possible(self._score)
+        return self.score > _SAFE_SHARE * self.objective.best_possible(self.score)
 
     @property
     def is_safe(self) -> bool:
         """Only what the picks add counts, since that is what was asked for."""
-        best = (self.objective.best_possible(self._score) - self.given) / max(1 - self.given, 1e-12)
+        best = (self.objective.best_possible(self.score) - self.given) / max(1 - self.given, 1e-12)
         return self.earned > _SAFE_SHARE * best
 
     @property
@@ -54,7 +54,8 @@ class Evidence:
         return self.is_served and not self.is_safe
 
     @property
-    def _score(self) -> float:
+    def score(self) -> float:
+        """The rows' mean, with the given points and the picks."""
         return self.given + (1 - self.given) * self.earned
 
     @property

@@ -146,7 +146,7 @@ def coreset(
         problem.before_copying(len(sampled) * vectors.shape[1])
         sample, tried_sites = Sample(codes[sampled], space, rows), codes[spread(sites, 4096)]
         radius = evidence.radius or np.inf
-        bits = _fewest_bits(trial.codes, tried_sites, radius) if problem.objective.smooth else 8
+        bits = fewest_bits(trial.codes, tried_sites, radius) if problem.objective.smooth else 8
     return Coreset(picks, finalist, sample, sampled, twins, bits, evidence, opening, placed, is_unsearched)
 
 
@@ -225,7 +225,7 @@ def _distinct(lists: list[np.ndarray], count: int) -> np.ndarray:
     return rows[first[rows] == places][:count]
 
 
-def _fewest_bits(trial: Codes, picks: Codes, radius: float) -> int:
+def fewest_bits(trial: Codes, picks: Codes, radius: float) -> int:
     """That hardly move a row's distance to its nearest picks, or one of `radius` if that is less."""
     if len(picks) < 2 or not len(trial):
         return 8

@@ -82,6 +82,18 @@ class Tuning:
     listed_per_offer: float = 1.5
     """On a merger's shortlist. A longer one with less effort loses up to 0.02: journal/leaner-mergers.md."""
 
+    # The route by challengers. journal/challengers.md has the trials.
+    challenged_picks: int = 2000
+    """Past this k its two lone tasks take longer than mergers do."""
+    first_rows: tuple[int, int] = (96, 16_384)
+    """For the first answer: for each pick, and the least. At k = 1,000, 64 lose 0.01 of the gain."""
+    challengers: tuple[int, int] = (48, 12_288)
+    """That the root picks from, likewise. Half as many lose 0.01 on data without clusters."""
+    challenged_rows: tuple[int, int] = (250, 65_536)
+    """The root's sample, likewise."""
+    challengers_per_leaf: int = 8
+    """Many leaves send more than the root takes, as none can tell how good the others' are."""
+
     # The frame.
     most_cells: int = 8192
     """There are about twice the root of the rows. Half as many lose 0.005 of the gap."""

@@ -6,6 +6,7 @@ by_region   mergers take a region each, and send the root their best offers with
 by_hash     mergers take random picks, and all of them and the root take the whole sample
 for_target  a sample of the demand goes to every leaf
 
+For a small k, `by_challengers` comes before the leaves, and those run only if it declines.
 For a least gain, the mergers are `folded` into their root.
 """
 
@@ -19,6 +20,7 @@ from medoid.jobs.parts import unpack
 from medoid.jobs.request import has_target
 from medoid.jobs.score.scoring import Round
 from medoid.jobs.select import (
+    by_challengers,
     by_hash,
     by_region,
     direct,
@@ -70,6 +72,8 @@ def decide(job: Job, totals: Leaves) -> tuple[Route, str]:
 def next_stage(job: Job, reports: Reports) -> Stage:
     if has_target(job.request) and not for_target.suits_the_tree(job, reports):
         return for_target.next_stage(job, reports)
+    if leaves.NAME not in reports and (stage := by_challengers.next_stage(job, reports)):
+        return stage
     if leaves.NAME not in reports:
         return mergers.trial(job, reports) or leaves.stage(job)
     totals = Leaves.of(job, reports)
@@ -83,7 +87,7 @@ def next_stage(job: Job, reports: Reports) -> Stage:
         # Only a list made from the placement itself leaves its rows in so few partitions.
         return leaves.stage(job, leaves.AGAIN)
     route, reason = decide(job, totals)
-    stage: Stage = _PLANS[route].after_leaves(job, totals, reports, reason)
+    stage = _PLANS[route].after_leaves(job, totals, reports, reason)
     stage = folded.stage(job, totals, stage) if job.request.min_gain and stage.name == "merge" else stage
     if stage.name == "root" and route is not Route.FOR_TARGET and (rows := totals.kept_rows):
         (task,), counts = stage.tasks, [leaf.kept or leaf.candidates for leaf in totals.reports]
@@ -114,6 +118,8 @@ def round_of(job: Job, reports: Reports) -> Round:
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     if for_target.is_own(stage_name, inputs):
         return for_target.run_task(job, stage_name, task, inputs)
+    if stage_name in by_challengers.TASKS:
+        return by_challengers.TASKS[stage_name](job, task, inputs)
     if stage_name in leaves.STAGES:
         return leaves.run_task(job, task, inputs)
     order = msgspec.msgpack.decode(task.params, type=_Order)
@@ -153,6 +159,7 @@ _Order = (
     | mergers.MergeOrder
     | by_region.RootOrder
     | by_hash.RootOrder
+    | by_challengers.RootOrder
     | for_target.RootOrder
     | folded.RootOrder
     | _ThenRows

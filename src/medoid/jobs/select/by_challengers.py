@@ -1,0 +1,328 @@
+"""The route for a small k, on which a share costs about as much as scoring it.
+
+sample       the first partitions send some rows ("sample.more": the next ones, if a filter leaves few)
+first        greedy on those gives a first answer, and the centres near which picks may pay
+challenge    every partition sends greedy's picks for those centres, and a sample of its demand
+root         greedy on the challengers and the first answer, for that sample
+
+The first three may show that the route does not suit. The job then goes on with the usual leaves.
+"""
+
+import math
+from dataclasses import dataclass, replace
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from medoid.greedy.greedy import earned
+from medoid.greedy.urn import Urn
+from medoid.jobs.parts import pack, unpack
+from medoid.jobs.request import has_target, objective_of
+from medoid.jobs.select.common import (
+    Scan,
+    costs_of,
+    evidence_of,
+    for_scoring,
+    on_partitions,
+    problem_of,
+    scans,
+    sizes_of,
+    task_of,
+)
+from medoid.jobs.select.leaves import check_intake
+from medoid.jobs.shares import eligible
+from medoid.jobs.sweep import share_bytes
+from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.kernels.codes import Codes, Space, total
+from medoid.rows.schema import ID, VECTOR
+from medoid.tree import challengers, root, wire
+from medoid.tree.challengers import Centres
+from medoid.tree.coreset import NO_TWIN, ROW, Candidates, Sample, distinct, joined
+from medoid.tree.costs import USUAL_MEMORY
+from medoid.tree.finalists import finalists
+from medoid.tree.tuning import TUNING
+
+SAMPLE, MORE, FIRST, CHALLENGE = "sample", "sample.more", "first", "challenge"
+_ANSWER = Pull(FIRST, (0, 1), name="first")
+_FOR_WEIGHTS = 4  # times the rows, to draw from
+_TRIAL_ROWS = 8192  # of all leaves
+_HEAVY_PER_PICK = 2
+_SIFTED = 0.5  # of the rows. If more pass a filter, a leaf spares the copy of them
+
+
+@dataclass(frozen=True)
+class _Sizes:
+    first: int
+    """The rows for the first answer."""
+    pool: int
+    """The challengers that the root picks from."""
+    rows: int
+    """Its sample."""
+
+    @staticmethod
+    def of(job: Job) -> "_Sizes":
+        k = job.request.k
+        # Given points keep their rows, so that each pick has fewer.
+        crowded = k + min(job.attachments.get("given", 0) // 4, k)
+        sizes = (TUNING.first_rows, crowded), (TUNING.challengers, k), (TUNING.challenged_rows, crowded)
+        return _Sizes(*(max(each * count, least) for (each, least), count in sizes))
+
+
+class _SampleOrder(msgspec.Struct, frozen=True, array_like=True):
+    share: float
+    """Of a partition's rows, the most that it sends."""
+    least: int
+    """With fewer eligible rows it sends none, as one root is likely to take all."""
+
+
+class _Sampled(msgspec.Struct, frozen=True, array_like=True):
+    points: int
+    """Eligible rows with any weight."""
+    rows: int
+
+
+class _First(msgspec.Struct, frozen=True, array_like=True):
+    centres: int
+    bits: int
+    heaviest: float
+
+
+class _Challenged(Scan, frozen=True, gc=False):
+    """The report of a leaf, whose buckets are its challengers with its sample, and its heaviest rows."""
+
+    candidates: int
+    picks: int
+    heavy: int
+    sampled: int
+    unseen: float
+    """The weight in rows that are too heavy for the first answer's sample."""
+    left: float
+    earned: float
+    given: float
+    """As in a `LeafReport`, for the first answer."""
+
+
+class _LeafOrder(msgspec.Struct, frozen=True, array_like=True):
+    picks: int
+    heavy: int
+    rows: int
+    first: _First
+
+
+class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="challengers"):
+    intake: tuple[int, int]
+    candidates: int
+
+    def run(self, job: Job, inputs: Inputs) -> Output:
+        problem, (first, centres) = problem_of(job, inputs), _answer(job, inputs)
+        sent, heavy = inputs.joined("sent"), inputs.joined("heavy")
+        picks, sample = (
+            wire.candidates_in(sent, job.schema),
+            wire.sample_in(sent, centres.space, job.schema.dim),
+        )
+        heaviest = wire.candidates_in(heavy, job.schema)
+        check_intake(self.intake, len(picks) + len(heaviest), len(sample))
+
+        best = centres.challengers(picks.vectors, np.arange(len(picks)), _Sizes.of(job).pool, problem.threads)
+        by_weight = np.argsort(-wire.weights_in(heavy), kind="stable")[: _HEAVY_PER_PICK * problem.k]
+        pool = distinct(joined(picks[best], heaviest[by_weight], first))
+        twins = np.append(wire.twins_in(sent)[best], np.full(len(pool) - len(best), NO_TWIN, np.uint32))
+        demand, space = sample.demand(problem, twins)
+        sets = {"root": root.of_demand(problem, pool, demand, space), "first": first}
+        judges = root.Judges(
+            demand.among(best[:0], len(pool)).drawn(TUNING.judge_rows, problem.salt(6)), space
+        )
+        return for_scoring(finalists(problem, sets, judges), self.candidates, 3)
+
+
+def next_stage(job: Job, reports: Reports) -> Stage | None:
+    """None if the route does not suit the job."""
+    if not _may_suit(job):
+        return None
+    sizes, leaves, costs = _Sizes.of(job), len(job.rows), costs_of(job)
+    wanted = sizes.first * (_FOR_WEIGHTS if job.request.weight else 1)
+    count = _partitions_with(job, wanted)
+    if SAMPLE not in reports:
+        return _sampling(
+            job, SAMPLE, range(count), sizes.first / sum(job.rows[:count]), _whole(job) // leaves // 2
+        )
+
+    def seen(name: str) -> list[_Sampled]:
+        return [msgspec.msgpack.decode(report, type=_Sampled) for report in reports.get(name, ())]
+
+    passing = sum(each.points for each in seen(SAMPLE)) / sum(job.rows[:count])
+    if (points := int(passing * sum(job.rows))) <= max(_whole(job), sizes.first):
+        return None
+    sampled = sum(each.rows for each in seen(SAMPLE))
+    pulls = [Pull(SAMPLE, (0, count), (0, 1), name="sample")]
+    if sampled < 0.9 * sizes.first and count < leaves:
+        more = range(count, max(_partitions_with(job, sizes.first / passing), count + 1))
+        if MORE not in reports:
+            return _sampling(job, MORE, more, (sizes.first - sampled) / sum(job.rows[count : more.stop]), 0)
+        sampled += sum(each.rows for each in seen(MORE))
+        pulls.append(Pull(MORE, (0, len(more)), (0, 1), name="sample"))
+    if 2 * sampled < sizes.first:  # only a list made from the placement leaves its rows so unevenly
+        return None
+    if FIRST not in reports:
+        task = task_of(job, 0, pulls, sampled / points, costs.picking(sampled, 0, 0.5), is_framed=False)
+        reason = "greedy on a sample gives a first answer"
+        return Stage(name=FIRST, round=1, tasks=(task,), picks=sampled, demand=sampled, reason=reason)
+    if not (first := msgspec.msgpack.decode(reports[FIRST][0], type=_First | None)):
+        return None
+    if CHALLENGE not in reports:
+        return _challenging(job, first, passing)
+    return _root(job, first, scans(job, reports[CHALLENGE], _Challenged))
+
+
+def _may_suit(job: Job) -> bool:
+    request = job.request
+    if request.k > TUNING.challenged_picks or sum(job.rows) <= _whole(job) or request.routing != "region":
+        return False
+    if has_target(request) or request.avoid or request.min_gain or not objective_of(request).smooth:
+        return False
+    sizes, sent = _Sizes.of(job), _each_sends(job) * len(job.rows)
+    memory = max(costs_of(job).picking(sizes.first, 0, 0)[0], _root_cost(job, sent, sizes.rows, 8)[0])
+    return max(sent, sizes.first) <= sizes_of(job).capacity and memory <= USUAL_MEMORY
+
+
+def _whole(job: Job) -> int:
+    """The rows that one root takes as quickly, whatever the capacity."""
+    return min(TUNING.whole_rows, TUNING.whole_numbers // job.schema.dim)
+
+
+def _partitions_with(job: Job, rows: float) -> int:
+    return min(int(np.cumsum(job.rows).searchsorted(rows)) + 1, len(job.rows))
+
+
+def _each_sends(job: Job) -> int:
+    return max(-(-_Sizes.of(job).pool // len(job.rows)), TUNING.challengers_per_leaf)
+
+
+def _sampling(job: Job, name: str, partitions: range, share: float, least: int) -> Stage:
+    request, tasks = job.request, list[Task]()
+    costs = (costs_of(job).sending(rows) for rows in job.rows[: partitions.stop])
+    order = _SampleOrder(share, least)
+    for task in on_partitions(job, costs, (), order, filtered=True)[partitions.start :]:
+        tasks.append(msgspec.structs.replace(task, index=len(tasks)))
+    reason = f"for k = {request.k:,}, {len(tasks):,} of the partitions send rows for a first answer"
+    return Stage(name=name, round=0, tasks=tuple(tasks), reason=reason, joins=True)
+
+
+def _challenging(job: Job, first: _First, passing: float) -> Stage:
+    leaves, dim = len(job.rows), job.schema.dim
+    heavy = -(-_HEAVY_PER_PICK * job.request.k // leaves) + 1 if job.request.weight else 0
+    order = _LeafOrder(_each_sends(job), heavy, -(-_Sizes.of(job).rows // leaves), first)
+    sending = costs_of(job).picking(order.picks + first.centres, order.rows, 0)[0]
+
+    def cost(rows: int) -> tuple[int, float]:
+        each = 2e-7 + dim * 2e-9 + first.centres * min(dim, 128) * 1e-11
+        return sending + 2 * share_bytes(job, rows) + 128 * rows, passing * rows * each + 0.001
+
+    tasks = on_partitions(job, map(cost, job.rows), (_ANSWER,), order, filtered=passing < _SIFTED)
+    reason = (
+        f"each leaf sends {order.picks:,} greedy picks for the {first.centres:,} centres of the first answer"
+        f", and {order.rows:,} sampled rows"
+    )
+    return Stage(name=CHALLENGE, round=2, tasks=tasks, demand=first.centres, reason=reason, joins=True)
+
+
+def _root(job: Job, first: _First, leaves: list[_Challenged]) -> Stage | None:
+    evidence, left = evidence_of(job, leaves), math.fsum(leaf.left for leaf in leaves)
+    if not (left and challengers.will_do(evidence, math.fsum(leaf.unseen for leaf in leaves) / left)):
+        return None
+    picks, rows = sum(leaf.picks + leaf.heavy for leaf in leaves), sum(leaf.sampled for leaf in leaves)
+    candidates, everyone = sum(leaf.candidates for leaf in leaves), (0, len(leaves))
+    pulls = Pull(CHALLENGE, everyone, (0, 1), name="sent"), Pull(CHALLENGE, everyone, (1, 2), name="heavy")
+    cost = _root_cost(job, picks, rows, first.bits)
+    task = task_of(job, 0, [*pulls, _ANSWER], RootOrder((picks, rows), candidates), cost, is_framed=False)
+    reason = (
+        f"the first answer earns {evidence.earned:.2g} of what is left to gain; one task can take its "
+        f"challengers from all {candidates:,} rows"
+    )
+    return Stage(name="root", round=3, tasks=(task,), picks=picks, demand=rows, reason=reason)
+
+
+def _root_cost(job: Job, picks: int, rows: int, bits: int) -> tuple[int, float]:
+    held = min(picks, _Sizes.of(job).pool) + (1 + _HEAVY_PER_PICK) * job.request.k
+    memory, seconds = replace(costs_of(job), bits=bits).picking(held, rows, 1)
+    return memory + 2 * share_bytes(job, picks), seconds
+
+
+def _eligible(job: Job, inputs: Inputs) -> tuple[np.ndarray, np.ndarray]:
+    """The rows that count and are not given, and their weights."""
+    assert inputs.share is not None
+    keep = eligible.counted(job, inputs) & ~eligible.given(inputs)
+    rows, weight = np.flatnonzero(keep), eligible.weights(job, inputs.share, keep)
+    return rows, np.ones(len(rows)) if weight is None else weight
+
+
+def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
+    assert inputs.share is not None
+    order, (rows, weight) = msgspec.msgpack.decode(task.params, type=_SampleOrder), _eligible(job, inputs)
+    urn = Urn(weight)
+    count = math.ceil(order.share * inputs.scanned) * (urn.count >= order.least)
+    drawn, times = urn.draw(count, problem_of(job, inputs).salt(7)) if count else (rows[:0], 1)
+    table = wire.weighted(inputs.share.select([ID, VECTOR]).take(rows[drawn]), weight[drawn] * times)
+    return Output(table, msgspec.msgpack.encode(_Sampled(urn.count, len(drawn))), np.arange(2))
+
+
+def _first(job: Job, task: Task, inputs: Inputs) -> Output:
+    received, share = inputs.joined("sample"), msgspec.msgpack.decode(task.params, type=float)
+    rows = wire.candidates_in(received, job.schema)
+    answer = challengers.first_answer(problem_of(job, inputs), rows.vectors, wire.weights_in(received), share)
+    if not answer:
+        return Output(pa.table({}), msgspec.msgpack.encode(None))
+    centres, middle = answer.centres, answer.centres.space.centre
+    values, scale, norm = centres.codes.arrays
+    parts = {
+        "picks": rows[answer.picks].to_table(),
+        "space": pa.table({"centre": np.empty(0, np.float32) if middle is None else middle}),
+        "values": pa.table({"values": values.ravel()}),
+        "centres": pa.table({"scale": scale, "norm": norm, "bar": centres.bar, "weight": centres.weight}),
+    }
+    return Output(pack(parts), msgspec.msgpack.encode(_First(len(scale), answer.bits, answer.heaviest)))
+
+
+def _answer(job: Job, inputs: Inputs) -> tuple[Candidates, Centres]:
+    parts = unpack(inputs.table(_ANSWER.name))
+    (middle,), (values,), (scale, norm, bar, weight) = (
+        [column.to_numpy() for column in parts[name].columns] for name in ("space", "values", "centres")
+    )
+    space = Space(objective_of(job.request).unit, middle if len(middle) else None)
+    codes = Codes(values.reshape(len(scale), -1), scale, norm)
+    return Candidates.of(parts["picks"]), Centres.of(space, codes, bar, weight)
+
+
+def _challenge(job: Job, task: Task, inputs: Inputs) -> Output:
+    assert inputs.share is not None and task.partition is not None
+    order, problem = msgspec.msgpack.decode(task.params, type=_LeafOrder), problem_of(job, inputs)
+
+    def shared() -> tuple[Codes, Centres]:
+        picks, centres = _answer(job, inputs)
+        return centres.space.encode(picks.vectors), centres
+
+    (first, centres), share = inputs.once(FIRST, shared), Candidates.of(inputs.share)
+    (rows, weight), leaves, threads = _eligible(job, inputs), len(job.rows), problem.threads
+    picks = centres.challengers(share.vectors, rows, order.picks, threads)
+    heavy = np.argsort(-weight, kind="stable")[: order.heavy] if order.heavy else rows[:0]
+
+    drawn, times = Urn(weight).draw(order.rows, problem.salt(5))
+    demand = problem.opening(share.vectors.take(rows[drawn], axis=0), weight[drawn] * times, centres.space)
+    facts, twins = np.zeros(len(drawn), ROW), np.full(len(share), NO_TWIN, np.uint32)
+    facts["number"] = np.arange(len(drawn)) * leaves + task.partition
+    facts["weight"], facts["opening"] = weight[drawn] * times, demand.loss
+    twins[rows[drawn]] = np.where(times > 1, facts["number"], NO_TWIN)
+    packer = wire.Packer(share, twins, Sample(demand.codes, centres.space, facts), order.first.bits, threads)
+    buckets = packer.bucket(picks, has_sample=True), packer.bucket(rows[heavy], weight[heavy])
+
+    trial, left = demand.drawn(_TRIAL_ROWS // leaves + 1, problem.salt(4)), demand.left * demand.unit
+    report = _Challenged(
+        *(task.partition, inputs.scanned, len(rows), len(picks), len(heavy), len(drawn)),
+        total(weight[weight > order.first.heaviest]),
+        *(left, left * earned(first, trial, threads), left * demand.mean_score),
+    )
+    return Output(pa.concat_tables(buckets), msgspec.msgpack.encode(report), np.arange(3))
+
+
+TASKS = {SAMPLE: _sample, MORE: _sample, FIRST: _first, CHALLENGE: _challenge}
