@@ -130,7 +130,8 @@ def remove(names: tuple[str, ...], not_restored: bool) -> None:
     also removes etcd processes that have no seat.
     """
     cluster = connect()
-    processes = cluster.call("GET", "/v1/status", Status, query={"brief": True}).processes
+    found = cluster.call("GET", "/v1/status", Status, query={"brief": True})
+    processes = found.processes + found.removed
     removable = [process for process in processes if process.role != "etcd"]
     local = not os.environ.get("MEDOID_URL")
     # The cluster may have forgotten a dead compute-only node already.

@@ -26,6 +26,8 @@ _RETENTION = {
     "job_ttl": "Keep finished jobs and their results this long.  [default: 7 days]",
     "request_ttl": "Let a write be retried under its request ID for this long.  [default: 1 hour]",
     "backup_every": "Back the catalog up into the recovery location this often.  [default: 1 hour]",
+    "remove_after": "Remove a node that has been dead this long, once its files have their copies again.  "
+    "[default: 1 hour]",
 }
 
 

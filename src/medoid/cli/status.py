@@ -55,7 +55,11 @@ def look(nodes: int | None = None) -> Status:
     except Unavailable as error:
         found = unreachable(str(error))
     if layout:
-        found.processes = _local_processes(home, layout, found.processes)
+        removed, processes = (
+            {each.name for each in found.removed},
+            _local_processes(home, layout, found.processes),
+        )
+        found.processes = [each for each in processes if each.name not in removed]
         found.healthy &= all(process.up or process.compute_only for process in found.processes)
     return found
 

@@ -29,6 +29,8 @@ class CoordinatorConfig:
     """Seconds within which a write may be retried under its request ID."""
     backup_every: float = 3_600
     """Seconds between the automatic backups."""
+    remove_after: float = 3_600
+    """Seconds of silence after which a node whose files all have their copies again is removed."""
     catalog_room: float = 4 << 30
     """Bytes of records that the teams share: half of etcd's quota, as its file is never tightly packed."""
     disk_room: float = math.inf

@@ -51,6 +51,17 @@ _WARMED_AT_ONCE = 8
 _RUSH, _RUSH_LASTS = 64, 3.0  # new nodes, with no pause of so many seconds
 
 
+class Departure(msgspec.Struct, frozen=True):
+    """Of a node that the cluster has removed by itself. It lasts until that name joins again."""
+
+    node: NodeInfo
+    at: int
+    """The cluster's clock."""
+
+
+DEPARTED = Table("departed-nodes/", Departure, InBackup.DROPPED)
+
+
 def _twin_key(node: NodeInfo) -> str:
     return f"{node.name}/{node.origin}"
 
@@ -194,8 +205,9 @@ class Members:
         A join that is older than the node's record, or than a removal, may be from a process that is gone.
         """
         node = msgspec.convert(msgspec.structs.asdict(join), NodeInfo)
-        found = (await self._etcd.txn((), [NODES.read(node.name), LEAST_RELEASE.read("")])).reads
-        stored, least = NODES.one(found[0]), LEAST_RELEASE.one(found[1])
+        reads = NODES.read(node.name), LEAST_RELEASE.read(""), DEPARTED.read(node.name)
+        found = (await self._etcd.txn((), reads)).reads
+        stored, least, departed = NODES.one(found[0]), LEAST_RELEASE.one(found[1]), DEPARTED.one(found[2])
         known = stored.record if stored else None
         if stored and stored.revision > join.as_of:
             return self._etcd.revision
@@ -213,9 +225,11 @@ class Members:
         if known:
             await self._refuse_twin(join, known)
             node = replace(node, draining=known.draining, draining_since=known.draining_since)
+        elif departed and departed.record.node.disk == join.disk:
+            node = replace(node, draining=departed.record.node.draining)
         # Written even if it is the same, so that the join of an earlier process cannot follow it.
         writes = [NODES.put(node.name, node), *[etcd.put(CHANGED, b"")] * (node != known)]
-        writes.append(REFUSED.delete(_twin_key(join)))
+        writes += REFUSED.delete(_twin_key(join)), DEPARTED.delete(node.name)
         same = NODES.unchanged(stored) if stored else NODES.absent(node.name)
         when = [same, etcd.none_written_after(_REMOVED, join.as_of)]
         when.append(LEAST_RELEASE.unchanged(least) if least else LEAST_RELEASE.absent(""))
@@ -231,13 +245,15 @@ class Members:
         ]
         return (first.name if first.name in names else min(names, default="")).removesuffix("-0")
 
-    async def is_displaced(self, node: NodeInfo, _: object = None) -> bool:
+    async def is_displaced(self, node: Join, _: object = None) -> bool:
         def seems_so() -> bool:
             known = self.nodes.get(node.name)
             return bool(known and known.url and not known.has_address_of(node))
 
-        if seems_so():  # every node asks, so only a yes is worth a read
+        if seems_so() or node.was_away:  # every node asks, so only a yes is worth a read
             await self.refresh()
+        if node.name not in self.nodes:
+            return node.was_away or await DEPARTED.get(self._etcd, node.name) is not None
         return seems_so()
 
     async def _refuse_twin(self, join: Join, known: NodeInfo) -> None:
@@ -340,10 +356,12 @@ class Members:
         when = [as_read, TIME.unchanged(clock) if clock else TIME.absent("")]
         return (await self._etcd.txn(when, writes)).succeeded
 
-    async def remove(self, name: str, as_of: int, also: Sequence[etcd.Op] = ()) -> bool:
+    async def remove(
+        self, name: str, as_of: int, also: Sequence[etcd.Op] = (), when: Sequence[etcd.Compare] = ()
+    ) -> bool:
         """False if it has started again, or been drained or undrained, since that revision."""
         writes = [NODES.delete(name), etcd.put(_REMOVED, b""), etcd.put(CHANGED, b""), *also]
-        outcome = await self._etcd.txn([NODES.not_written_after(name, as_of)], writes)
+        outcome = await self._etcd.txn([NODES.not_written_after(name, as_of), *when], writes)
         await self.refresh()
         return outcome.succeeded
 

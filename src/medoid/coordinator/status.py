@@ -16,6 +16,7 @@ from medoid.catalog.member import roster
 from medoid.catalog.member.config import MEMBERS, client_url, name_of
 from medoid.coordinator.context import Context
 from medoid.coordinator.looks import Check, Looks
+from medoid.coordinator.members import DEPARTED
 from medoid.coordinator.safety import margins
 from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -39,6 +40,7 @@ class Prober:
         self._context = context
         self._probes = SingleFlight[Status]()
         self._coordinators: list[coordinators.CoordinatorInfo] = []
+        self._removed: list[Process] = []
         self._looks = cache(Looks)
 
     async def await_health(self, checks: Sequence[Check], nodes: int, seconds: float, safe: bool) -> Status:
@@ -82,15 +84,22 @@ class Prober:
             gauges=[gauge for part in parts for gauge in part.gauges],
             processes=processes,
             losses=[loss for part in parts for loss in part.losses],
+            removed=self._removed,
         )
 
     async def _processes(self, ask_nodes: bool) -> tuple[list[Process], Health]:
         context, health = self._context, Health()
         try:
             async with asyncio.timeout(_CATALOG_PATIENCE):
-                _, self._coordinators = await asyncio.gather(
-                    context.members.refresh(), coordinators.list_all(context.etcd)
+                _, self._coordinators, departed = await asyncio.gather(
+                    context.members.refresh(),
+                    coordinators.list_all(context.etcd),
+                    DEPARTED.scan(context.etcd),
                 )
+            self._removed = [
+                Process(name=node.name, role="node", machine=node.machine, url=node.origin, up=False)
+                for node in (each.record.node for each in sorted(departed, key=lambda each: -each.revision))
+            ]
         except (Error, TimeoutError):
             health.problems.append("the catalog does not answer: two etcd members must be up and trusted")
         nodes, peers = list(context.members.workers.values()), context.peers
@@ -126,6 +135,9 @@ class Prober:
             "if gone for good, forget with `medoid nodes remove NAME`": silent,
             "the only coordinator that is running": [each.name for each in named if len(named) == 1],
             "slow to answer": slow,
+            "removed as dead, so no purge reaches their disks until they are started again": [
+                each.name for each in self._removed
+            ],
             f"running another algorithm than version {ALGORITHM_VERSION}, so left out of jobs": other,
         }
         health.notes += [f"{remark}: {some_of(names)}" for remark, names in remarks.items() if names]

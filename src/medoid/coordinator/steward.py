@@ -35,6 +35,7 @@ from medoid.coordinator.upkeep.health import check_health, publish_blob_count, p
 from medoid.coordinator.upkeep.held import HeldFiles
 from medoid.coordinator.upkeep.identities import Identities
 from medoid.coordinator.upkeep.ledger import Accountant
+from medoid.coordinator.upkeep.removals import forget_departures, remove_dead
 from medoid.coordinator.upkeep.repair import Repair
 from medoid.coordinator.upkeep.report import Reporter, basis_of
 from medoid.coordinator.upkeep.stock import Stocktaker
@@ -228,8 +229,11 @@ class Steward:
         async def count() -> None:
             await publish_blob_count(self._context.etcd, self._survey, listing, await self._clock.now())
 
+        async def remove() -> None:
+            await remove_dead(self._context, self._survey, listing, await self._clock.now())
+
         self._identities.choose(listing)
-        await each_by_itself([partial(self._losses.tend, listing), repair, collect, count])
+        await each_by_itself([partial(self._losses.tend, listing), repair, collect, count, remove])
         return busy
 
     async def _resign(self) -> None:
@@ -286,6 +290,8 @@ class Steward:
         overtaking.forget(written - uids)
         self._layouts.forget_all_but(uids)
         self._data.collections.forget_all_but(uids)
+        if self.elected:
+            await forget_departures(self._context, await self._clock.now())
 
 
 def _rest_after(survey: Survey, start: float) -> float:

@@ -29,6 +29,7 @@ T = TypeVar("T")
 _ASK_AGAIN = 2.0  # seconds
 _CHECK_EVERY = 10.0
 _DOUBT_FOR = FORGOTTEN_AFTER - 3 * _CHECK_EVERY
+_AWAY_AFTER = 30.0
 _SLOW = 1.0
 _SKIPPED = 30  # checks in a row, while surveys show that it is on record. Its rack may not be
 
@@ -36,16 +37,23 @@ _SKIPPED = 30  # checks in a row, while surveys show that it is on record. Its r
 async def stay_joined(
     config: NodeConfig, peers: Peers, process: str, unasked_for: Callable[[], float]
 ) -> None:
-    """Another may get its name while it is silent and removed. It then asks again, so `status` names it."""
+    """It may be removed while it is silent, and another may get its name. Either way it asks again."""
     await _join(config, process)
     message, allowed = _introduction(config, process), 1.5 * _CHECK_EVERY
+    answered = time.monotonic()
     while True:
         for _ in range(_SKIPPED):
             await asyncio.sleep(_CHECK_EVERY * random.uniform(0.5, 1.5))
             if unasked_for() > allowed:
                 break
         began = time.monotonic()
-        if await _is_displaced(config, peers, message):
+        # One that a person removes while it is in touch gets an answer soon, and then stays out.
+        was_away = allowed + _AWAY_AFTER < unasked_for() <= began - answered
+        if (
+            is_displaced := await _is_displaced(config, peers, replace(message, was_away=was_away))
+        ) is not None:
+            answered = time.monotonic()
+        if is_displaced:
             await _join(config, process)
         elif time.monotonic() - began > _SLOW:  # surveys may be late because thousands are asking
             allowed *= 4
@@ -77,11 +85,11 @@ async def stay_a_compute_node(
         await asyncio.sleep(_CHECK_EVERY * random.uniform(0.5, 1.5) if is_member else _ASK_AGAIN)
 
 
-async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool:
+async def _is_displaced(config: NodeConfig, peers: Peers, message: Join) -> bool | None:
     for url in _coordinators(config):
         with contextlib.suppress(Error):  # it is away
             return await peers.call(url, IS_DISPLACED, message)
-    return False
+    return None
 
 
 async def _join(config: NodeConfig, process: str) -> None:

@@ -66,6 +66,8 @@ class Join(NodeInfo, frozen=True, kw_only=True):
     has_other_name: bool = False
     """So a refusal needs no operator."""
     folder: str = ""
+    was_away: bool = False
+    """It has long been out of touch, so it may have been removed, and a restore may have forgotten that."""
 
     def lies_under_mount_of(self, known: NodeInfo) -> bool:
         """Whether its folder is where that disk was mounted, and nothing is now."""
@@ -78,8 +80,8 @@ JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None, is_rare=True)  # typ
 """The reply is None once the node is recorded, or else a newer `as_of` with which to ask again."""
 FORMER_NAME = Rpc("former-name", NodeInfo, str)
 """How the names start that a machine's nodes had at this address, before its disk was emptied; or ""."""
-IS_DISPLACED = Rpc("is-displaced", NodeInfo, bool, is_rare=True)
-"""Whether its name is on record with another address. It then joins again."""
+IS_DISPLACED = Rpc("is-displaced", Join, bool, is_rare=True)
+"""Whether its name is on record with another address, or was removed for its silence. It then joins again."""
 WHO = Rpc("who", type(None), str)
 """Tells a node's process from another with the same name and disk ID, such as one on a copy of its folder."""
 DISK = Rpc("disk", type(None), str)

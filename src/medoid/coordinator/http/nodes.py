@@ -5,13 +5,14 @@ import contextlib
 from functools import partial
 
 from medoid.api.operations import NodeNames, NodeState, Removal
-from medoid.catalog import coordinators
+from medoid.catalog import coordinators, etcd
 from medoid.coordinator import members
 from medoid.coordinator.compute_nodes import ComputeNodes
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.generations import unseat
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.looks import Check
+from medoid.coordinator.members import DEPARTED
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.protocol.coordinators import is_running
 from medoid.protocol.crews import roll_call
@@ -103,7 +104,13 @@ class NodeRoutes:
             await unseat(self._context, {node.name for node in nodes})
         elif nodes:
             await call.confirm()
-        gone = [*(node.name for node in nodes), *(node.name for node in compute), *dead]
+        departed = [
+            each
+            for each in await DEPARTED.scan(self._context.etcd)
+            if names & {each.key, each.record.node.machine}
+        ]
+        gone = [node.name for node in nodes] + [node.name for node in compute]
+        gone += [each.key for each in departed] + dead
         for node in nodes:
             if not await self._members.remove(node.name, as_of, call.concluding(gone) * (node is nodes[-1])):
                 raise Conflict(f"{node.name} has just been started or undrained, and is not yet drained")
@@ -112,6 +119,9 @@ class NodeRoutes:
             with contextlib.suppress(Unavailable, TimeoutError):
                 await asyncio.wait_for(asyncio.ensure_future(self._data_health()), _LOOK_FOR)
         await ComputeNodes(self._context).forget(compute)
+        await self._context.etcd.in_batches(
+            etcd.only_if([DEPARTED.unchanged(each)], [DEPARTED.delete(each.key)]) for each in departed
+        )
         for name in dead:
             await coordinators.forget(self._context.etcd, name)
         return gone

@@ -1,0 +1,80 @@
+"""Removing the nodes that have long been dead, once nothing can need their disks.
+
+This deletes no file, and such a node joins again when it is back. So a mistake costs only some copying.
+"""
+
+import logging
+
+from medoid.catalog.fallbacks import FALLBACKS
+from medoid.catalog.placement import ABSENCES
+from medoid.coordinator.context import Context
+from medoid.coordinator.data.fencing.generations import confirm
+from medoid.coordinator.data.fencing.location import own_folder
+from medoid.coordinator.members import DEPARTED, Departure
+from medoid.coordinator.safety import Domains
+from medoid.coordinator.upgrade import is_known_finished
+from medoid.coordinator.upkeep.held import Held
+from medoid.coordinator.upkeep.survey import Listing, Survey
+from medoid.net.loops import breathing
+from medoid.protocol.copies import COPIES
+
+log = logging.getLogger(__name__)
+
+_REMEMBERED_FOR = 7 * 86_400  # seconds
+_MOST_REMEMBERED = 2_000
+
+
+async def remove_dead(context: Context, survey: Survey, listing: Listing, now: int) -> None:
+    members, absences = context.members, context.members.absences
+    dead = {
+        name
+        for name in absences.record.gone
+        if now - absences.record.since[name] >= context.config.remove_after
+        and (held := survey.holdings.get(name))
+        and not (held.answers or held.fails)
+    }
+    # An earlier release's node would not ask to be let in again, and its removal could finish the upgrade.
+    if not (dead and is_known_finished(context, to=7)):
+        return
+    if not (dead := await _unneeded(context, survey, listing, dead)):
+        return
+    # A replaced catalog that is cut off with a few machines must not make them its whole cluster.
+    await own_folder(context, listing.catalog)
+    await confirm(context, listing.catalog)
+    for name in sorted(dead):
+        if (node := members.nodes.get(name)) and _leaves_enough(context, survey, name):
+            when, noted = [members.as_read(), ABSENCES.unchanged(absences)], Departure(node, now)
+            if await members.remove(name, listing.revision, [DEPARTED.put(name, noted)], when):
+                log.warning("%s is removed, after %d s of silence", name, now - absences.record.since[name])
+
+
+async def _unneeded(context: Context, survey: Survey, listing: Listing, dead: set[str]) -> set[str]:
+    """Other machines may be failing meanwhile, so only a node's own files need all their copies."""
+    if listing.unreadable or listing.holds_unreadable or listing.unread_holds:
+        return set()
+    if await survey.other_catalogs(listing) or await FALLBACKS.scan(context.etcd):
+        return set()  # those need files that no listing has
+    short, needed = await survey.short(listing), set[str]()
+    async for listed in breathing(listing.files + listing.exposed if short else []):
+        if listed.file.name not in short or (isinstance(listed.record, Held) and listed.record.is_guess):
+            continue
+        if not short[listed.file.name]:  # any disk may have a copy that is not on record
+            return set()
+        needed.update(listed.file.holders)
+    return dead - needed
+
+
+def _leaves_enough(context: Context, survey: Survey, name: str) -> bool:
+    """Machines for three copies, and racks for the promise that one may fail."""
+    members = context.members
+    left = {other: node for other, node in members.nodes.items() if other != name}
+    heard = {other for other, held in survey.holdings.items() if held.answers}
+    domains, serving = Domains(left), (other for other in heard & left.keys() if not left[other].draining)
+    return domains.safety(serving) >= COPIES and domains.has_racks == members.domains.has_racks
+
+
+async def forget_departures(context: Context, now: int) -> None:
+    latest_first = sorted(await DEPARTED.scan(context.etcd), key=lambda each: -each.revision)
+    for number, each in enumerate(latest_first):
+        if number >= _MOST_REMEMBERED or now - each.record.at > _REMEMBERED_FOR:
+            await context.etcd.txn([DEPARTED.unchanged(each)], [DEPARTED.delete(each.key)])

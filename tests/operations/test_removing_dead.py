@@ -1,0 +1,126 @@
+"""A node that has long been dead is removed by itself, and may come back."""
+
+import shutil
+import time
+
+import pytest
+
+from tests.support.backups import back_up
+from tests.support.cluster import eventually
+from tests.support.purging import Crowd, nodes
+
+pytestmark = pytest.mark.simulated
+
+AFTER = 70
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=5, coordinators=2, remove_after=AFTER)
+
+
+@pytest.fixture
+def crowd(cluster):
+    crowd = Crowd(cluster, partitions=8)
+    crowd.points.snapshot("v1")
+    time.sleep(10)
+    return crowd
+
+
+def await_removal(cluster, name):
+    eventually(lambda: name not in nodes(cluster), AFTER + 30, f"the removal of {name}")
+
+
+def test_it_is_removed_in_its_time_and_a_person_may_still_remove_it(cluster, crowd):
+    cluster.kill("node-4")
+    time.sleep(AFTER - 10)
+    assert "node-4" in nodes(cluster) and not cluster.is_healthy()
+    await_removal(cluster, "node-4")
+    assert "removed as dead" in cluster.run("status").stdout
+    assert [each["name"] for each in cluster.status()["removed"]] == ["node-4"]
+    assert crowd.ids("v1") == set(crowd.names)
+    assert cluster.run("nodes", "remove", "node-4").stdout == "Removed node-4\n"
+    assert "removed as dead" not in cluster.run("status").stdout
+
+
+@pytest.mark.parametrize(("fault", "is_restored"), [("kill", False), ("pause", False), ("pause", True)])
+def test_it_comes_back_and_loses_what_was_purged(cluster, crowd, tmp_path, fault, is_restored):
+    purged = crowd.names[:40]
+    back_up(cluster, tmp_path / "backup.json")
+    dead = max(crowd.left_of(purged))
+    getattr(cluster, fault)(dead)
+    state = crowd.purge(purged)
+    eventually(lambda: state()["waits_for_nodes"] == [dead], 65, "the purge to wait")
+    await_removal(cluster, dead)
+    eventually(lambda: state()["state"] == "done", 60, "the purge")
+    assert crowd.left_of(purged) == {dead}
+    if is_restored:
+        others = "coordinator", *nodes(cluster)
+        cluster.kill(*others)
+        cluster.wipe("etcd")
+        cluster.start("etcd", *others)
+        time.sleep(10)
+        cluster.run("catalog", "restore", tmp_path / "backup.json")
+        crowd.points = cluster.client().collection(crowd.name)
+    cluster.resume(dead)
+    cluster.start(dead)
+    eventually(lambda: dead in nodes(cluster), 45, "its return")
+    assert crowd.ids() == set(crowd.names[40:])
+    eventually(lambda: not crowd.left_of(purged), 60, "the rows to leave its disk")
+    cluster.wait_healthy()
+    assert not cluster.status()["removed"]
+
+
+def test_nodes_stay_while_their_files_lack_copies(cluster, crowd):
+    cluster.kill("node-0", "node-1", "node-2")
+    time.sleep(AFTER + 25)
+    assert len(nodes(cluster)) == 5
+    cluster.start("node-0")
+    await_removal(cluster, "node-1"), await_removal(cluster, "node-2")
+    cluster.kill("node-0")
+    time.sleep(AFTER + 25)
+    assert sorted(nodes(cluster)) == ["node-0", "node-3", "node-4"]
+
+
+def test_nodes_stay_while_a_backups_files_are_only_there(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=7, coordinators=1, remove_after=AFTER)
+    crowd = Crowd(cluster, partitions=1)
+    crowd.points.snapshot("v1")
+    back_up(cluster, tmp_path / "backup.json")
+    crowd.points.drop()
+    time.sleep(60)
+    holders = crowd.left_of(crowd.names)
+    assert len(holders) == 3
+    cluster.kill("coordinator", *holders)  # so the steward does not know what they have
+    cluster.start("coordinator")
+    time.sleep(AFTER + 25)
+    assert len(nodes(cluster)) == 7
+
+
+def test_none_is_removed_while_the_catalog_may_have_been_replaced(cluster, crowd):
+    shutil.move(cluster.home.recovery, away := cluster.dir / "away")
+    cluster.kill("node-4")
+    time.sleep(AFTER + 25)
+    assert "node-4" in nodes(cluster)
+    shutil.rmtree(cluster.home.recovery, ignore_errors=True)
+    shutil.move(away, cluster.home.recovery)
+    await_removal(cluster, "node-4")
+
+
+def test_one_that_a_person_has_removed_stays_out_while_it_runs(world, cluster):
+    cluster.run("nodes", "drain", "node-4")
+    cluster.transport().call("POST", "/v1/nodes/remove", message={"names": ["node-4"]})
+    time.sleep(40)
+    world.cut(cluster.slots("node-4"))
+    time.sleep(60)
+    world.heal()
+    time.sleep(30)
+    assert "node-4" not in nodes(cluster)
+
+
+def test_a_drain_outlasts_the_removal(cluster, crowd):
+    cluster.transport().call("POST", "/v1/nodes/drain", message={"names": ["node-4"]})
+    cluster.kill("node-4")
+    await_removal(cluster, "node-4")
+    cluster.up()
+    assert [each["name"] for each in cluster.json("nodes", "list") if each["draining"]] == ["node-4"]
