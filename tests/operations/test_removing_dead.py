@@ -71,6 +71,14 @@ def test_it_comes_back_and_loses_what_was_purged(cluster, crowd, tmp_path, fault
     assert not cluster.status()["removed"]
 
 
+def test_one_that_was_cut_off_for_long_soon_joins_again(world, cluster):
+    world.cut(cluster.slots("node-4"))
+    time.sleep(AFTER + 30)
+    assert "node-4" not in nodes(cluster)
+    world.heal()
+    eventually(lambda: "node-4" in nodes(cluster), 45, "its return")
+
+
 def test_nodes_stay_while_their_files_lack_copies(cluster, crowd):
     cluster.kill("node-0", "node-1", "node-2")
     time.sleep(AFTER + 25)

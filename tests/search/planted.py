@@ -3,6 +3,7 @@
 import math
 
 from medoid.catalog.purges import Bar
+from medoid.coordinator.compute_nodes import ComputeNodes
 from medoid.coordinator.data import snapshots
 from medoid.coordinator.data.imports.grafting import Grafter
 from medoid.coordinator.recovery.restoring import _Restore
@@ -39,6 +40,13 @@ def merges_forget_snapshots(patch):
     patch.setattr(compaction, "Compact", lambda epochs, **rest: order(epochs=epochs and [], **rest))
 
 
+def a_purge_spares_caches(patch):
+    async def evict_nothing(*_):
+        return []
+
+    patch.setattr(ComputeNodes, "evict_all_but", evict_nothing)
+
+
 def nothing_is_repaired(patch):
     patch.setattr(Repair, "run", _nothing)
 
@@ -51,6 +59,7 @@ BUGS = {
         a_restore_forgets_unfinished_purges,
         a_restore_reuses_names,
         merges_forget_snapshots,
+        a_purge_spares_caches,
         nothing_is_repaired,
     )
 }

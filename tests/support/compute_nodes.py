@@ -1,10 +1,13 @@
 """Having compute-only nodes read small collections, and looking into their caches."""
 
 import asyncio
+from collections import defaultdict
 
 from medoid.coordinator.jobs import offloading, placement
 from medoid.net.peers import Peers
+from medoid.node import fetched
 from medoid.protocol.compute import EVICT
+from medoid.rows.ipc import encode_table
 
 
 def offload_any_task(world, patch):
@@ -13,6 +16,20 @@ def offload_any_task(world, patch):
         for name in "LEAST_GAIN", "_FETCH", "_SERVE", "_CALLS":
             patch.setattr(offloading, name, 0)
         patch.setattr(placement, "LEAST_GAIN", 0)
+
+
+def note_fetches(world, patch):
+    """By file, the bytes that any compute-only node has fetched from now on."""
+    noted, fetch = defaultdict(list), fetched.fetch_slices
+
+    async def noting(peers, wanted, *rest):
+        for file, rows in zip(wanted, found := await fetch(peers, wanted, *rest), strict=True):
+            noted[file.name].append(encode_table(rows.lent(slice(None)).folded()).to_pybytes())
+        return found
+
+    with world.everywhere():
+        patch.setattr(fetched, "fetch_slices", noting)
+    return noted
 
 
 def compute_nodes(cluster):

@@ -160,7 +160,8 @@ class Members:
         self.workers, crews = {**self.nodes, **self.compute}, defaultdict[int, list[str]](list)
         for node in self.workers.values():
             crews[node.crew].append(node.url)
-        self._peers.kin = {url: crew for crew in crews.values() for url in crew}
+        before, self._peers.kin = self._peers.kin, {url: crew for crew in crews.values() for url in crew}
+        self._peers.forget(before.keys() - self._peers.kin.keys())
         self._kept_warm = [*(map(min, crews.values()) if len(self.workers) > MANY_NODES else self._peers.kin)]
 
     def _as_used(self, node: N) -> N:

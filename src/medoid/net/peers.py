@@ -17,7 +17,7 @@ import resource
 import socket
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from functools import partial
@@ -290,6 +290,10 @@ class Peers:
         """All that are not up. Those that have waited longest are tried again first."""
         urls = sorted(self._down, key=lambda url: self._peers[url].quiet_since)
         return [url for url in urls if not self.is_up(url)]
+
+    def forget(self, urls: Iterable[str]) -> None:
+        """They are no longer members. Or as machines come and go, ever more would be tried again."""
+        self._down.difference_update(urls)
 
     def is_ailing(self, url: str) -> bool:
         """It loses packets or is slow, so any other that can do the work is a better choice."""

@@ -29,7 +29,7 @@ T = TypeVar("T")
 _ASK_AGAIN = 2.0  # seconds
 _CHECK_EVERY = 10.0
 _DOUBT_FOR = FORGOTTEN_AFTER - 3 * _CHECK_EVERY
-_AWAY_AFTER = 30.0
+_AWAY_AFTER = 50.0
 _SLOW = 1.0
 _SKIPPED = 30  # checks in a row, while surveys show that it is on record. Its rack may not be
 
@@ -48,13 +48,16 @@ async def stay_joined(
                 break
         began = time.monotonic()
         # One that a person removes while it is in touch gets an answer soon, and then stays out.
-        was_away = allowed + _AWAY_AFTER < unasked_for() <= began - answered
-        if (
-            is_displaced := await _is_displaced(config, peers, replace(message, was_away=was_away))
-        ) is not None:
-            answered = time.monotonic()
+        was_away = _AWAY_AFTER < unasked_for() <= began - answered
+        if (is_displaced := await _is_displaced(config, peers, replace(message, was_away=was_away))) is None:
+            allowed = (
+                unasked_for() + 1.5 * _CHECK_EVERY
+            )  # it may be cut off, and must not miss the end of that
+            continue
+        answered = time.monotonic()
         if is_displaced:
             await _join(config, process)
+            allowed = 1.5 * _CHECK_EVERY
         elif time.monotonic() - began > _SLOW:  # surveys may be late because thousands are asking
             allowed *= 4
         else:
