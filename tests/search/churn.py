@@ -3,7 +3,8 @@
     python -m tests.search.churn [--minutes 60] [--collections 1000] [--machines 12]
 
 Meanwhile rows are written and jobs run, also on compute-only nodes that come and go. At the end every row is
-read, and the cluster must be healthy.
+read, and the cluster must be healthy. An hour takes about an hour and a half. `--rest` slows the steward down to
+a round in so many seconds, which is harder on repair, and quicker to simulate.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from pathlib import Path
 from pytest import MonkeyPatch
 
 from medoid.cli.launcher.planning import Wishes, plan
+from medoid.coordinator import steward
 from medoid.rows.schema import ID, VECTOR
 from tests.search.model import DIM, cosine_value, vectors
 from tests.simulator.world import World
@@ -25,14 +27,22 @@ from tests.support.cluster import Cluster
 from tests.support.compute_nodes import offload_any_task
 
 _ROWS = 12  # in each write
+_REMOVE_AFTER = 120  # seconds
 
 
-def play(folder, minutes, collections, machines, every=30, remove_after=120, seed=0, tell=lambda _: None):
+def play(folder, minutes, collections, machines, coordinators, every, rest, seed, tell=lambda _: None):
     draw, versions = random.Random(seed), itertools.count(step=_ROWS)
     with World(seed, 10**6) as world, MonkeyPatch.context() as patch, Cluster(folder) as cluster:
         offload_any_task(world, patch)
+        if rest:
+            with world.everywhere():
+                patch.setattr(steward, "_rest_since", lambda *_: rest)
         cluster.up(
-            nodes=machines, compute_nodes=2, coordinators=2, remove_after=remove_after, backup_every=900
+            nodes=machines,
+            compute_nodes=2,
+            coordinators=coordinators,
+            remove_after=_REMOVE_AFTER,
+            backup_every=900,
         )
         client, rows, seconds = cluster.client(), {}, []
 
@@ -67,7 +77,7 @@ def play(folder, minutes, collections, machines, every=30, remove_after=120, see
                     f"{found.problems}; needs a person: {found.needs_person}"
                 )
         ended = time.monotonic()
-        found = client.status(wait=True, timeout=remove_after + 120)
+        found = client.status(wait=True, timeout=_REMOVE_AFTER + 120)
         tell(f"healthy {time.monotonic() - ended:.0f} s after the last replacement's turn")
         assert {each.name for each in found.processes if each.role == "node" and not each.compute_only} == {
             *alive
@@ -83,7 +93,8 @@ def play(folder, minutes, collections, machines, every=30, remove_after=120, see
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    for name, default in {"minutes": 60, "collections": 1000, "machines": 12, "every": 30, "seed": 0}.items():
+    defaults = {"minutes": 60, "collections": 1000, "machines": 12, "coordinators": 2, "every": 30}
+    for name, default in (defaults | {"rest": 0, "seed": 0}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     with tempfile.TemporaryDirectory() as folder:
         play(Path(folder), **vars(parser.parse_args()), tell=lambda line: print(line, flush=True))
