@@ -42,3 +42,8 @@ What the table said to do:
 
 Its 1.3 CPU s went mostly (0.96) to `random_value_estimate`, for which every partition sent its part of 58,000 rows. But a partition is itself a uniform sample. If it is large enough, the first one now makes the estimate by itself, while the others still score.
 The last task takes 0.33 CPU s, and pulls 1.5 MB of rows. At k = 100 it takes 0.05 for 0.26. The work is not gone, but no machine waits for it.
+
+## The question for the full size
+
+What grows with the number of machines and partitions is not in that table: the hops, the mergers' and the root's pulls from 10,000 leaves, the picks' way to every machine, and the slowest of 500.
+How long is that tail, before and after the round's first changes, and what is then the largest part? The rows need 496 such disks. Both builds run on one import, which is most of the cost.
