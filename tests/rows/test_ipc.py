@@ -8,9 +8,7 @@ from medoid.rows.schema import from_matrix
 
 
 def test_a_column_may_hold_over_two_billion_numbers(monkeypatch):
-    class Counting(pa.MockOutputStream):  # so that the zeros' pages are never touched
-        getvalue = pa.MockOutputStream.size
-
-    monkeypatch.setattr(pa, "BufferOutputStream", Counting)
+    monkeypatch.setattr(pa, "allocate_buffer", int)  # so that the zeros' pages are never touched
+    monkeypatch.setattr(pa, "FixedSizeBufferWriter", lambda _: pa.MockOutputStream())
     vectors = np.zeros((2_800_000, 768), np.float16)
     assert encode_table(pa.table({"vector": from_matrix(vectors)})) > vectors.nbytes

@@ -4,7 +4,9 @@ import asyncio
 import threading
 from functools import partial
 from types import SimpleNamespace
+from unittest import mock
 
+import aiohttp
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -163,8 +165,8 @@ async def test_a_write_that_is_given_up_does_not_mark_the_disk_as_full(shelf):
 
 async def test_a_file_whose_sender_has_stalled_is_deleted(shelf, tmp_path, monkeypatch):
     monkeypatch.setattr("medoid.node.shelf.deadline", lambda _: 0.2)
-    stream = asyncio.StreamReader()
-    stream.feed_data(bytes(SLICE + 1))
+    stream = aiohttp.StreamReader(mock.Mock(), SLICE, loop=asyncio.get_running_loop())
+    stream.feed_data(bytes(5 * SLICE))
     with pytest.raises(Unavailable, match="stalled"):
         await asyncio.wait_for(shelf.receive(Put("name", "digest", 1), Arriving(stream, 20 * SLICE)), 20)
     assert not list(tmp_path.rglob("*.tmp"))

@@ -94,14 +94,19 @@ async def read_exactly(
     buffer = np.empty(size, np.uint8).data
     filled = 0
     while filled < size:
-        chunk, _ = await stream.readchunk()
-        if not chunk and stream.at_eof():
-            raise ConnectionResetError("the body ended early")
+        chunk = await _next_chunk(stream)
         buffer[filled : filled + len(chunk)] = chunk
         filled += len(chunk)
         if heard:
             heard()
     return buffer
+
+
+async def _next_chunk(stream: StreamReader) -> bytes:
+    chunk, _ = await stream.readchunk()
+    if not chunk and stream.at_eof():
+        raise ConnectionResetError("the body ended early")
+    return chunk
 
 
 class Arriving:
@@ -111,15 +116,19 @@ class Arriving:
         self._stream = stream
         self.size = size
 
-    async def slices(self, seconds: float) -> AsyncIterator[bytes]:
-        """Each must come within `seconds`. A paused sender cannot end the call itself."""
-        for start in range(0, self.size, SLICE):
+    async def slices(self, size: int, seconds: float) -> AsyncIterator[list[bytes]]:
+        """Of about `size` bytes. Each must come in time, since a paused sender cannot end the call."""
+        left = self.size
+        while left > 0:
+            chunks, enough = [], max(left - size, 0)
             try:
                 async with asyncio.timeout(seconds):
-                    data = await _take(self._stream, min(SLICE, self.size - start))
+                    while left > enough:
+                        chunks.append(chunk := await _next_chunk(self._stream))
+                        left -= len(chunk)
             except TimeoutError:
                 raise Unavailable("the sender has stalled") from None
-            yield data
+            yield chunks
 
 
 async def read_head(stream: StreamReader, size: int, kind: type[M]) -> tuple[M, Arriving]:

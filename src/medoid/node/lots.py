@@ -1,8 +1,10 @@
 """Pulling a range of bulk batches: from their holders, or from a node that has gathered it for many."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
+from itertools import chain
 
 import pyarrow as pa
 
@@ -12,9 +14,9 @@ from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
 from medoid.node.computing import compute
 from medoid.node.shelf import Shelf
-from medoid.protocol.fetching import cut, deadline, fetch_slices, lay_out
+from medoid.protocol.fetching import cut, deadline, fetch_slices
 from medoid.protocol.files import READ_LOT, BulkBatch, FileRef, Gather, Lot
-from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.ipc import decode_table, encode_parts, encode_table
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.storage import writes
@@ -32,9 +34,24 @@ async def pull(
     shelf: Shelf, batches: Sequence[BulkBatch], span: Span, size: int, turn: int | None = None
 ) -> Pieces:
     """The span's rows of ranged batches, which are about `size` bytes. `turn` is as in `by_holder`."""
-    wanted: dict[FileRef, tuple[Span, ...]] = {each.file: (span,) for each in batches}
+    found: dict[FileRef, pa.Table] = {}
+
+    def read_own() -> None:
+        for file in own:
+            with contextlib.suppress(Unavailable):  # then any holder is asked, which also tells why
+                stored = shelf.disk.rows(file.name, file.digest, is_batch=True)
+                with stored.copying(stored.rows_of(span)) as rows:
+                    copy = encode_table(rows.full)
+                stored.settle()
+                found[file] = decode_table(copy)
+
+    if own := [each.file for each in batches if shelf.disk.has(each.file.name)]:
+        await shelf.work(read_own)
+    wanted: dict[FileRef, tuple[Span, ...]] = {
+        each.file: (span,) for each in batches if each.file not in found
+    }
     slices = await fetch_slices(shelf.peers, wanted, None, size, are_batches=True, turn=turn)
-    found = {file: rows.lent(rows.rows_of(span)).full for file, rows in zip(wanted, slices, strict=True)}
+    found |= {file: rows.lent(rows.rows_of(span)).full for file, rows in zip(wanted, slices, strict=True)}
     return [(rows, each.order, each.origin) for each in batches if (rows := found[each.file])]
 
 
@@ -73,12 +90,12 @@ class Lots:
             raise Unavailable("a relay no longer has its rows")
         self._keep(name, pieces := self._kept[name][0])
 
-        def encoded() -> list[pa.Buffer]:
+        def encoded() -> list[list[bytes | pa.Buffer]]:
             own = [(some, order, origin) for rows, order, origin in pieces if (some := span.cut(rows))]
-            return [encode_table(each.folded().combine_chunks()) for each in writes.label(own, has_vectors)]
+            return [encode_parts(each.folded().combine_chunks()) for each in writes.label(own, has_vectors)]
 
         tables = await self._shelf.work(encoded)
-        return WithBulk([len(table) for table in tables], lay_out(tables))
+        return WithBulk([sum(map(len, parts)) for parts in tables], list(chain(*tables)))  # Arrow pads them
 
     async def drop(self, name: str, _: memoryview) -> None:
         self._forget(name)

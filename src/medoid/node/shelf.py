@@ -61,8 +61,8 @@ class Shelf:
 
     async def receive(self, put: Put, arriving: Arriving) -> None:
         with await self._write(self.disk.draft, arriving.size, put.use_reserve, put.only_deletes) as draft:
-            async for data in arriving.slices(deadline(_PART)):  # no purge sees a draft
-                await self._write(draft.append, data)
+            async for chunks in arriving.slices(_PART, deadline(_PART)):  # no purge sees a draft
+                await self._write(draft.append, *chunks)
             await self.put(put, draft)
 
     @contextlib.asynccontextmanager

@@ -7,12 +7,16 @@ import pyarrow as pa
 
 # Otherwise Arrow refuses an array of 2**31 values: 2.8 million vectors of 768.
 _OPTIONS = pa.ipc.IpcWriteOptions(allow_64bit=True)
+_LARGE = 256 << 10  # bytes, from which counting them first is cheaper than a buffer that grows by copying
 
 
 def encode_table(table: pa.Table) -> pa.Buffer:
-    sink = pa.BufferOutputStream()
-    write_table(table, sink)
-    return sink.getvalue()
+    if table.get_total_buffer_size() < _LARGE:
+        write_table(table, sink := pa.BufferOutputStream())
+        return sink.getvalue()
+    write_table(table, counter := pa.MockOutputStream())
+    write_table(table, pa.FixedSizeBufferWriter(buffer := pa.allocate_buffer(counter.size())))
+    return buffer
 
 
 def encode_parts(table: pa.Table) -> list[bytes | pa.Buffer]:

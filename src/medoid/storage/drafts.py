@@ -4,7 +4,9 @@ import contextlib
 import os
 import secrets
 import weakref
+from collections import deque
 from collections.abc import Callable, Iterator
+from itertools import islice
 from pathlib import Path
 from typing import Self
 
@@ -15,6 +17,7 @@ from medoid.storage.container import BLOCK, Bytes, Container, Damaged
 from medoid.storage.mapped import Mapped
 
 UNFINISHED = ".tmp"
+_IOV_MAX = 1024
 
 
 class Draft:
@@ -53,14 +56,18 @@ class Draft:
     def is_deleted(self) -> bool:
         return not self._delete.alive
 
-    def append(self, data: Bytes) -> None:
-        rest = memoryview(data).cast("B")
-        self.pace(len(rest))
-        self._written.update(rest)
-        with self._writing(self._size + len(rest)):
+    def append(self, *parts: Bytes) -> None:
+        rest = deque(memoryview(part).cast("B") for part in parts if len(part))
+        self.pace(size := sum(map(len, rest)))
+        for part in rest:
+            self._written.update(part)
+        with self._writing(self._size + size):
             while rest:
-                count = os.pwrite(self.descriptor, rest, self._size)
-                rest, self._size = rest[count:], self._size + count
+                self._size += (count := os.pwritev(self.descriptor, list(islice(rest, _IOV_MAX)), self._size))
+                while rest and len(rest[0]) <= count:
+                    count -= len(rest.popleft())
+                if count:
+                    rest[0] = rest[0][count:]
 
     def read(self, offset: int, size: int) -> memoryview:
         self.pace(size)
