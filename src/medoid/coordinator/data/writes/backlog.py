@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from medoid.api.collections import PART_WAITS
-from medoid.catalog.data import BATCHES, Batch, Collection
+from medoid.catalog.data import BATCHES, HEADS, Batch, Collection
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.segment_names import family_of
 from medoid.catalog.tables import Stored
@@ -150,6 +150,15 @@ class Backlog:
         if collection.stage_of:  # nobody reads it. One at a time, stages get fewer and larger segments
             return age >= _SEAL_WAVE_AFTER or (fullness >= 0.5 and self._is_fullest(collection.uid))
         return age >= _SEAL_AFTER or fullness >= 0.5
+
+    async def fills_half_an_epoch(self, stage: Collection) -> bool:
+        """Epochs are small while a stage is, and an import that let them wait would end in a chain."""
+        bulk = self._totals.get(stage.uid, (0, 0, 0))[2]
+        if not stage.stage_of or 2 * bulk < _LEAST_EPOCH or self._coming_into(stage):
+            return False
+        is_fullest, head = self._is_fullest(stage.uid), await HEADS.get(self._etcd, stage.uid)
+        stored = head.record.weights.live if head and head.record.weights else 0
+        return is_fullest and 2 * bulk >= stored_twice(stored + bulk, self._nodes)
 
     def _is_fullest(self, uid: str) -> bool:
         family = (each for each in self._totals if family_of(each) == family_of(uid))

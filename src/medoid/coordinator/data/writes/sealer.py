@@ -99,9 +99,10 @@ class Sealer:
         self._resting = {uid: until for uid, until in self._resting.items() if until > time.monotonic()}
         if self._backlog.batches and not await is_being_restored(self._etcd):
             now = await self._clock.now()
-            for stored in await COLLECTIONS.scan(self._etcd):
-                if self._backlog.is_due(stored.record, now) and stored.record.uid not in self._resting:
-                    self._start(stored.record)
+            for each in (stored.record for stored in await COLLECTIONS.scan(self._etcd)):
+                is_due = self._backlog.is_due(each, now) or await self._backlog.fills_half_an_epoch(each)
+                if is_due and each.uid not in self._resting:
+                    self._start(each)
 
     def _start(self, collection: Collection) -> asyncio.Task[None]:
         """The step in progress, which outlives a caller that gives up."""
