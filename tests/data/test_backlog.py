@@ -1,11 +1,12 @@
 """Pushing back on writers when sealing lags."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from medoid.catalog.data import BATCHES, Batch, Collection, File, Relative
+from medoid.catalog.data import BATCHES, HEADS, Batch, Collection, File, Head, Relative, Weights
 from medoid.catalog.segment_names import stage_uid
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.writes.backlog import Backlog, next_epoch
@@ -64,3 +65,15 @@ async def test_the_stages_of_a_collection_share_its_three_epochs(monkeypatch):
         await backlog.wait_for_room(each, 16 << 20)
     with pytest.raises(Busy):
         await backlog.wait_for_room(busy[0], 16 << 20)
+
+
+@pytest.mark.parametrize(("count", "stored", "is_due"), [(7, 0, False), (8, 0, True), (40, 10 << 30, False)])
+async def test_a_small_stage_is_sealed_while_its_import_runs(monkeypatch, count, stored, is_due):
+    own = replace(COLLECTION, uid="0" * 32, partitions=10_000)
+    stage = replace(own, uid=stage_uid(own.uid), stage_of=Relative.of(own))
+    head = Stored(stage.uid, Head(schema=own.schema, weights=Weights(stored)), 1, 1)
+    batches = [Stored(f"{stage.uid}/{number}", BULK, number, number) for number in range(count)]
+    monkeypatch.setattr(BATCHES, "scan", AsyncMock(return_value=batches))
+    monkeypatch.setattr(HEADS, "get", AsyncMock(return_value=head))
+    await (backlog := Backlog(None)).refresh()
+    assert not backlog.is_due(stage) and await backlog.fills_half_an_epoch(stage) == is_due

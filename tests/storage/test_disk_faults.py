@@ -74,7 +74,7 @@ def test_a_file_that_cannot_fit_is_not_begun(disk):
 
 def test_a_draft_that_outgrew_the_disk_does_not_leave_it_full(disk):
     with with_free(3 << 20):
-        with disk.draft() as draft, failing(os, "pwrite", errno.ENOSPC), pytest.raises(Unavailable):
+        with disk.draft() as draft, failing(os, "pwritev", errno.ENOSPC), pytest.raises(Unavailable):
             draft.append(bytes(4 << 20))
         assert not disk.is_full()
 
