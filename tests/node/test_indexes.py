@@ -8,9 +8,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from medoid.node.box.board import Board
+from medoid.node.box.board import Board, Need
 from medoid.node.reading import Reading
-from medoid.node.tasks.cache import Cache
 from medoid.node.tasks.indexes import Indexes
 from medoid.protocol.files import FileRef, Piece
 from medoid.rows.placement import Span
@@ -26,8 +25,8 @@ __all__ = ["segments", "small_pages"]
 class Node:
     def __init__(self, folder, segments, memory=1 << 30, shift=0):
         self.folder, self.disk = folder / "files", Disk(folder / "files")
-        self.cache = Cache(Board(folder, 1, memory), folder)
-        self.indexes, self.files = Indexes(self.cache), ()
+        self.board = Board(folder, 1, memory)
+        self.indexes, self.files = Indexes(self.board), ()
         for each in segments:
             self.add(each, shift * len(self.files))
 
@@ -129,27 +128,34 @@ def test_none_is_kept_of_a_file_that_changed_while_it_was_made(tmp_path, segment
     assert not any(entry.index for entry in node.indexes._entries.values())
 
 
-@pytest.mark.parametrize("how", ["deleted", "removed by hand", "deleted meanwhile", "idle"])
-async def test_it_is_counted_and_goes_with_any_of_its_files(tmp_path, segments, how, monkeypatch):
+@pytest.mark.parametrize("how", ["deleted", "removed by hand", "deleted meanwhile", "idle", "crowded"])
+async def test_it_is_counted_and_goes_with_any_of_its_files_or_when_memory_is_short(
+    tmp_path, segments, how, monkeypatch
+):
     node = Node(tmp_path, segments)
     node.read()
     if how == "deleted meanwhile":
         monkeypatch.setattr(Reading, "settle", lambda _: node.disk.delete(["file-1"], 2))
     node.read()
-    assert (node.cache._memory > 0) is (how != "deleted meanwhile")
+    assert (node.board._indexed > 0) is (how != "deleted meanwhile")
     if how == "deleted":
         node.disk.delete(["file-1"], 2)
     elif how == "removed by hand":
         (node.folder / "file-0.1").unlink()
         node.disk.rescan()
+    elif how == "crowded":
+        for memory in 1 << 20, 1 << 30:
+            assert node.indexes._entries
+            async with node.board.turn(Need(memory)):
+                pass
     elif how == "idle":
         monkeypatch.setattr("medoid.node.tasks.indexes._IDLE_FOR", -1)
         await node.indexes.expire()
-    assert not node.indexes._entries and not node.cache._memory
+    assert not node.indexes._entries and not node.board._indexed
 
 
 def test_none_is_made_without_room(tmp_path, segments):
-    node = Node(tmp_path, segments, memory=10_000)
+    node = Node(tmp_path, segments, memory=(100 << 20) + 10_000)
     assert [node.read()[0] for _ in range(3)] == [None] * 3
 
 

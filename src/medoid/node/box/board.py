@@ -27,8 +27,12 @@ from medoid.node.box.memory import Heap
 from medoid.node.box.turns import FREE, MOST_MEMORY, READY, ROW, RUNNING, WAITING, admit, lane_of
 from medoid.protocol.memory import KEPT_SHARE
 
-_NODE = np.dtype([("held", "i8"), ("kept", "i8"), ("port", "u2"), ("has_spare", "?")], align=True)
-"""`held` is what a node holds beyond the memory of its running work. `kept` is the tables' part of that."""
+_NODE = np.dtype(
+    [("held", "i8"), ("kept", "i8"), ("port", "u2"), ("has_spare", "?"), ("indexed", "u4")], align=True
+)
+"""`held` is what a node holds beyond the memory of its running work. `kept` is the tables' part of that,
+and `indexed` the KiB of its indexes. That lies in the padding of release 0.6.0's rows."""
+_INDEXED_SHARE = 0.06  # of the memory: a machine of two cores and 8 GB can index 5 million rows
 _SHARED = 100 << 20  # the libraries, and the pages that all nodes have from their parent
 _ROWS = 16_384
 _BEAT = 0.25
@@ -138,7 +142,8 @@ class Board:
         self._bell.setblocking(False)
         self._port = self._bell.getsockname()[1]
         self._seat = self._lock_any(_ROWS, ()) - _ROWS
-        self._kept = self._needed = 0
+        self._kept = self._needed = self._indexed = 0
+        self.drop_indexes: Callable[[], None] = lambda: None
         self._next_sweep = self._spare_until = 0.0
         self._next_look: asyncio.TimerHandle | None = None
         self._shrink()
@@ -228,6 +233,14 @@ class Board:
             self._sweep()
         return not too_much
 
+    def keep_indexes(self, memory: int) -> None:
+        """Any thread may call this."""
+        self._indexed = memory
+        self._nodes["indexed"][self._seat] = memory >> 10
+
+    def may_index(self, memory: int) -> bool:
+        return bool((int(self._nodes["indexed"].sum()) << 10) + memory <= _INDEXED_SHARE * self._memory)
+
     async def notice(self, *_: object) -> None:
         """This node is answering a call, which may have taken memory without asking for a turn."""
         if not self._next_look:
@@ -278,6 +291,11 @@ class Board:
                 ports.add(int(self._rows["port"][index]))
         if short or self._is_over(live):
             self._sweep()
+            if self._is_over(live, 1):  # as beside a task that takes nearly all of the box
+                ports.update(self._nodes["port"][self._nodes["indexed"] > 0].tolist())
+                ports.discard(self._port)
+                self.drop_indexes()
+                self._declare()
             ports.update(self._ports_with_spare())
             if self._nodes["has_spare"][self._seat] and (short or time.monotonic() >= self._spare_until):
                 self._shrink()
@@ -308,9 +326,9 @@ class Board:
     def _for_work(self) -> int:
         return self._memory - int(self._nodes["held"].sum())
 
-    def _is_over(self, live: np.ndarray) -> bool:
+    def _is_over(self, live: np.ndarray, part: float = _FULL) -> bool:
         running = live[self._rows["state"][live] != WAITING]
-        return bool(self._nodes["held"].sum() + self._rows["memory"][running].sum() > _FULL * self._memory)
+        return bool(self._nodes["held"].sum() + self._rows["memory"][running].sum() > part * self._memory)
 
     def _answer_bell(self) -> None:
         with contextlib.suppress(OSError):
@@ -325,7 +343,8 @@ class Board:
     def _declare(self) -> None:
         held = self._held()
         self._needed = min(self._needed, held - self._kept)
-        self._nodes[self._seat] = held, self._kept, self._port, held - self._kept > self._needed + _SPARE
+        has_spare = held - self._kept > self._needed + _SPARE
+        self._nodes[self._seat] = held, self._kept, self._port, has_spare, self._indexed >> 10
 
     def _shrink(self) -> None:
         self._heap.shrink()

@@ -9,7 +9,6 @@ import weakref
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TypeVar
 
 import pyarrow as pa
 
@@ -30,7 +29,6 @@ _FOR_BUCKETS = 0.8
 """Of the room. The rest is for tables that are pulled whole: from a disk the picks would not go in pieces."""
 _LOOK_EVERY = 0.25  # seconds
 
-T = TypeVar("T")
 Kept = Encoded | Spilled | Several
 
 
@@ -95,14 +93,12 @@ class Cache:
 
     def in_memory(self, output: Output, part: float) -> Encoded | None:
         """The same, if it fits within that part of the room."""
-        with contextlib.suppress(OSError):
-            return self.if_room(output.table.nbytes, part, lambda: Encoded.of(output))
+        if self._board.may_keep(size := output.table.nbytes, part):
+            with contextlib.suppress(OSError):
+                return self.counted(size, lambda: Encoded.of(output))
         return None
 
-    def if_room(self, size: int, part: float, make: Callable[[], T]) -> T | None:
-        return self.counted(size, make) if self._board.may_keep(size, part) else None
-
-    def counted(self, size: int, make: Callable[[], T]) -> T:
+    def counted(self, size: int, make: Callable[[], Encoded]) -> Encoded:
         """It counts from before it is made, as a stage's tasks end together, and for as long as it lives."""
         self._declare(size)
         try:

@@ -77,7 +77,7 @@ class Runner:
         """Where the rows of each task that has begun are now."""
         self._board = board
         self._cache = Cache(board, config.data_dir)
-        self._indexes = Indexes(self._cache)
+        self._indexes = Indexes(board)
         self._loader = partial(Loader, files.shelf, indexes=self._indexes)
         self._exchange = Exchange(config.url, peers, self._cache)
         self._broadcast = Broadcast(config.url, peers, files, self._cache)
