@@ -5,6 +5,7 @@ Short tasks on neighbouring partitions become one, and `hops` go between the sta
 
 import itertools
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterator, Sequence
 
@@ -102,7 +103,7 @@ class Bundler:
             return stage
         # A stage that adds comes after the rows that pass have been counted.
         passing = _PASSING if tasks[0].filtered and not stage.adds else 1
-        seconds = max((max(task.seconds for task in tasks) - stage.setup) * passing, 1e-6)
+        seconds = max((statistics.median(task.seconds for task in tasks) - stage.setup) * passing, 1e-6)
         longest = max(_LONGEST, _SETUPS * stage.setup)
         most = max(
             min(longest / seconds, math.ceil(1.5 * len(tasks) / self._runs.cores) - 1), _BRIEF / seconds
