@@ -150,6 +150,7 @@ class Box:
                 0,
                 task.is_quick if self.old else flag,
                 state,
+                *(() if self.old else (1,)),
                 seconds,
             )
 

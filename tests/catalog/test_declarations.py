@@ -2,6 +2,7 @@
 
 import importlib
 import re
+from collections import Counter
 from typing import ClassVar
 from unittest import mock
 
@@ -99,3 +100,9 @@ def test_a_file_needs_a_declared_kind():
 )
 def test_a_purge_suspects_every_file_that_is_not_declared_to_be_without_rows(kind, may):
     assert file_kinds.may_hold_rows(f"abcdef-{kind}-0123456789abcdef0123") == may
+
+
+def test_tables_share_a_prefix_only_as_two_views_of_the_same_records():
+    importlib.import_module("medoid.coordinator.server")
+    counts = Counter(table.prefix for table in tables.TABLES)
+    assert {prefix for prefix, count in counts.items() if count > 1} == {"jobs/", "receipts/"}

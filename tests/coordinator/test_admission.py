@@ -109,3 +109,15 @@ async def test_a_short_job_does_not_wait_for_a_long_one_with_outputs_as_large():
     await jobs.start("long", "a", Load(100, outputs=MEMORY, products=CORES * 10**13))
     assert await jobs.start("short", "a", Load(100, outputs=MEMORY)) == {"long", "short"}
     await jobs.end("long", "short")
+
+
+async def test_a_priority_passes_only_the_teams_own_jobs():
+    admission, claim, order = Admission(), Claim(1, 10**9), []
+
+    async def run(team, priority):
+        async with admission.place(team, claim, priority):
+            order.append((team, priority))
+            await asyncio.sleep(0)
+
+    await asyncio.gather(*(run(*each) for each in [("a", 0), ("a", -1), ("a", 0), ("b", 0), ("a", 1)]))
+    assert order == [("a", 0), ("b", 0), ("a", 1), ("a", 0), ("a", -1)]

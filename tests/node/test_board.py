@@ -40,6 +40,11 @@ def test_the_team_with_the_fewest_cores_goes_first():
     assert admit(rows, cores=4, memory=100) == [3, 1, 4, 2]
 
 
+def test_teams_get_cores_in_proportion_to_their_shares():
+    rows = board(*[{"team": 1, "share": 1}] * 20, *[{"team": 2, "share": 4}] * 20)
+    assert rows["team"][admit(rows, cores=8, memory=100)].tolist().count(2) == 8
+
+
 def test_a_task_waits_for_its_like_and_for_smaller_jobs_but_not_for_a_larger_one():
     rows = board({"state": RUNNING, "size": 2}, *({"size": each} for each in (9, 3, 0.2, 0.2)))
     assert admit(rows, cores=1, memory=100) == [3]

@@ -15,11 +15,11 @@ from medoid.node.tasks.runner import _in_thread
 from medoid.rows.schema import Schema
 
 
-def size_of(k, where=None, cpu_seconds=0, box_seconds=1, sizes=None, team="a"):
+def size_of(k, where=None, cpu_seconds=0, box_seconds=1, sizes=None, team="a", priority=0):
     """On a box with a full partition for each of its 8 cores."""
     job = Job(kind="select", request=Request(k=k, where=where), schema=Schema(dim=768), rows=(200_000,) * 8)
     sizes = sizes or Sizes()
-    return sizes.of_stage(sizes.enter(team, job), box_seconds, cpu_seconds, cores=8)
+    return sizes.of_stage(sizes.enter(team, job, priority), box_seconds, cpu_seconds, cores=8)
 
 
 def test_a_job_is_small_unless_it_is_sure_to_be_large_or_has_turned_out_so():
@@ -37,6 +37,13 @@ def test_a_flood_sinks_but_a_teams_large_job_does_not_slow_its_small_ones():
     size_of(50_000, sizes=sizes)
     assert [size_of(10, sizes=sizes) for _ in range(4)] == pytest.approx([1, 2, 3, 4])
     assert size_of(10, sizes=sizes, team="b") == 1
+
+
+def test_a_high_priority_sinks_the_teams_other_jobs_and_gains_nothing_over_other_teams():
+    sizes = Sizes()
+    assert size_of(50_000, sizes=sizes, priority=1) == (large := size_of(50_000))
+    assert size_of(10, sizes=sizes) > 2 * large
+    assert (size_of(10, sizes=sizes, team="b"), size_of(10, priority=-1)) == (1, 8)
 
 
 async def test_a_task_that_turns_out_large_gives_its_place_to_the_next_small_one(tmp_path):

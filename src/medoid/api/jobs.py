@@ -30,6 +30,7 @@ Ids = list[int | str]
 JobId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{8,64}\Z")]
 Timeout = Annotated[float, msgspec.Meta(gt=0, le=604_800)]
 Role = Literal["with", "against"]
+Priority = Literal["low", "normal", "high"]
 State = Literal["running", "done", "refused", "cancelled"]
 
 
@@ -63,6 +64,8 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     list_sizes: dict[str, list[Annotated[int, msgspec.Meta(ge=0)]]] | UnsetType = UNSET
     """For a field that joins several lists, their lengths. Each of them must then name a row."""
     recompute: bool = False
+    priority: Priority | UnsetType = UNSET
+    """Among the team's own jobs. A low one also yields to other teams'."""
     timeout: Timeout | None = None
     """Without one a job may take any time, but is refused once its data has been out of reach for 120 s."""
 

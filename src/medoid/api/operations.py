@@ -97,6 +97,8 @@ class CreateToken(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     role: Role
     request_id: RequestId | None = None
     """Makes a retry return the same token."""
+    expires: Annotated[float, msgspec.Meta(gt=0, le=1e10)] | None = None
+    """After so many seconds."""
 
 
 class TokenInfo(msgspec.Struct, kw_only=True):
@@ -105,6 +107,16 @@ class TokenInfo(msgspec.Struct, kw_only=True):
     role: Role
     created: float
     revoked: bool = False
+    expires: float | msgspec.UnsetType = msgspec.UNSET
+    """Unix time."""
+
+    @property
+    def least_format(self) -> int:
+        """An earlier release would accept it for ever."""
+        return 7 if self.expires else 1
+
+    def has_expired(self, now: float) -> bool:
+        return isinstance(self.expires, float) and now >= self.expires
 
 
 class NewToken(msgspec.Struct, kw_only=True):

@@ -15,7 +15,7 @@ from msgspec import UNSET, UnsetType
 from xxhash import xxh3_128_hexdigest
 
 from medoid.api.collections import Name
-from medoid.api.jobs import Cited, JobId, StageTrace, Timeout
+from medoid.api.jobs import Cited, JobId, Priority, StageTrace, Timeout
 from medoid.jobs.match.against import MAX_PIECES
 
 VERDICTS_KEY = b"medoid.verdicts"
@@ -37,6 +37,7 @@ class SubmitVerdicts(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     allow_unjudged: bool | UnsetType = UNSET
     save_as: Name | UnsetType = UNSET
     seed: int = 0
+    priority: Priority | UnsetType = UNSET
     timeout: Timeout | None = None
 
 

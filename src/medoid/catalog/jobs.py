@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from medoid.api.jobs import Cited, Failure, JobInfo, State
+from medoid.api.jobs import Cited, Failure, JobInfo, Priority, State
 from medoid.catalog import etcd, records
 from medoid.catalog.data import BLOBS, PINS, SNAPSHOTS
 from medoid.catalog.etcd import Compare, Entry, Etcd, Op
@@ -75,6 +75,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     token: str = ""
     """While it runs: the digest of the one that submitted it."""
     allow_unjudged: bool | msgspec.UnsetType = msgspec.UNSET
+    priority: Priority | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def work(self) -> str:

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from medoid.api.teams import TeamInfo
 from medoid.catalog.tables import InBackup, Table
 
 Kind = Literal["catalog", "rows", "jobs"]
@@ -22,6 +23,7 @@ class Ledger(msgspec.Struct, frozen=True, kw_only=True):
     """None while no node has said."""
 
 
+TEAMS = Table("team-settings/", TeamInfo, InBackup.SAVED)
 LEDGER = Table("ledger", Ledger, InBackup.REBUILT)
 # process, under its lease: what it has let in since that count
 FREED = Table("freed", bool, InBackup.DROPPED)  # written after each delete: an earlier count may be too high

@@ -12,6 +12,7 @@ from medoid.catalog.tokens import PREFIX, id_of
 from medoid.cli import options
 from medoid.cli.display import clock, note, print_json, print_table
 from medoid.cli.launcher import lifecycle
+from medoid.cli.settings import Duration
 from medoid.cli.status import look
 from medoid.client.discovery import connect
 from medoid.client.layout import Home
@@ -29,14 +30,15 @@ def token() -> None:
 @token.command("create")
 @click.option("--team", required=True, help="Letters, digits, '_', '.' and '-'.")
 @click.option("--role", type=click.Choice(get_args(Role)), required=True)
-def create_token(team: str, role: str) -> None:
+@click.option("--expires", type=Duration(), help="After so long, such as 12h or 30d.  [default: never]")
+def create_token(team: str, role: str, expires: float | None) -> None:
     """Print a new token. It cannot be shown again.
 
     `read` runs jobs on any collection. `write` also creates collections and changes the team's own. `admin`
     does everything.
     """
-    asked = {"team": team, "role": role, "request_id": secrets.token_hex(16)}
-    made = connect().call("POST", "/v1/tokens", NewToken, asked)
+    asked: dict[str, object] = {"team": team, "role": role, "request_id": secrets.token_hex(16)}
+    made = connect().call("POST", "/v1/tokens", NewToken, asked | ({"expires": expires} if expires else {}))
     click.echo(made.token)
     note(f"To revoke it: medoid token revoke {made.id}")
 
@@ -50,7 +52,7 @@ def list_tokens(as_json: bool) -> None:
         return print_json(tokens)
     print_table(
         ("ID", "team", "role", "created", "state"),
-        ((t.id, t.team, t.role, clock(t.created), "revoked" if t.revoked else "valid") for t in tokens),
+        ((t.id, t.team, t.role, clock(t.created), _validity(t)) for t in tokens),
     )
 
 
@@ -152,6 +154,12 @@ def remove(names: tuple[str, ...], not_restored: bool) -> None:
         removed = list(dict.fromkeys(removed))
         lifecycle.retire(Home(), removed)
     click.echo(f"Removed {', '.join(removed) or 'nothing'}")
+
+
+def _validity(token: TokenInfo) -> str:
+    if token.revoked or token.has_expired(time.time()):
+        return "revoked" if token.revoked else "expired"
+    return f"valid until {clock(token.expires)}" if token.expires else "valid"
 
 
 def _state(node: NodeState) -> str:

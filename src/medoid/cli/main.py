@@ -36,6 +36,7 @@ OPERATOR_COMMANDS = {
     "status": ("status:status", "Show what is up, and name what is wrong."),
     "usage": ("usage:usage", "Show each team's jobs, CPU seconds and bytes."),
     "token": ("admin:token", "Create, list or revoke teams' tokens."),
+    "team": ("teams:team", "Set or list teams' shares of the cores and the disks."),
     "locations": ("transfers:locations", "Allow the nodes to read or write files for a team."),
     "nodes": ("admin:nodes", "List, drain or remove nodes."),
     "catalog": ("backups:catalog", "Back up or restore the catalog."),

@@ -102,6 +102,11 @@ running = together(
     allow_unjudged,
     click.option("--save-as", metavar="NAME", help="Make an annotation with the answer for each row."),
     click.option("--recompute", is_flag=True, help="Use no stored result and no cached task output."),
+    click.option(
+        "--priority",
+        type=click.Choice(["low", "normal", "high"]),
+        help="Among your team's jobs. A low one also yields to other teams'.",
+    ),
     partial,
     click.option(
         "--timeout",

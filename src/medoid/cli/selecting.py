@@ -143,7 +143,7 @@ def _run_here(
 
     if request.pop("detach", False):
         raise click.UsageError("--detach needs a cluster, so it does not go with --from")
-    for without_effect in ("recompute", "partial"):  # nothing is cached here, and nothing is half imported
+    for without_effect in ("recompute", "partial", "priority"):  # nothing is cached, half imported or shared
         request.pop(without_effect, None)
     with RoundProgress("prepare  read"):
         points = Points.read(paths, **reading)

@@ -42,6 +42,16 @@ class Size(click.ParamType):
         return size
 
 
+class Duration(click.ParamType):
+    name = "duration"
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> float:
+        match = re.fullmatch(r"(\d{1,9}(?:\.\d+)?) *([smhd])", str(value))
+        if not (match and float(match[1])):
+            self.fail(f"{value!r} is not a duration such as 90s, 30m, 12h or 7d", param, ctx)
+        return float(match[1]) * {"s": 1, "m": 60, "h": 3_600, "d": 86_400}[match[2]]
+
+
 _ROOM = {
     "catalog_room": "What the teams' quotas in the catalog add up to, at most.  [default: 4G]",
     "disk_room": "The same on the nodes, counting every copy.  [default: what the disks hold]",

@@ -87,7 +87,8 @@ def _run(kind: str, values: dict[str, Any]) -> None:
     if out:
         writers.check_table_path(out)
     if paths:
-        request.pop("recompute", None)
+        for without_effect in ("recompute", "priority"):
+            request.pop(without_effect, None)
         return deliver(_run_here(kind, paths, reading, request, out), out, as_json)
     from medoid.client.client import Client
 

@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, Literal, Self, Unpack
 
+from msgspec import UNSET, UnsetType
+
 from medoid.api.collections import BeginImport, CollectionInfo, ColumnsRead, CreateCollection, Original
 from medoid.api.export import Stamp
 from medoid.api.importing import check_placing, new_placing
@@ -14,6 +16,7 @@ from medoid.api.jobs import JobInfo
 from medoid.api.locations import Allow, LocationInfo, Revoke, folder_url, is_inside, unescaped
 from medoid.api.losses import AcceptedLoss
 from medoid.api.operations import Status, some_of
+from medoid.api.teams import SetTeam, TeamInfo
 from medoid.api.transfers import TransferInfo, folder_taken
 from medoid.api.usage import DAYS, TeamUsage
 from medoid.client.annotating import import_entries
@@ -152,6 +155,17 @@ class Client:
     def usage(self, since: float = DAYS) -> list[TeamUsage]:
         """What this team or, for an admin, each team has used since the day that was so many days ago."""
         return self._transport.call("GET", "/v1/usage", list[TeamUsage], query={"since": since})
+
+    def set_team(
+        self, team: str, *, share: float | UnsetType = UNSET, disk: int | UnsetType | None = UNSET
+    ) -> TeamInfo:
+        """For an admin: set a team's share of the cores, or the bytes that it may keep, with every copy."""
+        asked = SetTeam(team=team, share=plain(share), disk=plain(disk))
+        return self._transport.call("POST", "/v1/teams", TeamInfo, asked)
+
+    def teams(self) -> list[TeamInfo]:
+        """Those for which something is set. Only an admin sees other teams."""
+        return self._transport.call("GET", "/v1/teams", list[TeamInfo])
 
     def import_files(
         self,

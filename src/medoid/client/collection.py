@@ -550,14 +550,14 @@ class Collection:
         options.pop("recompute", None)  # these jobs always do
         check_names(options, [name for name in kind.__struct_fields__ if name not in ("collection", "job")])
         _check_finite(options)
-        fields = _take_annotating(options) | {name: plain(value) for name, value in options.items()}
+        fields = _take_optional(options) | {name: plain(value) for name, value in options.items()}
         return self._send(kind(collection=self.name, job=new_id(), **fields))
 
     def _submit(self, options: dict[str, Any]) -> Job:
         check_names(options.keys() - {"k", "ids"}, JobOptions.__annotations__)
         _check_finite(options)
         settings = {name: plain(options.pop(name)) for name in _CLUSTER_OPTIONS if name in options}
-        settings |= _take_annotating(options)
+        settings |= _take_optional(options)
         request, lists = split_options(options, self.schema, self._read_ids)
         message = Submit(
             collection=self.name,
@@ -605,9 +605,10 @@ class Collection:
         return self._call(method, *parts, **options | {"query": self._once()})
 
 
-def _take_annotating(options: dict[str, Any]) -> dict[str, Any]:
+def _take_optional(options: dict[str, Any]) -> dict[str, Any]:
     """Those that are not used are left out."""
-    taken = {name: options.pop(name, None) for name in ("with_", "allow_unjudged", "given_where", "save_as")}
+    names = "with_", "allow_unjudged", "given_where", "save_as", "priority"
+    taken = {name: options.pop(name, None) for name in names}
     taken["allow_unjudged"] = plain(taken["allow_unjudged"]) or None
     taken["given_where"] = all_of(plain(taken["given_where"]))
     if taken["save_as"] is not None:

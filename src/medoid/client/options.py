@@ -10,6 +10,7 @@ from typing import Any, Literal, TypeAlias, TypedDict
 import numpy as np
 import pyarrow as pa
 
+from medoid.api.jobs import Priority
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
@@ -82,6 +83,7 @@ class JobOptions(Options, total=False):
     snapshot: str | None
     partial: bool
     recompute: bool
+    priority: Priority | None
     timeout: float | None
 
 
@@ -94,6 +96,7 @@ class VerdictJobOptions(TypedDict, total=False):
     snapshot: str | None
     partial: bool
     recompute: bool
+    priority: Priority | None
     timeout: float | None
 
 

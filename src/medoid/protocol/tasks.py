@@ -75,6 +75,8 @@ class Order(msgspec.Struct, frozen=True, kw_only=True):
     packed_relays: bytes
     keeper: str | None
     """The relay on this box, which fetches shared tables for it."""
+    share: float = 1.0
+    """The team's."""
     size: float = 0.0
     """Of the job, in seconds of each core. On a box the smallest goes first."""
     age: float = 0.0

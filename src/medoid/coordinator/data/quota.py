@@ -18,11 +18,12 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from medoid.api.operations import Gauge, some_of
+from medoid.api.teams import TeamInfo
 from medoid.catalog import coordinators
 from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.etcd import MAX_OPS
 from medoid.catalog.turns import Turns
-from medoid.catalog.usage import ADMITTED, FREED, LAST_ADMITTED, LEDGER, TALLIES, Held, Kind, Ledger
+from medoid.catalog.usage import ADMITTED, FREED, LAST_ADMITTED, LEDGER, TALLIES, TEAMS, Held, Kind, Ledger
 from medoid.coordinator.context import Context
 from medoid.errors import Busy, Error, TooLarge
 from medoid.protocol.copies import COPIES
@@ -96,7 +97,12 @@ class Quota:
         """This coordinator's, of what is kept back."""
         self._tallies = defaultdict[int, Counter[str]](Counter)
         self._changed_tallies: set[int] = set()
+        self._teams: dict[str, TeamInfo] = {}
         self._add_up(Ledger(), [])
+
+    def settings(self, team: str) -> TeamInfo:
+        """As of the last refresh."""
+        return self._teams.get(team) or TeamInfo(team=team)
 
     async def reserve(self, team: str, **sizes: int) -> Callable[[], None]:
         """Count that many more bytes of each Kind against the team, or refuse them all. Files count once.
@@ -194,9 +200,12 @@ class Quota:
                 held, bound = self._counted[kind, team], self._bound(kind, team, counted=True)
                 if held + size <= bound:
                     raise _InDoubt(team)  # only claims are in the way
+                remedy = _BOUNDS[kind].remedy
+                if kind != "catalog" and (disk := self.settings(team).disk):
+                    remedy += f". An admin has set its --disk to {_in_mib(disk)}"
                 raise TooLarge(
                     f"team {team!r} keeps {_in_mib(held)} of {_BOUNDS[kind].what}, and {size:,} more bytes "
-                    f"would pass its quota, which is now {_in_mib(bound)}: {_BOUNDS[kind].remedy}"
+                    f"would pass its quota, which is now {_in_mib(bound)}: {remedy}"
                 )
         return asked
 
@@ -216,14 +225,15 @@ class Quota:
             LAST_ADMITTED.put(self._process, own) if own else LAST_ADMITTED.delete(self._process),
         )
         claims = LAST_ADMITTED.read_under(""), ADMITTED.read_under("")
-        reads = LEDGER.read(""), coordinators.read_all(), *claims
+        reads = TEAMS.read_under(""), LEDGER.read(""), coordinators.read_all(), *claims
         told = self._untold.copy()
         try:
             outcome = await self._etcd.txn((), [*reads, *(tell if own or self._has_told else ()), *puts])
         except BaseException:
             self._changed_tallies.update(changed)
             raise
-        counted, known, last_admitted, admitted = outcome.reads
+        teams, counted, known, last_admitted, admitted = outcome.reads
+        self._teams = {each.key: each.record for each in map(TEAMS.decode, teams)}
         ledger = stored.record if (stored := LEDGER.one(counted)) else Ledger()
         self._fresh -= fresh
         self._untold -= told
@@ -242,7 +252,10 @@ class Quota:
         bound = _BOUNDS[kind]
         free, held = (self._free_as_counted, self._counted) if counted else (self._free, self._held)
         room = free[bound.space] + min(held[kind, team], self._most(kind))
-        return max(bound.least, (1 - _UNTOLD) * room * bound.times_free / (1 + bound.times_free))
+        room *= bound.times_free / (1 + bound.times_free)
+        if bound.space == "disks" and (disk := self.settings(team).disk):
+            room = min(room, disk - held["jobs" if kind == "rows" else "rows", team])
+        return max(bound.least, (1 - _UNTOLD) * room)
 
     def _most(self, kind: Kind) -> float:
         """The most that counts against others: before quotas, one team could store more than all the room."""

@@ -15,6 +15,7 @@ from medoid.catalog.turns import Turns
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.roll import Rolls
 from medoid.coordinator.http.routes import Call, Caller, Route
+from medoid.coordinator.upgrade import require_finished
 from medoid.errors import Forbidden, Unauthorized
 
 OPERATOR = Caller("admin", "admin")
@@ -24,6 +25,7 @@ _TRUSTED_FOR = 1.0  # seconds for which a coordinator goes by its copy of the to
 
 class Access:
     def __init__(self, context: Context, rolls: Rolls | None = None) -> None:
+        self._context = context
         self._security = context.config.security
         self._etcd, self._rolls = context.etcd, rolls
         self._tokens = Tokens(context.etcd)
@@ -56,6 +58,8 @@ class Access:
             raise Unauthorized(
                 "the token has been revoked" if info else "the cluster does not know this token"
             )
+        if info.has_expired(time.time()):
+            raise Unauthorized("the token has expired: ask an admin for a new one")
         if _RANKS.index(info.role) < _RANKS.index(role):
             raise Forbidden(f"this needs a token with the {role} role; this one has the {info.role} role")
         return Caller(info.team, info.role, self._tokens.entries[hashed])
@@ -73,11 +77,13 @@ class Access:
     async def _create(self, call: Call) -> NewToken:
         """Create a token for a team."""
         asked: CreateToken = call.body
-        message = msgspec.json.encode(
-            [asked.team, asked.role, asked.request_id or call.request_id or secrets.token_hex()]
-        )
+        if asked.expires:
+            await require_finished(self._context, "a token that expires", to=7)
+        request, now = asked.request_id or call.request_id or secrets.token_hex(), time.time()
+        message = msgspec.json.encode([asked.team, asked.role, request, *filter(None, [asked.expires])])
         token = PREFIX + hmac.digest(self._security.secret.encode(), message, "sha256").hex()
-        info = TokenInfo(id=id_of(token), team=asked.team, role=asked.role, created=time.time())
+        expires = now + asked.expires if asked.expires else msgspec.UNSET
+        info = TokenInfo(id=id_of(token), team=asked.team, role=asked.role, created=now, expires=expires)
         await self._tokens.add(digest(token), info)
         return NewToken(id=info.id, token=token)
 

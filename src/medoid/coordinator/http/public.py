@@ -22,6 +22,7 @@ from medoid.coordinator.http.backups import BackupRoutes
 from medoid.coordinator.http.nodes import NodeRoutes
 from medoid.coordinator.http.once import Once
 from medoid.coordinator.http.routes import Call, Route, Router
+from medoid.coordinator.http.team_settings import TeamRoutes
 from medoid.coordinator.looks import Check
 from medoid.coordinator.status import Prober
 from medoid.errors import Error, Unavailable
@@ -69,6 +70,7 @@ class PublicApi:
             *routes,
             *access.routes,
             *NodeRoutes(context, copies).routes(),
+            *TeamRoutes(data).routes(),
             *BackupRoutes(data).routes(),
             Route("GET", "/v1/status", self._status, "read", query=StatusQuery, reply=Status),
             Route("GET", "/v1/usage", self._used, "read", query=UsageQuery, reply=list[TeamUsage]),

@@ -7,6 +7,7 @@ room by its partitions or by its outputs, whichever is the greater part (journal
 import asyncio
 import contextlib
 import math
+from collections import defaultdict
 from collections.abc import AsyncIterator, Hashable
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -48,26 +49,31 @@ def _budget(size_class: int) -> int:
 
 
 class _Room:
-    """First come, first served, so that small jobs cannot keep a large one out for ever."""
+    """First come, first served, so that small jobs cannot keep a large one out for ever. A team's own
+    room lets those of a higher priority in first."""
 
     def __init__(self) -> None:
         self._used = 0
-        self._door = asyncio.Lock()
+        self._doors = defaultdict[int, asyncio.Lock](asyncio.Lock)
         self._freed = asyncio.Event()
 
-    def is_open(self, weight: int, limit: int) -> bool:
-        return not self._door.locked() and self._fits(weight, limit)
+    def is_open(self, weight: int, limit: int, priority: int) -> bool:
+        return not self._doors[priority].locked() and self._may_enter(weight, limit, priority)
 
-    def _fits(self, weight: int, limit: int) -> bool:
+    def _may_enter(self, weight: int, limit: int, priority: int) -> bool:
         """What is over the limit by itself gets the room alone."""
-        return not self._used or self._used + weight <= limit
+        is_first = not any(door.locked() for other, door in self._doors.items() if other > priority)
+        return is_first and (not self._used or self._used + weight <= limit)
 
     @contextlib.asynccontextmanager
-    async def place(self, weight: int, limit: int) -> AsyncIterator[None]:
-        async with self._door:
-            while not self._fits(weight, limit):
-                self._freed.clear()
-                await self._freed.wait()
+    async def place(self, weight: int, limit: int, priority: int) -> AsyncIterator[None]:
+        async with self._doors[priority]:
+            try:
+                while not self._may_enter(weight, limit, priority):
+                    self._freed.clear()
+                    await self._freed.wait()
+            finally:
+                self._freed.set()  # for those at the other doors
             self._used += weight
         try:
             yield
@@ -82,17 +88,19 @@ class Admission:
     def __init__(self) -> None:
         self._rooms = WeakValueDictionary[Hashable, _Room]()
 
-    def must_wait(self, team: str, claim: Claim) -> bool:
-        return not all(room.is_open(claim.weight, limit) for room, limit in self._rooms_for(team, claim))
+    def must_wait(self, team: str, claim: Claim, priority: int = 0) -> bool:
+        return not all(
+            room.is_open(claim.weight, *rest) for room, *rest in self._rooms_for(team, claim, priority)
+        )
 
     @contextlib.asynccontextmanager
-    async def place(self, team: str, claim: Claim) -> AsyncIterator[None]:
+    async def place(self, team: str, claim: Claim, priority: int = 0) -> AsyncIterator[None]:
         async with contextlib.AsyncExitStack() as stack:
-            for room, limit in self._rooms_for(team, claim):
-                await stack.enter_async_context(room.place(claim.weight, limit))
+            for room, *rest in self._rooms_for(team, claim, priority):
+                await stack.enter_async_context(room.place(claim.weight, *rest))
             yield
 
-    def _rooms_for(self, team: str, claim: Claim) -> list[tuple[_Room, int]]:
+    def _rooms_for(self, team: str, claim: Claim, priority: int) -> list[tuple[_Room, int, int]]:
         budget, classes = _budget(claim.size_class), (claim.size_class, claim.time_class)
-        limits = ((classes, team), budget // 3), (classes, budget)
-        return [(self._rooms.setdefault(key, _Room()), limit) for key, limit in limits]
+        limits = ((classes, team), budget // 3, priority), (classes, budget, 0)
+        return [(self._rooms.setdefault(key, _Room()), limit, door) for key, limit, door in limits]

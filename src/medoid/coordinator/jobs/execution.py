@@ -82,6 +82,8 @@ class Work:
     """The name of each one's blob."""
     paces: Mapping[str, float] = field(default_factory=dict)
     """For its first stage."""
+    priority: int = 0
+    """Low is -1, and high 1."""
     is_query: bool = False
     """It has no record, so only its caller can take it to another coordinator."""
 
@@ -139,7 +141,7 @@ class Execution:
         runs = Runs.of(self._partitions, self._crews.fleet().cores)
         self._bundler: Bundler = Bundler(self._next_stage, runs, self.driver.hops)
         self._digest = digest_of(self._work.digest, runs)  # other runs would make other tasks
-        self._size = self._sizes.enter(self._work.team, self._work.job)
+        self._size = self._sizes.enter(self._work.team, self._work.job, self._work.priority)
         return self
 
     async def __aexit__(self, *_: Any) -> None:
@@ -294,6 +296,7 @@ class Execution:
             files=self._files,
             packed_relays=packed[id(first.relays)],
             keeper=first.keeper,
+            share=self._size.share,
             size=self._sizes.of_stage(self._size, first.box_seconds, spent, cores),
             age=first.started - self._began,
         )

@@ -39,7 +39,7 @@ class Executor:
         self._context = context
         self._data = data
         self._admission = Admission()
-        self._sizes = Sizes()
+        self._sizes = Sizes(lambda team: data.quota.settings(team).share)
         self._framing: dict[Execution, Snapshot] = {}
         self.queued: set[str] = set()
         """The IDs of the work that waits for admission."""
@@ -82,7 +82,7 @@ class Executor:
         """Gives the seconds that it had to wait, if it did."""
         asked, fleet, waited = time.monotonic(), self.crews.fleet(), None
         claim = Claim.of(load_of(work.job), fleet.cores, fleet.memory)
-        must_wait = self._admission.must_wait(work.team, claim)
+        must_wait = self._admission.must_wait(work.team, claim, work.priority)
         if must_wait and claim.size_class and (where := work.job.request.where):  # it may be far smaller
             counting = self.stream(work.team, "count", work.snapshot, Request(where=where), {})
             (passing,) = [msgspec.msgpack.decode(output.report) async for output in counting]
@@ -90,7 +90,7 @@ class Executor:
         async with contextlib.AsyncExitStack() as stack:
             self.queued.add(work.id)
             try:
-                await stack.enter_async_context(self._admission.place(work.team, claim))
+                await stack.enter_async_context(self._admission.place(work.team, claim, work.priority))
             finally:
                 self.queued.discard(work.id)
             if must_wait:

@@ -6,13 +6,13 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import TypeVar, get_args
 
 import msgspec
 import pyarrow as pa
 from msgspec.structs import replace
 
-from medoid.api.jobs import Failure, JobInfo, StageTrace
+from medoid.api.jobs import Failure, JobInfo, Priority, StageTrace
 from medoid.api.results import outline_of, reissued, rescored, result_table
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare, Op, permitted_by
@@ -338,6 +338,7 @@ class Run:
             snapshot=snapshot,
             attachments=blobs,
             paces=record.paces,
+            priority=get_args(Priority).index(record.priority or "normal") - 1,
         )
 
     async def _execute(self, job: Job, snapshot: Snapshot, blobs: dict[str, str], part: str = "") -> Output:

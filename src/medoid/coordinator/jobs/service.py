@@ -368,6 +368,7 @@ class Jobs:
             attachments={name: len(ids) for name, (ids, _) in lists.items()},
             lists={name: digest for name, (_, digest) in lists.items()},
             recompute=asked.recompute,
+            priority=asked.priority,
             timeout=asked.timeout,
             accepted=self._data.clock.time.now,
             paces=self._executor.crews.paces,

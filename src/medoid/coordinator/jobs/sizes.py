@@ -1,6 +1,7 @@
 """A job's *size*, by which boxes order their work: the seconds of each core that it is known to need."""
 
 import itertools
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from medoid.jobs.load import load_of
@@ -9,24 +10,29 @@ from medoid.jobs.tasks import Job
 _PRODUCTS_A_SECOND = 3e11  # of a fast core at its peak
 _STAGE_COUNTS = 16  # times, at most. So a job's hops and sums do not wait for other jobs' long tasks
 _ALIKE = 2  # times
+_LOW_COUNTS = 8  # times
 
 
 @dataclass(eq=False)
 class Size:
     team: str
     least_cpu_seconds: float
+    priority: int
+    share: float
     seconds: float = 0.0
 
 
 class Sizes:
     """Of the jobs that one coordinator drives."""
 
-    def __init__(self) -> None:
+    def __init__(self, share_of: Callable[[str], float] = lambda team: 1) -> None:
+        self._share_of = share_of
         self._by_team: dict[str, list[Size]] = {}
 
-    def enter(self, team: str, job: Job) -> Size:
+    def enter(self, team: str, job: Job, priority: int = 0) -> Size:
         """A filter may leave hardly any work, so such a job is judged only by what it has done."""
-        size = Size(team, 0 if job.request.where else load_of(job).products / _PRODUCTS_A_SECOND)
+        least = 0 if job.request.where else load_of(job).products / _PRODUCTS_A_SECOND
+        size = Size(team, least, priority, self._share_of(team))
         self._by_team.setdefault(team, []).append(size)
         return size
 
@@ -38,9 +44,15 @@ class Sizes:
     def of_stage(self, size: Size, box_seconds: float, cpu_seconds: float, cores: int) -> float:
         """The stage needs so long of a box, and the job has used so much CPU time.
 
-        Its team's earlier jobs count too, unless they are far larger. So a flood sinks below others' jobs.
+        The team's jobs that are to go before it count too, so a flood sinks below other teams' jobs. Those
+        are the earlier ones that are not far larger, and all of a higher priority.
         """
         size.seconds = max(size.least_cpu_seconds / cores, cpu_seconds / cores + box_seconds)
-        earlier = itertools.takewhile(lambda each: each is not size, self._by_team[size.team])
-        queue = size.seconds + sum(each.seconds for each in earlier if each.seconds <= _ALIKE * size.seconds)
+        earlier = itertools.takewhile(lambda each: each is not size, team := self._by_team[size.team])
+        alike = (
+            e.seconds for e in earlier if e.priority == size.priority and e.seconds <= _ALIKE * size.seconds
+        )
+        urgent = (_ALIKE * each.seconds for each in team if each.priority > size.priority)
+        own = size.seconds * (_LOW_COUNTS if size.priority < 0 else 1)
+        queue = own + sum(alike) / size.share + sum(urgent)
         return queue * min(_STAGE_COUNTS * box_seconds / size.seconds, 1) if size.seconds else 0

@@ -5,16 +5,19 @@ A lease lasts 2 s, and starts anew if etcd's leader stopped with it. See journal
 
 import asyncio
 import random
+from urllib.parse import urlsplit
 
 from medoid.catalog import coordinators
 from medoid.coordinator.context import Context
+from medoid.errors import Unavailable
 from medoid.net.loops import all_of, for_callers
+from medoid.net.peers import PING_AFTER
 
 _LOOK_EVERY = 0.05
 
 
 async def has_stopped(context: Context, url: str) -> bool:
-    """A coordinator that is only silent may be busy, and must keep its jobs. But then its nodes answer."""
+    """One that is silent may be busy, and must keep its jobs. But then the rest of its machine answers."""
     peers = context.peers
     if await peers.is_gone(url):
         return True
@@ -22,13 +25,25 @@ async def has_stopped(context: Context, url: str) -> bool:
         return False
     machines = {each.machine for each in await coordinators.list_all(context.etcd) if each.url == url}
     nodes = [node for node in context.members.workers.values() if node.url]
-    own = [node.url for node in nodes if node.machine in machines]
-    others = [node.url for node in nodes if node.machine not in machines and peers.answers(node.url)]
-    if not (own and others):
+    if not (others := [n.url for n in nodes if n.machine not in machines and peers.answers(n.url)]):
         return False
+    own = [node.url for node in nodes if node.machine in machines]
+    beside = _is_silent(context, random.choice(own)) if own else _is_etcd_silent(context, url)
     # If another machine is silent too, this coordinator may be the one that is cut off.
-    asked = (_is_silent(context, random.choice(each)) for each in (own, others))
-    return await all_of(asked) == [True, False] and not peers.answers(url)
+    found = await all_of([beside, _is_silent(context, random.choice(others))])
+    return found == [True, False] and not peers.answers(url)
+
+
+async def _is_etcd_silent(context: Context, url: str) -> bool:
+    """The member on that coordinator's host, if there is just one."""
+    members = [each for each in context.etcd.urls if urlsplit(each).hostname == urlsplit(url).hostname]
+    if len(members) != 1:
+        return False
+    try:
+        await context.etcd.call_member(members[0], "maintenance/status", {}, PING_AFTER)
+    except Unavailable:
+        return True
+    return False
 
 
 async def _is_silent(context: Context, url: str) -> bool:

@@ -63,6 +63,8 @@ class Need:
     """Of its job, in seconds."""
     is_task: bool = False
     """More like it are likely to follow."""
+    share: float = 1.0
+    """Of its team."""
 
 
 class Turn:
@@ -153,7 +155,7 @@ class Board:
         """Wait until the box has room for some work, and keep that room for the length of the block."""
         index, now, team = self._lock_any(0, self._mine), time.monotonic(), zlib.crc32(need.team.encode())
         asked = now - need.age, need.memory, team, need.threads
-        self._rows[index] = (now, *asked, self._port, False, WAITING, need.size)
+        self._rows[index] = (now, *asked, self._port, False, WAITING, need.share, need.size)
         turn = self._mine[index] = Turn(self._rows[index : index + 1], self._dispatch)
         self._in_use.set()
         try:

@@ -27,6 +27,7 @@ ROW = np.dtype(  # as large as in earlier releases, whose nodes may share the bo
         ("port", "u2"),
         ("is_starved", "?"),
         ("state", "u1"),
+        ("share", "f2"),  # an earlier release leaves it as it was
         ("size", "f4"),
     ],
     align=True,
@@ -48,6 +49,7 @@ class _Waiter(NamedTuple):
     memory: int
     team: int
     cores: int
+    share: float
 
 
 @dataclass(eq=False)
@@ -67,13 +69,13 @@ class _Lane:
         self.by_team[task.team] += task.cores
 
     def head(self, has_core: bool) -> _Waiter | None:
-        """The team with the fewest cores goes first, and then the oldest job."""
+        """The team with the fewest cores for its share goes first, and then the oldest job."""
         able = (
             task
             for task in self.waiting
             if (has_core or not task.cores) and not (self.is_blocked and task.memory)
         )
-        return min(able, key=lambda task: (task.cores and self.by_team[task.team], task), default=None)
+        return min(able, key=lambda t: (t.cores * (self.by_team[t.team] + 0.5) / t.share, t), default=None)
 
 
 class Turns(NamedTuple):
@@ -120,8 +122,8 @@ def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
         return Turns([], False)
     numbers = lane_of(rows["size"]).tolist()
     lanes = {number: _Lane() for number in sorted(set(numbers))}
-    for row, (_, began, size, team, threads, _, _, state, _) in enumerate(rows.tolist()):
-        task, lane = _Waiter(began, row, size, team, min(threads, 1)), lanes[numbers[row]]
+    for row, (_, began, size, team, threads, _, _, state, share, _) in enumerate(rows.tolist()):
+        task, lane = _Waiter(began, row, size, team, min(threads, 1), share or 1), lanes[numbers[row]]
         if state == READY:
             lane.add(task._replace(cores=0))
             lane.waiting.append(task._replace(memory=0))

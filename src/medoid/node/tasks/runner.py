@@ -249,7 +249,8 @@ class Runner:
             # Pulling takes memory but no core.
             memory = task.first_memory + bundles.extra_memory(order.unpack_job(), task)
             memory += attribute_bytes(start.partition) // (len(rows) if task.borrows else 1)
-            need = Need(memory, 0 if crews else threads, order.team, order.size, order.age + pulling, True)
+            age = order.age + pulling
+            need = Need(memory, 0 if crews else threads, order.team, order.size, age, True, order.share)
             turn = await stack.enter_async_context(self._board.turn(need))
             if crews:
                 pulling -= time.monotonic()
