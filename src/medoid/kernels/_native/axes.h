@@ -25,7 +25,8 @@ MEDOID_INLINE Ints add_pairs(Ints sum, Ints a, Ints b) {
   __asm__("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
   return sum;
 #elif defined(MEDOID_AVX2)
-  __asm__("vpmaddwd %2, %1, %1; vpaddd %1, %0, %0" : "+x"(sum), "+x"(a) : "x"(b));
+  Ints products;
+  __asm__("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+x"(sum), "=&x"(products) : "x"(a), "x"(b));
   return sum;
 #elif defined(__SSE2__)
   return sum + (Ints)_mm_madd_epi16((__m128i)a, (__m128i)b);

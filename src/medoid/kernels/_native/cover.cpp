@@ -29,8 +29,9 @@ struct Pass {
   std::mutex gains_mutex{};
 
   static constexpr size_t kFewPicks = 8;        // that float64 decides faster than the points are put on a grid
+  static constexpr size_t kMostOpened = 2048;   // picks. If there are more, the opening takes kSketchFrom
   static constexpr int64_t kFirstStop = 64;     // picks before points are first regrouped; then 4 times as many
-  static constexpr int64_t kSketchFrom = 1024;  // picks after which reaches are short enough for fewer axes
+  static constexpr int64_t kSketchFrom = 256;   // picks after which reaches are short enough for fewer axes
   static constexpr double kTight = 0.4;         // of the grid's radius: a reach that a finer grid would serve better
   static constexpr double kBlurred = 0.08;      // of the grid's radius: a reach that the screen cannot see into
   static constexpr double kFar = 1.5;           // of the grid's radius: a place that a coarser grid would serve better
@@ -168,7 +169,7 @@ struct Pass {
   }
 
   void scan(Rows point_rows, const Rows& pick_rows, int threads) {
-    const Rows first(pick_rows.begin(), int64_t(pick_rows.size()) < 2 * kSketchFrom ? pick_rows.end() : pick_rows.begin() + kSketchFrom);
+    const Rows first(pick_rows.begin(), pick_rows.size() <= kMostOpened ? pick_rows.end() : pick_rows.begin() + kSketchFrom);
     if (first.size() > kFewPicks && opening_pays(point_rows.size(), first.size(), points.dim)) {
       open_with(grid_for(point_rows, first), points, point_rows, picks, first, in_turn, opened.data(), threads,
                 [&] { return Judge(*this, point_rows, first); });

@@ -20,6 +20,8 @@ MEDOID_BEGIN
 // AVX2 sums products of bytes in 16 bits, which leaves 7 bits for a code. Bytes are taken two words at a time.
 constexpr int kSmallBox = 63, kBox = kLanes == 8 ? kSmallBox : 127, kStepsAtOnce = sizeof(Part) == 1 ? 2 : 1;
 
+constexpr int64_t kLine = 64;  // bytes of the cache
+
 constexpr int kTilePicks = 4;  // that the screen reads at once, or with AMX kAmxRows, also at the end of the codes
 
 using Rows = std::vector<int32_t>;
@@ -52,7 +54,8 @@ struct Rungs {
   Rows widths;
   int64_t width, stride;
   double step;
-  int box;  // the largest number
+  int box;                // the largest number
+  bool is_short = false;  // so that AVX2 seldom wraps a sum of all its words
   std::shared_ptr<int8_t> values;
   std::vector<float> errors;
 

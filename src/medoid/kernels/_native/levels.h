@@ -43,12 +43,16 @@ MEDOID_INLINE Ints add_half_square(Ints term, Ints word) {
 // A point's code x is held as kOffset - x, which has no sign. Where words are taken in pairs, the odd ones are just -x.
 constexpr int kOffset = kWordParts == 4 ? kBox + 1 : 0;
 
+// Whether a pair that passes its tile's level goes on from that sum, or starts again. Storing the sums would hold AMX up.
+inline bool goes_on(int64_t width) { return kLanes > 4 && width > kLine && !has_amx(); }
+
 // The picks from `first` up to `last`, and the levels of their codes. Level 0 is empty. The last ones are the codes'
 // rungs, and only those can be checked.
 struct Picks {
   const Rungs& codes;
   const int64_t first, last, rows = last - first + kAmxRows, stride = codes.stride / kWordParts;
   const bool paired = pairing_pays() && codes.box == kSmallBox, crossed = codes.width <= kMostCrossed;
+  const bool go_on = codes.widths.size() > 1 && goes_on(codes.width);
   Rows ends{0};  // of each level, in words
   int levels, lowest;
   std::vector<int32_t> terms, paired_terms;  // [level][pick]: half the square, less what the products add of the pick alone

@@ -148,4 +148,28 @@ MEDOID_INLINE unsigned near_pairs(int64_t stride, PairAt pair_at) {
   return negative(fold_each<kLanes / 2>(sums, std::make_integer_sequence<int, kLanes>{}));
 }
 
+// At most the squared gaps between so many registers of two codes, in shares among the lanes. Of the first register,
+// only the bytes that are set in `counted` count. See `goes_on` for who calls it.
+template <int Registers>
+MEDOID_INLINE Ints gaps(const int8_t* x, const int8_t* s, Ints counted) {
+  Ints sum{};
+  MEDOID_UNROLL for (int i = 0; i < Registers; i++) {
+#if defined(MEDOID_VNNI)
+    const __m512i whole = _mm512_abs_epi8(_mm512_subs_epi8(((const __m512i*)x)[i], ((const __m512i*)s)[i]));
+    const Ints gap = (Ints)_mm512_min_epu8(whole, (__m512i)((i ? splat(-1) : counted) & 0x7f7f7f7f));
+    sum = multiply_add(sum, gap, gap);
+#elif defined(MEDOID_AVX2)
+    __m256i gap = _mm256_abs_epi8(_mm256_sub_epi8(((const __m256i*)x)[i], ((const __m256i*)s)[i]));
+    if (!i) gap &= (__m256i)counted;
+    const Ints squares = (Ints)_mm256_maddubs_epi16(gap, gap);
+    sum = i ? (Ints)_mm256_adds_epi16((__m256i)sum, (__m256i)squares) : squares;
+#endif
+  }
+#if defined(MEDOID_AVX2)
+  return join_halves(sum);
+#else
+  return sum;
+#endif
+}
+
 MEDOID_END

@@ -61,7 +61,8 @@ struct Tile {
   }
 
   // Sets bit pick * kTilePoints + lane of the `marks` if that pair is below the bar, for `count` picks from `first` on.
-  MEDOID_INLINE void mark(int64_t first, int count, int32_t* marks, const Amx& amx) const {
+  // If the picks' sums `go_on`, the same place of `kept` gets the pair's sum less the bar.
+  MEDOID_INLINE void mark(int64_t first, int count, int32_t* marks, Ints* kept, const Amx& amx) const {
 #if defined(MEDOID_VNNI)
     // Only the last level is followed by zeros.
     if (amx.is_on && count > kTilePicks && (level + 1 == picks.levels || picks.ends[level] % kAmxWords == 0))
@@ -69,16 +70,15 @@ struct Tile {
 #endif
 #if defined(MEDOID_AVX2)
     if (picks.crossed) return advance_crossed(first, count, marks);
-    Ints kept[kMostRun * kTileVectors];
     for (int from = 0, to = 0; from < level; from = to) {
-      while (to < level && picks.ends[to + 1] <= picks.ends[from] + kSpanWords) to++;
+      while (to < level && (picks.codes.is_short || picks.ends[to + 1] <= picks.ends[from] + kSpanWords)) to++;
       const auto loop = from ? to < level ? &Tile::advance<0, false, false> : &Tile::advance<0, false, true>
                              : to < level ? &Tile::advance<0, true, false> : &Tile::advance<0, true, true>;
       (this->*loop)(from, to, first, count, kept, marks);
     }
 #else
     const auto loop = picks.paired ? &Tile::advance<kPairedVectors, true, true> : &Tile::advance<0, true, true>;
-    (this->*loop)(0, level, first, count, nullptr, marks);
+    (this->*loop)(0, level, first, count, kept, marks);
 #endif
   }
 
@@ -92,6 +92,12 @@ struct Tile {
   template <int Paired>
   static MEDOID_INLINE void multiply(Ints* sums, const int32_t* points, const int32_t* rows, int64_t stride,
                                      int64_t step, int64_t stop) {
+#if defined(MEDOID_AVX2)
+    const int32_t *lanes = points + step * kTilePoints, *words = rows + step, *const end = rows + stop;
+    for (; words + 8 <= end; words += 8, lanes += 8 * kTilePoints) multiply_words<8, false>(sums, lanes, words, stride);
+    if ((stop - step) & 4) multiply_words<4, false>(sums, lanes, words, stride), words += 4, lanes += 4 * kTilePoints;
+    if (words < end) multiply_words<kStepsAtOnce, false>(sums, lanes, words, stride);
+#else
     do {
       MEDOID_UNROLL for (int j = 0; j < kStepsAtOnce; j += Paired ? 2 : 1) {
         Ints even[kTileVectors], odd[kTileVectors];
@@ -106,20 +112,20 @@ struct Tile {
                            : multiply_add(sum, even[v], splat(word[0]));
           if (Paired && v >= Paired) sum = multiply_add(sum, odd[v], splat(word[1]));
         }
-        // Otherwise GCC 12 loads the next words early, and runs out of AVX2's registers.
-        if (kHalves) MEDOID_EACH_SUM __asm__ volatile("" : "+x"(sums[i * kTileVectors + v]) : : "memory");
       }
     } while ((step += kStepsAtOnce) < stop);
+#endif
   }
 
-  // Takes the sums from one level to another. No branch depends on a pair. They are Fresh from level 0, and are kept
-  // for the next call unless this is the Last.
+  // Takes the sums from one level to another. No branch depends on a pair. They are Fresh from level 0, and are
+  // marked if this is the Last call.
   template <int Paired, bool Fresh, bool Last>
   __attribute__((noinline)) void advance(int from, int to, int64_t first, int count, Ints* kept, int32_t* marks) const {
     const int64_t stride = picks.stride, start = picks.ends[from], stop = picks.ends[to];
     const int64_t new_terms = to * picks.rows + first - picks.first, old_terms = (from - to) * picks.rows;
     const int32_t *const points = words, *rows = picks.words(first);
     const int32_t* const their_terms[2] = {&picks.terms[new_terms], Paired ? &picks.paired_terms[new_terms] : nullptr};
+    [[maybe_unused]] const bool go_on = picks.go_on;
     Ints own[kTileVectors], bars[kTileVectors];
     MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) {
       own[v] = minus(load(terms(to) + v * kLanes), load(terms(from) + v * kLanes));
@@ -140,9 +146,10 @@ struct Tile {
 #if defined(MEDOID_AVX2)
       MEDOID_EACH_SUM {
         Ints &sum = sums[i * kTileVectors + v], &so_far = kept[(pick + i) * kTileVectors + v];
-        sum = join_halves(sum) - (Fresh ? bars[v] : bars[v] - so_far);
-        if (!Last) so_far = sum;
+        so_far = sum = join_halves(sum) - (Fresh ? bars[v] : bars[v] - so_far);
       }
+#else
+      if (go_on) MEDOID_EACH_SUM kept[(pick + i) * kTileVectors + v] = sums[i * kTileVectors + v];
 #endif
       MEDOID_UNROLL for (int i = 0; i < Last * kTilePicks * kTileVectors; i += 4)
         store_signs(reinterpret_cast<uint8_t*>(marks) + pick * (kTilePoints / 8) + i * kLanes / 8, sums + i);

@@ -20,7 +20,7 @@ struct Visitor {
 
 // Costs are in dimensions of one screened pair, which take longer without VNNI, and less with AMX.
 inline double slower_work() { return has_amx() ? 2.5 : kLanes == 16 ? 1 : 0.4; }
-inline double check_cost(int64_t width) { return slower_work() * (300 + 20 * width); }
+inline double check_cost(int64_t width) { return slower_work() * (goes_on(width) ? 2100 : 300 + 20 * width); }
 
 // One thread's working set: a batch of points that stays in cache while the picks stream past.
 class Screen {
@@ -29,7 +29,8 @@ class Screen {
       : points_(points), picks_(picks), has_rungs_(picks.lowest + 1 < picks.levels),
         longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kAmxRows * picks.ends.back()), 1, kMostRun / kAmxRows) * kAmxRows),
         words_(batch / kTilePoints * Tile::size(picks) + kAmxWords * kTilePoints), reaches_(batch),
-        hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.last - picks.first) * kTilePoints]) {
+        hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.last - picks.first) * kTilePoints]),
+        sums_(picks.go_on ? std::size(listed_) : 0) {
     for (int64_t i = 0; i < batch / kTilePoints; i++)
       tiles_.push_back({picks, &words_[i * Tile::size(picks)], &reaches_[i * kTilePoints], (picks.lowest + picks.levels) / 2, {}});
   }
@@ -97,11 +98,12 @@ class Screen {
     Tile& tile = tiles_[lane / kTilePoints];
     const int last = picks_.levels - 1, pairs = count * kTilePoints;
     const auto add = [&](uint32_t pair) { *hits++ = {int32_t(lane + pair % kTilePoints), int32_t(first + pair / kTilePoints)}; };
-    tile.mark(first, count, marks_.words, amx_);
+    tile.mark(first, count, marks_.words, kept_, amx_);
     if (!has_rungs_) return marks_.each_set(pairs, add), hits;
     const int listed = marks_.list(pairs, listed_);
-    const int kept = points_.box == kSmallBox ? check<Form::kSmallGaps>(tile, first, listed)
-                                              : check<kLanes == 16 ? Form::kProducts : Form::kGaps>(tile, first, listed);
+    const int kept = picks_.go_on               ? go_on(tile, first, listed)
+                     : points_.box == kSmallBox ? check<Form::kSmallGaps>(tile, first, listed)
+                                                : check<kLanes == 16 ? Form::kProducts : Form::kGaps>(tile, first, listed);
     std::for_each(listed_, listed_ + kept, add);
 
     // The next run goes a level further, or less far, if that would be cheaper. Both costs are in dimensions.
@@ -111,6 +113,46 @@ class Screen {
     const int move = (misses - misses / factor > rung) - (misses * factor - misses < rung);
     tile.level = std::clamp(tile.level + move, picks_.lowest, last);
     return hits;
+  }
+
+  // Takes the listed pairs on from their tile's sums, two cache lines at a time. Keeps those that pass to the end, and
+  // returns how many.
+  __attribute__((noinline)) int go_on(const Tile& tile, int64_t first, int listed) {
+    alignas(64) int32_t lowered[kTilePoints];
+    for (int lane = 0; lane < kTilePoints; lane += kLanes) store(lowered + lane, tile.bar(lane, tile.level) - tile.bar(lane, picks_.levels - 1));
+    const int32_t* const sums = reinterpret_cast<const int32_t*>(kept_);
+    volatile int32_t* const to = sums_.data();  // or GCC builds vectors of single loads, at more cost
+    MEDOID_PRAGMA(GCC unroll 4) for (int i = 0; i < listed; i++)
+      to[i] = 2 * (sums[listed_[i]] + lowered[listed_[i] % uint32_t{kTilePoints}]);
+    for (int64_t at = picks_.ends[tile.level] * kWordParts, stop; listed && at < points_.width; at = stop) {
+      stop = std::min((at / kLine + 2) * kLine, points_.stride);
+      listed = add_gaps<2 * kLine / sizeof(Ints)>(tile, first, listed, at, stop);
+    }
+    return listed;
+  }
+
+  // Adds the bytes from `at` up to `stop`, which ends a register.
+  template <int Registers>
+  MEDOID_INLINE int add_gaps(const Tile& tile, int64_t first, int listed, int64_t at, int64_t stop) {
+    const int64_t start = stop - Registers * int64_t{sizeof(Ints)}, stride = points_.stride;
+    if constexpr (Registers > 1)
+      if (at - start >= int64_t{sizeof(Ints)}) return add_gaps<Registers - 1>(tile, first, listed, at, stop);
+    Ints lanes;
+    for (int lane = 0; lane < kLanes; lane++) lanes[lane] = lane;
+    const Ints counted = lanes >= int32_t(at - start) / 4;
+    const int8_t* const picks = picks_.codes.code(first) + start;
+    store(listed_ + listed, Ints{});
+    int kept = 0;
+    for (int next = 0; next < listed; next += kLanes) {
+      Ints sums[kLanes];
+      MEDOID_UNROLL for (int i = 0; i < kLanes; i++) {
+        const uint64_t pair = uint32_t(listed_[next + i]);
+        sums[i] = gaps<Registers>(tile.codes[pair % kTilePoints] + start, picks + pair / kTilePoints * stride, counted);
+      }
+      const Ints sum = fold_each<kLanes / 2>(sums, std::make_integer_sequence<int, kLanes>{}) + load(&sums_[next]);
+      kept += store_nonzero(sum & (sum < 0) & (lanes < listed - next), load(listed_ + next), &sums_[kept], listed_ + kept);
+    }
+    return kept;
   }
 
   // Keeps the listed pairs that pass the last level too, and returns how many.
@@ -152,7 +194,7 @@ class Screen {
   const Rungs& points_;
   const Picks& picks_;
   const bool has_rungs_;
-  const Amx amx_{!picks_.paired, kAmxRows};
+  const Amx amx_{!picks_.paired && !picks_.go_on, kAmxRows};
   const double per_step_ = 1 / points_.step;
   const int64_t longest_run_;
   Aligned<int32_t> words_;
@@ -162,6 +204,8 @@ class Screen {
   std::unique_ptr<Hit[]> hits_;
   Marks<kMostRun * kTilePoints> marks_;
   int32_t listed_[kMostRun * kTilePoints + kLanes];
+  Aligned<int32_t> sums_;  // of the listed pairs, less their bars
+  alignas(64) Ints kept_[kMostRun * kTileVectors];
 };
 
 // Screens the points at `places`, in batches over threads. Each thread has its own `make_visitor()`.

@@ -19,12 +19,13 @@ class Trial {
   Rows widths;           // rising; none if the full screen alone is better
   double longest_reach;  // that the widest serves, in steps
   double length;         // that most points stay within on the narrowest, in steps
+  double whole_length;   // the same on the widest
 
   // Widths are multiples of `unit`, up to `full`. The pass has so many `points` and `picks` ahead.
   Trial(const Matrix& x, const Matrix& s, const std::vector<double>& reaches, int64_t unit, int64_t rungs, int64_t full,
         double points, double picks, int threads) {
     std::vector<std::vector<double>> costs(rungs, std::vector<double>(kPoints)), limits = costs;  // if the ladder ends there
-    std::vector<double> firsts(kPoints), lengths;  // the rung that each point's tile would best start at
+    std::vector<double> firsts(kPoints);  // the rung that each point's tile would best start at
     parallel(kPoints, threads, [&](Tasks& tasks) {
       for (int64_t i; tasks.next(i);) {
         std::vector<double> squares(kPicks), passing;
@@ -60,15 +61,21 @@ class Trial {
       if (cost < least) least = cost, highest = top;
     }
     if (highest < 0) return;
-    for (int64_t rung = lowest; rung <= highest; rung++) widths.push_back((rung + 1) * unit);
-    for (int64_t i = 0; i < kPoints; i++) lengths.push_back(std::sqrt(accumulate<true>(x.row(i), x.row(i), widths[0])));
-    length = quantile(lengths, 0.9);
+    // The first rung sets the step, and a very narrow one would leave the last with a coarse one.
+    for (int64_t rung = std::max(lowest, highest / 9); rung <= highest; rung++) widths.push_back((rung + 1) * unit);
+    const auto length_on = [&](int64_t width) {
+      std::vector<double> lengths;
+      for (int64_t i = 0; i < kPoints; i++) lengths.push_back(std::sqrt(accumulate<true>(x.row(i), x.row(i), width)));
+      return quantile(lengths, 0.9);
+    };
+    length = length_on(widths[0]), whole_length = length_on(widths.back());
     longest_reach = quantile(limits[highest], 0.75);
   }
 
   // For each pair: projecting, and setting up each stage, during which other threads wait.
   static double overhead(int64_t width, int64_t full, double points, double picks, int threads) {
-    return slower_work() * (kRowCost * threads + kProjectionCost * width * full) * (1 / points + 1 / picks);
+    const double projecting = std::max(slower_work(), 1.0) * kProjectionCost * width * full;  // its products are slower too
+    return (slower_work() * kRowCost * threads + projecting) * (1 / points + 1 / picks);
   }
 
  private:
@@ -89,11 +96,11 @@ class Sketch {
     if (Trial::overhead(unit, full, open.size(), ahead, threads) > 0.8 * full) return nullptr;
 
     const Rows tried = spread(open, Trial::kPoints), later = rows_between(first, last);
-    std::vector<double> reaches;  // halfway, with about the errors of two narrow codes
-    screen(points.gridded, tried, picks.gridded, first, first + ahead / 2, threads, make_judge);
+    std::vector<double> reaches;  // early on, when far points cost most, and with about the errors of two narrow codes
+    screen(points.gridded, tried, picks.gridded, first, first + ahead / 6, threads, make_judge);
     for (int32_t place : tried)
       reaches.push_back(make_judge().reach(place) / points.gridded.step + 3. * kBox / 127 * points.gridded.errors[place]);
-    screen(points.gridded, tried, picks.gridded, first + ahead / 2, last, threads, make_judge);
+    screen(points.gridded, tried, picks.gridded, first + ahead / 6, last, threads, make_judge);
     Rows others;
     std::set_difference(open.begin(), open.end(), tried.begin(), tried.end(), std::back_inserter(others));
     open = std::move(others);
@@ -105,9 +112,10 @@ class Sketch {
     const Axes axes(columns, trial.widths.back(), trial.widths[0]);
     const int box = pairing_pays() ? kSmallBox : kBox;
     const float coarser = std::max(step_for(trial.length, trial.widths[0], box, 2.4), 0.1);
+    Rungs narrow_picks = picks.ladder(axes, later, trial.widths, coarser, box, threads);
+    narrow_picks.is_short = trial.whole_length / coarser < kShortLength;
     return std::make_unique<Sketch>(points.gridded, points.ladder(axes, open, trial.widths, coarser, box, threads),
-                                    picks.gridded, picks.ladder(axes, later, trial.widths, coarser, box, threads),
-                                    trial.longest_reach);
+                                    picks.gridded, std::move(narrow_picks), trial.longest_reach);
   }
 
   Sketch(const Rungs& points, Rungs narrow_points, const Rungs& picks, Rungs narrow_picks, double longest_reach)
@@ -141,6 +149,7 @@ class Sketch {
 
  private:
   static constexpr double kTrialPairs = 1e6;  // for each axis: the least work that is worth a trial
+  static constexpr double kShortLength = 300;  // in steps: two such codes at right angles fill two thirds of 16 bits
   static constexpr int64_t kSlack = 8;        // misses that are put down to chance
 
   struct State {
