@@ -33,6 +33,7 @@ SHAPES = {
     "copies": lambda rng, rows, dim: clusters(rng, rows, dim, 40, 0),
     "near copies": lambda rng, rows, dim: clusters(rng, rows, dim, 4, 1e-3),
     "nested": lambda rng, rows, dim: clusters(rng, rows, dim, 2, 1e-5) + clusters(rng, rows, dim, 2, 0) / 100,
+    "three narrow cones": lambda rng, rows, dim: clusters(rng, rows, dim, 3, 0.1),
     "a sheet": lambda rng, rows, dim: rng.random((rows, 2)) @ rng.normal(size=(2, dim)) + 1,
 }
 
@@ -261,3 +262,17 @@ def test_cosines_of_pairs_and_floors_agree_with_the_cover(dtype):
     floor = np.where(rows % 2, whole.closeness, np.nextafter(whole.closeness, -2))
     found = nearest_above(points, picks, floor)
     np.testing.assert_array_equal(found.nearest, np.where(rows % 2, -1, whole.nearest))
+
+
+@pytest.mark.parametrize("kernel", KERNELS[:-2])
+def test_pairs_that_go_on_from_their_tiles_sums(kernel, monkeypatch):
+    """Long narrow codes, whose later numbers are large for a few rows. Sums there wrap or saturate."""
+    monkeypatch.setenv("MEDOID_KERNEL", kernel)
+    rng = np.random.default_rng(13)
+    vectors = rng.normal(size=(44_000, 256)) / np.sqrt(1 + np.arange(256) / 2)
+    vectors[::40, 80:160] *= 6
+    vectors[rng.permutation(len(vectors))[:8000]] += vectors[:8000]
+    points, picks = np.split(vectors.astype(np.float16), [32_000])
+    weights = 1.0 * (np.arange(len(points)) % 20 == 0)
+    result = cover(objective_of(COSINE), points, picks, weights)
+    np.testing.assert_allclose(result.gains, plain.gains(COSINE, points[::20], picks, None), 1e-9, 1e-12)

@@ -29,6 +29,7 @@ struct Pass {
   std::mutex gains_mutex{};
 
   static constexpr size_t kFewPicks = 8;        // that float64 decides faster than the points are put on a grid
+  static constexpr size_t kFewPairs = 512;      // the same, than a grid is fitted
   static constexpr size_t kMostOpened = 2048;   // picks. If there are more, the opening takes kSketchFrom
   static constexpr int64_t kFirstStop = 64;     // picks before points are first regrouped; then 4 times as many
   static constexpr int64_t kSketchFrom = 256;   // picks after which reaches are short enough for fewer axes
@@ -146,13 +147,13 @@ struct Pass {
   };
 
   void judge_all(const Rows& point_rows, const Rows& pick_rows, int threads) {
-    constexpr int32_t kRows = 64;
+    constexpr int32_t kRows = kFewPairs / kFewPicks;
     parallel(divide_up(point_rows.size(), kRows), threads, [&](Tasks& tasks) {
       Judge judge(*this, point_rows, pick_rows);
       for (int64_t task; tasks.next(task);) {
         const int32_t first = task * kRows, count = std::min<int64_t>(kRows, point_rows.size() - first);
-        int32_t places[kRows], changed[kRows * kFewPicks], pairs = 0;
-        Hit hits[kRows * kFewPicks];
+        int32_t places[kRows], changed[kFewPairs], pairs = 0;
+        Hit hits[kFewPairs];
         std::iota(places, places + count, first);
         for (int32_t lane = 0; lane < count; lane++) points.factor(point_rows[first + lane]);
         for (int32_t pick = 0; pick < int32_t(pick_rows.size()); pick++)
@@ -179,18 +180,22 @@ struct Pass {
     scan_in_stages(point_rows, pick_rows, threads);
   }
 
-  void scan_in_stages(const Rows& point_rows, const Rows& pick_rows, int threads) {
-    if (point_rows.empty() || pick_rows.size() <= kFewPicks) return judge_all(point_rows, pick_rows, threads);
+  void scan_in_stages(Rows point_rows, const Rows& pick_rows, int threads) {
+    if (pick_rows.size() <= kFewPicks || point_rows.size() * pick_rows.size() <= kFewPairs)
+      return judge_all(point_rows, pick_rows, threads);
+    while (!point_rows.empty()) point_rows = scan_on_one_grid(point_rows, pick_rows, threads);
+  }
+
+  // Returns the points that it leaves for another grid.
+  Rows scan_on_one_grid(const Rows& point_rows, const Rows& pick_rows, int threads) {
     const Grid grid = grid_for(point_rows, pick_rows);
     const Gridded gridded = grid.encode(points, point_rows, threads);
 
     Rows open, far;
     for (size_t place = 0; place < point_rows.size(); place++)
       (gridded.lengths[place] * gridded.step > kFar * grid.radius() ? far : open).push_back(place);
-    if (int64_t(far.size()) < kSmallestGroup || open.size() < far.size() / 4)
-      open = rows_between(0, point_rows.size());
-    else
-      scan_in_stages(rows_at(gridded, far), pick_rows, threads);
+    if (int64_t(far.size()) < kSmallestGroup || open.size() < far.size() / 16)
+      open = rows_between(0, point_rows.size()), far.clear();
     const auto first_waiting = std::stable_partition(open.begin(), open.end(), [&](int32_t place) { return !opened[point_rows[place]]; });
     Rows waiting(first_waiting, open.end());
     open.erase(first_waiting, open.end());
@@ -216,6 +221,7 @@ struct Pass {
       }
       if (last < count) open = split_off(grid, gridded, open, gridded_picks, last, threads);
     }
+    return rows_at(gridded, far);
   }
 
   // A point meets only the picks that have its number. No group's number reaches the count of picks.

@@ -32,6 +32,12 @@ inline Rows rows_between(int64_t first, int64_t last) {
   return rows;
 }
 
+inline Rows spread(const Rows& rows, int64_t count) {
+  Rows some(count);
+  for (int64_t i = 0; i < count; i++) some[i] = rows[i * rows.size() / count];
+  return some;
+}
+
 inline double quantile(std::vector<double> values, double share) {
   const auto place = values.begin() + int64_t(share * values.size());
   std::nth_element(values.begin(), place, values.end());
@@ -149,23 +155,28 @@ class Grid {
   // kReadError steps, and 2^-22 of its length.
   static constexpr float kNearCentre = 1 << 15, kReadError = 1e-2f;
 
-  // Fits the grid to `rows` of the points. It is wide enough to reach the nearest of the picks `nearby`.
+  // Fits the grid to `rows` of the points, or to a lump of a quarter or more that it could not see into otherwise.
+  // It is wide enough to reach the nearest of the picks `nearby`.
   template <class Stored>
   Grid(const Vectors<Stored>& points, const Rows& rows, const Vectors<Stored>& picks, const Rows& nearby)
       : dim_(points.dim), width_(divide_up(dim_, 4 * kStepsAtOnce) * 4 * kStepsAtOnce), mixer_(width_),
         centre_(dim_) {
     const int64_t count = std::min<int64_t>({int64_t(rows.size()), 15 + int64_t(rows.size()) / 64, 255});
-    auto sampled = [&](int64_t i) { return rows[i * rows.size() / count]; };
-    std::vector<double> values(count), factors(count);
-    for (int64_t i = 0; i < count; i++) factors[i] = points.factor(sampled(i));
-    for (int64_t axis = 0; axis < dim_; axis++) {
-      for (int64_t i = 0; i < count; i++) values[i] = widen(points.row(sampled(i))[axis]) * factors[i];
-      centre_[axis] = quantile(values, 0.5);
+    const Rows sample = spread(rows, count);
+    double most = centre_on(points, sample), to_pick = kInfinity;
+    for (int32_t tried : spread(sample, count < 48 ? 0 : 12)) {
+      Rows lump;
+      for (int64_t first = 0; first + kDoubleLanes <= count; first += kDoubleLanes) {
+        const Doubles close = points.closeness(points, [&](int i) MEDOID_LAMBDA { return std::pair(tried, sample[first + i]); });
+        for (int i = 0; i < kDoubleLanes; i++)
+          if (points.distance_within(close[i]) < kLump * most) lump.push_back(sample[first + i]);
+      }
+      if (4 * int64_t(lump.size()) < count) continue;
+      most = centre_on(points, lump);
+      break;
     }
-    for (int64_t i = 0; i < count; i++) values[i] = from_centre(points, sampled(i));
-    double to_pick = kInfinity;
     for (int32_t pick : nearby) to_pick = std::min(to_pick, from_centre(picks, pick));
-    radius_ = std::max({quantile(values, 0.9), to_pick, 1e-100});
+    radius_ = std::max({most, to_pick, 1e-100});
     step_ = step_for(radius_, width_, kBox, 3);
     if (std::inner_product(centre_.begin(), centre_.end(), centre_.begin(), 0.0) < kNearCentre * kNearCentre * step_ * step_)
       for (double place : centre_) centre_in_steps_.push_back(place / step_);
@@ -226,14 +237,42 @@ class Grid {
   }
 
  private:
+  static constexpr double kLump = 0.45;  // of the radius: the distance between its rows
+
+  // Takes medians of three rows until one is left. Returns the distance within which most of the sample then lies.
+  template <class Stored>
+  double centre_on(const Vectors<Stored>& points, const Rows& sample) {
+    const int64_t dim = dim_;
+    Aligned<double> rows(sample.size() * dim);
+    for (size_t i = 0; i < sample.size(); i++) scaled(points, sample[i], &rows[i * dim]);
+    for (size_t left = sample.size(); left >= 3; left /= 3)
+      for (size_t i = 0; i < left / 3; i++) {
+        const double *a = &rows[3 * i * dim], *b = a + dim, *c = b + dim;
+        double* const to = &rows[i * dim];
+        MEDOID_PRAGMA(GCC ivdep) for (int64_t axis = 0; axis < dim; axis++) {
+          const double x = a[axis], y = b[axis], z = c[axis], low = x < y ? x : y, high = x < y ? y : x, capped = z < high ? z : high;
+          to[axis] = capped < low ? low : capped;
+        }
+      }
+    std::copy_n(rows.data(), dim, centre_.data());
+    std::vector<double> distances;
+    for (int32_t row : sample) distances.push_back(from_centre(points, row));
+    return quantile(distances, 0.9);
+  }
+
+  template <class Stored>
+  void scaled(const Vectors<Stored>& vectors, int32_t index, double* to) const {
+    const double factor = vectors.factor(index);
+    to_doubles(vectors.row(index), dim_, to);
+    for (int64_t axis = 0, dim = dim_; axis < dim; axis++) to[axis] *= factor;
+  }
+
   template <class Stored>
   double from_centre(const Vectors<Stored>& vectors, int32_t index) const {
-    double square = 0, factor = vectors.factor(index);
-    for (int64_t axis = 0; axis < dim_; axis++) {
-      const double offset = widen(vectors.row(index)[axis]) * factor - centre_[axis];
-      square += offset * offset;
-    }
-    return std::sqrt(square);
+    Aligned<double> row(dim_);
+    scaled(vectors, index, row.data());
+    return std::sqrt(std::transform_reduce(row.begin(), row.end(), centre_.begin(), 0.0, std::plus{},
+                                           [](double a, double b) { return (a - b) * (a - b); }));
   }
 
   int64_t dim_, width_;

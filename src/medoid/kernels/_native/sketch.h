@@ -158,12 +158,6 @@ class Sketch {
     int32_t too_far;  // the limit from which only the full screen serves
   };
 
-  static Rows spread(const Rows& rows, int64_t count) {
-    Rows some(count);
-    for (int64_t i = 0; i < count; i++) some[i] = rows[i * rows.size() / count];
-    return some;
-  }
-
   MEDOID_INLINE int32_t limit_for(int32_t place, double reach) const {
     const double steps = reach * per_step_ + points_.errors[place] + pick_error_;
     return reach < 0 ? -1 : int32_t(std::min(steps * steps, 0x1p30)) + 1;
