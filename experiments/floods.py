@@ -5,6 +5,7 @@ python -m experiments.floods      see journal/teams-and-floods.md
 
 import contextlib
 import itertools
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -54,7 +55,8 @@ def main() -> None:
                 lambda: flooder.create_collection(f"c{next(numbers)}", 64).insert([0], rows[:1]),
             ),
         }
-        for name, (callers, call) in floods.items():
+        for name in sys.argv[1:] or floods:
+            callers, call = floods[name]
 
             def attempt(call=call) -> bool:
                 with contextlib.suppress(medoid.Unavailable):

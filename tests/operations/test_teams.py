@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from medoid.api.teams import TeamInfo
-from medoid.errors import BadRequest, Forbidden, TooLarge, Unauthorized
+from medoid.errors import BadRequest, Busy, Forbidden, TooLarge, Unauthorized
 from medoid.node.box import board
 from tests.support.backups import lose_catalog
 from tests.support.cluster import team_client
@@ -44,6 +44,18 @@ def test_a_team_keeps_no_more_than_its_disk(cluster, client):
         small.insert(range(7_000, 14_000), vectors)
     client.set_team("small", disk=None)
     small.insert(range(7_000, 14_000), vectors)
+
+
+def test_a_flood_of_new_collections_is_slowed_and_other_teams_are_not(cluster):
+    flooder, began = team_client(cluster), time.monotonic()
+    for number in range(90):
+        flooder.create_collection(f"c{number}", 2)
+    assert time.monotonic() - began > 10
+    flooder._transport.patience = 0
+    with pytest.raises(Busy, match="too fast"):
+        for number in range(9):
+            flooder.create_collection(f"more{number}", 2)
+    team_client(cluster).create_collection("other", 2)
 
 
 def test_the_share_and_the_priority_reach_the_boxes(world, cluster, client, monkeypatch):

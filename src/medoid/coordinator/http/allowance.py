@@ -1,4 +1,4 @@
-"""A share of a coordinator's memory, of which no team can take all."""
+"""A share of a coordinator's memory or time, of which no team can take all."""
 
 import asyncio
 import contextlib
@@ -46,6 +46,21 @@ class Allowance:
             await asyncio.sleep(_LOOK_EVERY)
         with self.hold(team, size):
             yield
+
+
+class Pace:
+    """For calls that leave the whole cluster work to do, so that waiting for their answers is no brake."""
+
+    def __init__(self, what: str, at_once: int, every: float) -> None:
+        self._what, self._burst, self._every = what, at_once * every, every
+        self._paid_until: dict[str, float] = {}
+
+    def count(self, team: str) -> None:
+        """Or refuse it for now."""
+        now = time.monotonic()
+        if (until := max(self._paid_until.get(team, now), now) + self._every) > now + self._burst:
+            raise Busy(f"team {team!r} {self._what} too fast: try again shortly")
+        self._paid_until[team] = until
 
 
 DOWNLOADS = Allowance("exports and results", for_team=4 << 30, in_all=8 << 30)

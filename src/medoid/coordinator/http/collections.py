@@ -38,7 +38,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.data.writes.intake import is_handed_over
 from medoid.coordinator.data.writes.write_leader import UNSAID
-from medoid.coordinator.http.allowance import UNFOLDING
+from medoid.coordinator.http.allowance import UNFOLDING, Pace
 from medoid.coordinator.http.bodies import UPLOAD_SECONDS
 from medoid.coordinator.http.meaning import collection_to_change, is_untimed
 from medoid.coordinator.http.messages import MAX_JSON, read_json
@@ -127,10 +127,13 @@ class _Handlers:
         self._data = data
         self._purges = Purges(data)
         self._prepare = prepare
+        self._creating = Pace("makes new collections", at_once=20, every=1.5)
         self._dry_run = dry_run
 
     async def create_collection(self, call: Call) -> api.CollectionInfo:
         """Create a collection, which the caller's team then owns."""
+        if call.caller.role != "admin":
+            self._creating.count(call.caller.team)
         call.means(f"{DROPPED.prefix}{call.body.name}/")
         call.concludes_on(COLLECTIONS, call.body.name, lambda new: self._info(new, Head(schema=new.schema)))
         created = await self._data.collections.create(_named(call), call.caller.team, call.uid)
