@@ -18,6 +18,7 @@ READ_WHOLE = 256 << 10
 """A file up to this size is read and verified at once."""
 _DIGEST = 8
 _AT_ONCE = 2 * BLOCK // PAGE
+_FEW_ROWS = 16  # for which NumPy is not worth calling
 _LONG = 8  # pages in a run, from which the mapping is cheaper than a copy
 
 Rows = np.ndarray | None
@@ -137,6 +138,9 @@ class Pages:
     def _of_items(self, buffer: pa.Buffer, width: int, array: pa.Array, rows: Rows) -> set[int]:
         if rows is None or len(rows) * PAGE > 4 * width * len(array):  # few pages would be left out
             return self._of_bytes(buffer, width * array.offset, width * (array.offset + len(array)))
+        if len(rows) <= _FEW_ROWS and (at := self._place_of(buffer)) is not None:
+            places = (at + width * (array.offset + row) for row in rows.tolist())
+            return set().union(*(self.between(place, place + width) for place in places))
         starts = width * (array.offset + rows.astype(np.int64))
         return self._of_ranges(buffer, starts, starts + width)
 
@@ -154,10 +158,14 @@ class Pages:
 
     def of_ranges(self, starts: np.ndarray, stops: np.ndarray) -> set[int]:
         """The small ones that have these bytes of the file."""
+        if len(starts) <= _FEW_ROWS:
+            return set().union(*map(self.between, starts.tolist(), stops.tolist()))
         firsts, lasts = (starts - self._starts[0]) // PAGE, (stops - 1 - self._starts[0]) // PAGE
         steps = range(int((lasts - firsts).max()) + 1)
-        pages = np.concatenate([np.minimum(firsts + step, lasts) for step in steps])
-        return set(pages[np.diff(pages, prepend=-1) != 0].tolist())
+        is_used = np.zeros(int(lasts.max() - (least := firsts.min())) + 1, bool)
+        for step in steps:
+            is_used[np.minimum(firsts + step, lasts) - least] = True
+        return set((is_used.nonzero()[0] + least).tolist())
 
     def _place_of(self, buffer: pa.Buffer | None) -> int | None:
         """None if it is not in the file."""

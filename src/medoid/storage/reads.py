@@ -1,12 +1,11 @@
 """Reading from the node's disk, in such a way that a read which never ends is noticed."""
 
-import contextlib
 import ctypes
 import errno
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable
 
 _HUNG_AFTER = 20.0  # seconds, beyond what the bytes take at the slowest rate
 _SLOWEST = 1e6
@@ -18,25 +17,22 @@ _madvise.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
 
 
 def read_into(descriptor: int, buffer: memoryview, offset: int) -> int:
-    with _timed(len(buffer)):
-        return os.preadv(descriptor, [buffer], offset)
+    return _timed(len(buffer), os.preadv, descriptor, [buffer], offset)
 
 
 def populate(address: int, size: int) -> bool:
     """Read those pages of a mapped file, if the system can do so without a signal for an I/O error."""
-    with _timed(size):
-        if not _madvise(address, size, _POPULATE_READ):
-            return True
+    if not _timed(size, _madvise, address, size, _POPULATE_READ):
+        return True
     if ctypes.get_errno() in (errno.EFAULT, errno.EIO):
         raise OSError(errno.EIO, "it is cut short, or cannot be read")
     return False
 
 
-@contextlib.contextmanager
-def _timed(size: int) -> Iterator[None]:
+def _timed(size: int, read: Callable[..., int], *arguments: object) -> int:
     _due[thread := threading.get_ident()] = time.monotonic() + _HUNG_AFTER + size / _SLOWEST
     try:
-        yield
+        return read(*arguments)
     finally:
         del _due[thread]
 

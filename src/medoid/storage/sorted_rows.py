@@ -280,13 +280,13 @@ class MappedRows(SortedRows):
 
     def _have_checksums(self, rows: slice, only: np.ndarray, vectors: np.ndarray, pages: int) -> bool:
         """Whether the rows' own checksums prove these vectors, if that takes less than so many pages."""
-        names = [*(attributes := self.attributes), HASH, CHECKSUM]
+        names = [*self.attributes, HASH, CHECKSUM]
         beside = len(self._mapped.data) - len(self._hashes) * vectors.strides[0]
         beside = beside * (rows.stop - rows.start) // len(self._hashes)
         if not _checksums_pay(pages, len(only), len(names), beside):
             return False
         own = self._cut(rows, names)
-        self._pages.ensure(self._under(own, attributes, only))  # a wrong offset could crash the copy
+        self._pages.ensure(self._under(own, own.names, only))  # a wrong offset could crash the copy
         found = own.gather(only)
         found = Ragged(found.full.append_column(VECTOR, from_matrix(vectors)), found.sparse)
         return np.array_equal(checksums(found), found.full[CHECKSUM].to_numpy())
@@ -357,7 +357,7 @@ class MappedRows(SortedRows):
             self._mapped.will_read(start, start + self._hashes.nbytes)
 
     def _prove(self, places: np.ndarray) -> None:
-        beside = np.clip(np.append(places - 1, places), 0, len(self._hashes) - 1)
+        beside = np.minimum(np.maximum(np.concatenate([places - 1, places]), 0), len(self._hashes) - 1)
         with self._watched():
             self._pages.ensure(pages := self._under(self._rows, [HASH], beside))
         self._lent |= pages
