@@ -8,9 +8,11 @@ import pyarrow as pa
 import pytest
 
 import medoid
+from medoid.api.collections import CreateSnapshot
 from medoid.catalog.data import BLOBS
 from medoid.catalog.layout import FRAMES
 from medoid.catalog.tables import Mirror
+from medoid.coordinator.http import collections
 from medoid.coordinator.upkeep import expiry
 from medoid.coordinator.upkeep.stock import Stocktaker
 from medoid.rows.ipc import decode_table
@@ -97,6 +99,25 @@ def test_a_frame_that_several_nodes_fit_is_that_of_one_process(cluster, partitio
 
     assert asyncio.run(stored()).equals(alone.run(alone.job("frame"), on_stage=stages.append).table)
     assert [len(stage.tasks) for stage in stages[1:]] == [1, 2, 1, 2, 1]
+    points.drop()
+
+
+async def test_a_large_snapshot_is_named_before_its_frame_is_made(cluster, monkeypatch):
+    async def prepare(snapshot):
+        await may_end.wait()
+        made.set_result(snapshot.name)
+
+    monkeypatch.setattr(collections, "_MOST_ROWS_AWAITED", 2)
+    points = cluster.client().create_collection("large", 2)
+    points.insert(range(3), np.ones((3, 2)))
+    may_end, made = asyncio.Event(), asyncio.get_running_loop().create_future()
+    async with coordinator(cluster) as data, asyncio.timeout(60):
+        handlers = collections._Handlers(data, prepare, None, None)
+        monkeypatch.setattr(handlers, "_find_own", lambda _: data.collections.get("large"))
+        monkeypatch.setattr(collections, "_named", lambda _: CreateSnapshot(name="v1"))
+        assert (await handlers.create_snapshot(mock.Mock(**{"caller.team": "admin"}))).rows == 3
+        may_end.set()
+        assert await made == "v1"
     points.drop()
 
 

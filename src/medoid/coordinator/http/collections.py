@@ -45,7 +45,7 @@ from medoid.coordinator.http.messages import MAX_JSON, read_json
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.purge.service import AS_PURGE, Along, Purges, new_purge_id, purge_begun
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge, Unavailable
-from medoid.net.loops import breathing
+from medoid.net.loops import Lingering, breathing
 from medoid.net.wire import UNREADABLE
 from medoid.rows.attributes import MAX_ATTRIBUTES
 from medoid.rows.batches import from_json_rows
@@ -61,6 +61,7 @@ _MEASURED_INLINE = 16 << 10
 _COPIES = 6  # of the rows while they become a batch: decoded, cast, sorted, serialized, packed and sent
 _SMALL_INSERT = 1 << 20
 _AUTOMATIC_NAMED = 100
+_MOST_ROWS_AWAITED = 50_000_000  # with more, the frame is a small part of any job that reads it
 
 Prepare = Callable[[Snapshot], Awaitable[object]]
 """Does the work that all jobs on a new snapshot share."""
@@ -128,6 +129,7 @@ class _Handlers:
         self._purges = Purges(data)
         self._prepare = prepare
         self._creating = Pace("makes new collections", at_once=20, every=1.5)
+        self._preparing = Lingering[None](0)
         self._dry_run = dry_run
 
     async def create_collection(self, call: Call) -> api.CollectionInfo:
@@ -209,7 +211,10 @@ class _Handlers:
             unfolded = measure(body) if is_small else await asyncio.to_thread(measure, body)
             memory = 0 if is_handed_over(check, unfolded) else _COPIES * unfolded
             async with UNFOLDING.turn(call.caller.team, memory):
-                digest = xxh3_64_hexdigest(body)
+                is_brief = len(body) <= _SMALL_INSERT
+                digest = (
+                    xxh3_64_hexdigest(body) if is_brief else await asyncio.to_thread(xxh3_64_hexdigest, body)
+                )
                 rows = await self._data.intake.write(
                     stored,
                     write,
@@ -310,13 +315,18 @@ class _Handlers:
             collection, request.name, request.partial, request.request_id, call.caller.team
         )
         if request.name and record.rows and not collection.annotates:
-            try:
-                await self._prepare(await self._data.snapshots.open(collection, record))
-            except Error as error:  # the snapshot stands, so this is no refusal
-                log.warning(
-                    "%s@%s is left for its first job to prepare: %s", collection.name, record.name, error
-                )
+            prepare = partial(self._try_to_prepare, collection, record)
+            if record.rows > _MOST_ROWS_AWAITED:
+                self._preparing.start(collection.uid, prepare)  # one at a time, as nothing slows the callers
+            else:
+                await prepare()
         return await self._snapshot_info(collection, record)
+
+    async def _try_to_prepare(self, collection: Collection, record: SnapshotRecord) -> None:
+        try:
+            await self._prepare(await self._data.snapshots.open(collection, record))
+        except Error as error:  # the snapshot stands, so this is no refusal
+            log.warning("%s@%s is left for its first job to prepare: %s", collection.name, record.name, error)
 
     async def fresh_snapshot(self, call: Call) -> api.SnapshotInfo:
         """Take an automatic snapshot in order to read it, as a job does that names none."""
