@@ -20,6 +20,7 @@ from medoid.protocol.nodes import NodeInfo
 _MANY_BOXES = 16  # from this many on, a stage can spare a few
 _LEVELLED_FROM = 0.25  # seconds of each core
 _SET_ASIDE = 2  # boxes: one for a lone task, and one for its twin
+_LEAST_HELP = 0.02  # of the holders' cores. Fewer save less than choosing their tasks takes
 _LEAST_PACE = 0.25  # a box that seemed faster still had little to do, as under a filter
 
 
@@ -158,7 +159,12 @@ class Placement:
             for box, crews in self._crews.items()
             if box not in cores
         }
-        return {box: nodes for box, nodes in takers.items() if nodes}
+        takers = {box: nodes for box, nodes in takers.items() if nodes}
+        return (
+            takers
+            if sum(its[0].cores for its in takers.values()) >= _LEAST_HELP * sum(cores.values())
+            else {}
+        )
 
     def _offload(
         self,
