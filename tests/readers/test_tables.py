@@ -2,6 +2,7 @@
 
 import datetime
 import sys
+from decimal import Decimal
 from pathlib import Path
 
 import polars as pl
@@ -13,6 +14,7 @@ import pytest
 import medoid
 from medoid.client.options import open_files
 from medoid.errors import BadRequest
+from medoid.readers import read_ids
 from medoid.rows.schema import ID, VECTOR
 from tests.support.lake import Delta, Iceberg, Lance, each_kind, points
 
@@ -65,6 +67,26 @@ def test_every_way_in_gives_the_same_picks(kind):
         assert sorted(found["nearest"].to_pylist()) == list(range(10, 20))
 
 
+@each_kind
+def test_a_table_is_one_list_of_ids_and_is_read_once(kind):
+    (table := kind("t", points(range(5)).drop_columns("v"))).append(points([7, 8]).drop_columns("v"))
+    table.delete("id = 2")
+    assert [sorted(each.to_pylist()) for each in read_ids("t", "int64").chunks] == [[0, 1, 3, 4, 7, 8]]
+    assert len(read(["t", "./t/"])) == 6
+    table.delete("id >= 0")
+    assert read_ids("t", "int64").num_chunks == 0
+
+
+@each_kind
+def test_an_id_with_two_vectors_is_refused_since_a_rewritten_file_changes_their_order(kind):
+    (table := kind("t", points(range(100)))).append(points([50]))
+    assert len(read("t")) == 101
+    table.append(points([60], 1))
+    with pytest.raises(BadRequest, match="a table's rows have no order"):
+        read("t")
+    assert len(read("t", as_given=True)) == 102
+
+
 @pytest.mark.parametrize(
     "make",
     [
@@ -108,6 +130,32 @@ def test_a_delta_table_from_its_checkpoint_and_with_a_new_column():
     assert len(read("t", table_version=0)) == 10
     Path(f"t/_delta_log/{0:020}.json").unlink()
     assert_same("t", table.read())
+
+
+def test_a_checkpoints_sidecars_are_read_only_from_its_own_folder(tmp_path):
+    assert_same(Delta("t", points(range(5))).with_sidecar().path, points(range(5)))
+    table = Delta(tmp_path / "u", points(range(5))).with_sidecar(
+        lambda file: file.rename(tmp_path / file.name).as_uri()
+    )
+    with pytest.raises(BadRequest, match="may lie outside its folder"):
+        read("u")
+    assert_same(table.open(), points(range(5)))
+
+
+@each_kind
+def test_a_table_gives_the_types_that_parquet_does(kind):
+    noon = datetime.datetime(2024, 1, 1, 12)
+    columns = {
+        "at": [noon, None],
+        "utc": pa.array([noon] * 2, pa.timestamp("us", "UTC")),
+        "is_new": [True, None],
+    }
+    columns |= {"price": [Decimal("1.50"), Decimal("2.25")], "share": pa.array([0.1, 0.2], pa.float32())}
+    rows = points(range(2), tags=[["a"], []], image=[b"x", b"y"], **columns).set_column(
+        0, "id", [["a/1", "é"]]
+    )
+    pq.write_table(rows, "plain.parquet")
+    assert read(kind("t", rows).path).equals(read("plain.parquet"), check_metadata=True)
 
 
 @pytest.mark.parametrize("storage", "uip")
@@ -156,6 +204,11 @@ def test_icebergs_added_files_and_partitions(tmp_path):
     with table.open().update_schema() as change:
         change.rename_column("v", "w")
     assert_same("t", table.read())
+
+
+def test_icebergs_first_format():
+    (table := Iceberg("t", points(range(3)), **{"format-version": "1"})).append(points([3]))
+    assert read(table.path)[ID].to_pylist() == list(range(4))
 
 
 def test_icebergs_files_of_deletes(tmp_path):

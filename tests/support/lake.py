@@ -103,6 +103,26 @@ class Delta:
         log = Path(self.path, "_delta_log", f"{int(self.version) + 1:020}.json")
         log.write_text("\n".join(map(json.dumps, actions)))
 
+    def with_sidecar(self, path_of=lambda sidecar: sidecar.name):
+        """A checkpoint of the second kind in place of its log. delta-rs writes no sidecars."""
+        features = {"readerFeatures": ["v2Checkpoint"], "writerFeatures": ["v2Checkpoint"]}
+        protocol = {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features}}
+        self.open().create_checkpoint()
+        log = Path(self.path, "_delta_log")
+        (sidecar := log / "_sidecars/a.parquet").parent.mkdir()
+        pq.write_table(
+            pq.read_table(next(log.glob("*.checkpoint.parquet")), columns=["add"]).drop_null(), sidecar
+        )
+        (table,) = (line for line in (log / f"{0:020}.json").read_text().splitlines() if "metaData" in line)
+        self.commit(protocol)
+        (log / f"{0:020}.json").unlink()
+        (log / "_last_checkpoint").unlink()
+        next(log.glob("*.checkpoint.parquet")).unlink()
+        facts = {"sizeInBytes": sidecar.stat().st_size, "modificationTime": 0, "path": path_of(sidecar)}
+        actions = [{"checkpointMetadata": {"version": 1}}, protocol, json.loads(table), {"sidecar": facts}]
+        (log / f"{1:020}.checkpoint.{uuid.uuid4()}.json").write_text("\n".join(map(json.dumps, actions)))
+        return self
+
     def first_add(self):
         lines = Path(self.path, "_delta_log", f"{0:020}.json").read_text().splitlines()
         return next(each["add"] for each in map(json.loads, lines) if "add" in each)

@@ -21,6 +21,7 @@ from medoid.readers.lists import lines_of, read_list
 from medoid.readers.notes import log
 from medoid.readers.reader import Reader
 from medoid.readers.table_logs import refuse_logged_table, table_refusal
+from medoid.readers.tables.finding import tables_among
 from medoid.readers.typed_tables import NO_END, OF_ICEBERG, refuse_cut_streams
 from medoid.rows.attributes import Column, is_text
 from medoid.rows.columns import ID_NAMES, ID_WORD, PICKS, find_id_column, is_frame_index, is_result, listed
@@ -178,6 +179,12 @@ def _from_list(ids: pa.Array, id_type: IdType) -> pa.Array:
 def _lists_at(path: PathLike) -> tuple[list[File], list[str]]:
     """The files to read, and the names of the others. An ID that is passed over leaks."""
     matches = find_files(path)
+    if tables := tables_among(matches, None, None):
+        if tables[1:]:
+            raise BadRequest(f"{shown(path)} matches several tables; give each as a list of its own")
+        for note in tables[0].notes:
+            log.warning(note)
+        return list(tables[0].pieces), []
     if is_several := matches[0].is_folder or matches[0].name != shown(path):
         refuse_logged_table([file for each in matches for file in each.files], "name each list to read")
     files = [file for each in matches for file in (_lists_in(each) if each.is_folder else each.files)]

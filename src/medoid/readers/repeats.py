@@ -38,13 +38,20 @@ class Sample(Question, frozen=True):
         return _sample(rows if self.with_vectors else self.recipe.ids_of(shard), self.step).tobytes()
 
 
-def refuse_repeats(shards: Sequence[Shard], named: Container[File], recipe: Recipe, pool: Executor) -> None:
+def refuse_repeats(
+    shards: Sequence[Shard], named: Container[File], recipe: Recipe, pool: Executor, has_order: bool = True
+) -> None:
     """Files that are too small for the sample of all are compared again, among themselves."""
     shards = [shard for shard in shards if shard.rows]
     while shards:
         step = -(-sum(shard.rows for shard in shards) // _SAMPLE)
-        if loss := _loss(shards, named, step, recipe, pool):
+        if loss := _loss(shards, named, step, recipe, pool, has_order):
             what, other_way = ("vectors", " or --id-from-path") if recipe.schema.dim else ("values", "")
+            if not has_order:
+                raise BadRequest(
+                    f"{loss} to others with the same IDs and other {what}, and a table's rows have no order. "
+                    "Remove the repeats, or add --as-given to let the file that was written last win"
+                )
             raise BadRequest(
                 f"{loss} to later ones with the same IDs and other {what}, as when each shard counts from 0. "
                 f"Choose other IDs with --id-column{other_way}. "
@@ -55,7 +62,12 @@ def refuse_repeats(shards: Sequence[Shard], named: Container[File], recipe: Reci
 
 
 def _loss(
-    shards: Sequence[Shard], named: Container[File], step: int, recipe: Recipe, pool: Executor
+    shards: Sequence[Shard],
+    named: Container[File],
+    step: int,
+    recipe: Recipe,
+    pool: Executor,
+    has_order: bool,
 ) -> str | None:
     """A row is lost if a later one has its ID and another vector. Most inputs are cleared by IDs alone."""
     for with_vectors in False, True:
@@ -68,8 +80,8 @@ def _loss(
         lost = np.bincount(np.repeat(np.arange(len(shards)), sizes)[is_lost], minlength=len(shards))
         files, starts = [each.vectors.file for each in shards], [each[0, :_START] for each in samples]
         restarts = _restarts(files, starts, named, 100 * lost < sizes)
-        is_mistake = (4 * lost >= sizes) | restarts
-        if not len(losers := np.flatnonzero(is_mistake & (lost >= min(step, 16)))):
+        is_mistake = ((4 * lost >= sizes) | restarts) & (lost >= min(step, 16))
+        if not len(losers := np.flatnonzero(is_mistake if has_order else lost)):
             return None
     share = lost[losers[0]] / sizes[losers[0]]
     return f"{shards[losers[0]].name} would lose {f'{share:.0%}' if share >= 0.01 else 'some'} of its rows"

@@ -27,7 +27,7 @@ def tables_among(found: Sequence[Found], version: str | None, confinement: UrlTo
         if way:
             with reading(each.name), by_library(way[0], each.name):
                 tables.append(way[1](version))
-    return tables
+    return list({each.at: each for each in tables}.values())  # one that is given twice is read once
 
 
 def _way_to_open(found: Found, confinement: UrlToFs | None) -> tuple[str, _Open] | None:

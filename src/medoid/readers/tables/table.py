@@ -48,6 +48,10 @@ class Piece(File):
         return {}
 
     @property
+    def series(self) -> str:
+        return ""
+
+    @property
     def start(self) -> str:
         return self.changed
 
