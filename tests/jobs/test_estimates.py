@@ -52,7 +52,7 @@ def test_the_random_estimate_is_near_real_random_subsets(objective, given_rows):
     assert summary.certified_share == summary.value / 20_000
 
 
-@pytest.mark.parametrize("weight", [None, "weight"])
+@pytest.mark.parametrize("weight", [None, "w"])
 @pytest.mark.parametrize("given_rows", [[], list(range(5000))], ids=["alone", "given"])
 def test_so_it_is_if_the_first_share_makes_it_alone(weight, given_rows, monkeypatch):
     data, rng, sizes = Snapshot(60_000, partitions=3, dim=16), np.random.default_rng(0), []
