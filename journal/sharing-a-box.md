@@ -1,5 +1,7 @@
 # Memory as a limit, and turns that always come
 
+*The two lanes of this entry have been replaced: see [smallest-job-first.md](smallest-job-first.md).*
+
 `python -m bench.sharing`: 8 nodes on 8 shared cores with `--memory 4G`, 1.6M x 64, k = 50,000 beside four streams of k = 100.
 One run each, on a box that had other work, and with the first release's algorithm on both sides.
 

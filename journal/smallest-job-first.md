@@ -1,0 +1,80 @@
+# The smallest job goes first
+
+## The problem
+
+Under `bench.teams --at-once 12` on 32 cores, the slowest small jobs took 78 to 88 s, and scoring tasks of 2 s waited 24 to 28 s for their turn.
+`bench.waiting` runs that traffic on a cluster of this box, and adds up each kind of job's waits. On 4 cores, with 400,000 x 768 and six jobs at once, it showed three causes:
+
+| Where a small job waited | The most | Why |
+|---|---|---|
+| For admission | 89 s | A class went by the greater of outputs and work. k = 10 has a third of the main job's outputs, so the two shared a room that holds one job |
+| For a core | 15 s | After 3 s of each core a job fell into the long lane, where a task waited for the main job's tasks to end |
+| For memory | 5 s, in a job of 1 CPU s | A filtered leaf stated the 1.8 GB of a whole partition |
+
+The third has its own cure: such a task now starts with what a narrow filter needs. The first two have one cause. *Quick* and *long* were cut at fixed seconds,
+so whether a job counted as small depended on the CPU and on the algorithm's costs, and not on the jobs beside it.
+
+## The design
+
+Each job has one number, its *size*: the seconds of each core that it is known to need. That is what it has used plus its present stage, and at least its products at a core's peak rate.
+It is least attained service, with a head start for what the plan knows. [architecture.md](../docs/architecture.md#sharing-the-machines) has the rules.
+
+| Before | Now |
+|---|---|
+| Long from the start above 5 x 10^8 pairs a core; long after 3 s; a task long after twice its estimate | the size |
+| A stage under 0.1 s is quick; no task waits for one whose stage is four times as long | a stage counts as at most 16 times its length |
+| Two nicenesses | niceness follows the size |
+| A width for each lane, and another when starved; a deadline for long jobs; half of the memory for each lane | the oldest job's lane is owed a quarter |
+| Two rules for second attempts | one: the box is not full of work that is as small |
+
+Niceness can only be raised, which suits a size that only grows.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pause a large task at its next call of a kernel | Not built. The board would have to know how many cores the small job really uses, and a root with 32 threads uses two or three. The kernel's scheduler knows. In the model, a priority without limit gains nothing at 70% |
+| Stop a large task and run it again, to free its memory | Not built. Memory without limit would gain 1.4 s of 7.7 in the model, and at full load each stop would waste up to 30 CPU s |
+| Cut long tasks into parts | Not needed for cores. For memory it would pay for preparing the picks several times |
+| Earliest deadline first, with a deadline of some times the size | At full load every main job is overdue, and small jobs would wait for all of them |
+| Fair shares between teams first, and size second | A small job beside three teams' main jobs would get a quarter of the box |
+| Pure least attained service | A new main job would go before a job of k = 1,000 that is scoring |
+| A fixed size above which jobs may fill only three quarters of the memory | On the target's machines k = 1,000 is as long as the main job is here. So the rule is relative: each lane leaves a quarter to those four times smaller |
+
+## In a model
+
+A slowest 1% needs a thousand jobs, which is half an hour of a 32-core box for each variant. `python -m experiments.turns` plays them in ten seconds, through the real `admit`, `niceness`, `Sizes` and `Claim`.
+*Dear* has the tasks' costs at e2fae4e4, and *cheap* has about the targets'. It knows nothing of caches or the GIL. One seed each; seconds of the slowest 1% of jobs with k up to 1,000, and the main job's median.
+
+| | Cheap, 70% busy | Dear, 70% busy | Cheap, 12 at once |
+|---|---|---|---|
+| two lanes | 8.2; 34 | 42.9; 81 | 25.1; 203 |
+| **smallest first** | 7.7; 34 | 31.2; 91 | 17.6; 239 |
+| with no admission | 7.0; 35 | 35.2; 91 | 16.5; 283 |
+| with memory for all | 6.3; 31 | 30.3; 81 | 14.3; 249 |
+| 6 steps of niceness for each doubling, not 4 | 7.8; 34 | 35.0; 87 | 16.4; 235 |
+| 12 steps, and no limit at 19 | 7.7; 34 | 30.3; 90 | 16.8; 235 |
+| nothing is owed to the oldest | 7.7; 34 | 31.2; 91 | 16.6; 233 |
+| a team's earlier jobs do not count | 7.7; 34 | 31.2; 91 | 17.7; 229 |
+| the stage alone is the size | 8.7; 33 | 27.9; 87 | 19.6; 223 |
+
+With 12 at once, the slowest 10% fell from 11.2 to 5.8 s, and both kept the box 98% busy.
+
+**Wrong guess:** that the order of turns was most of the problem. No constant matters, and even a strict priority leaves the figures where they are. At 70% the slowest small jobs are behind *each other*:
+they alone need over a quarter of the box, and three of k = 1,000 that arrive together take three times as long. Only cheaper tasks cure that. What the order gives is that this holds at any cost and any load.
+
+**A first real run looked worse.** On 4 cores and 8 GB only four tasks fit, so filtered jobs that stated 1.8 GB waited 2.3 s on average where they had waited 0.7: the old quick lane had half of the memory, and the smallest job now finds a quarter of what is left.
+That went with the filtered tasks' memory. A box that fits only a few tasks remains the worst case, since memory is never taken away.
+
+## CPU time outside the tasks
+
+`bench.waiting --points 64000 --dim 64 --partitions 16 --nodes 32 --per-hour 3600`, so with the target's rate and hardly any work in the tasks, on 4 cores of a busy box:
+
+| etcd and its keepers | Coordinators | Nodes' event loops | Clients |
+|---|---|---|---|
+| 0.97 CPU s a job | 0.47 | 0.33 | 0.08 |
+
+That is 6% of the 33 s that a job may cost. An idle cluster takes 0.6 of it ([etcd-trips.md](etcd-trips.md)), and the benchmark's eight inserts a second more. etcd got 125 trips through its log each second, as 320 calls.
+Only about 25 of those trips were for jobs. The rest come from some forty loops, of which none makes over six. A coordinator's profile is flat too, and the board takes a twentieth of a node's time in the interpreter.
+
+One loop grew with the open jobs: each looked at its token twice a second, on a trip of its own. Those looks now share the coordinator's beat. Everything else would take watches in place of polling, for at most 2% of the box, and was left.
