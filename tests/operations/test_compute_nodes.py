@@ -80,6 +80,15 @@ def test_losing_them_all_in_a_job_only_repeats_tasks(cluster, client, points, fa
     assert select(points) == expected and cached(cluster)
 
 
+def test_those_that_cannot_reach_the_holders_only_delay_a_job(world, cluster, points):
+    world.cut(cluster.layout.nodes(compute_only=True), cluster.layout.nodes(compute_only=False))
+    alone = medoid.select(VECTORS, K, partitions=8)
+    for _ in range(2):
+        began = time.monotonic()
+        assert select(points) == (list(alone.ids), alone.value)
+        assert time.monotonic() - began < 30
+
+
 def test_a_purge_evicts_the_replaced_files_and_no_others(cluster, client, points):
     others = client.create_collection("others", 16, partitions=8)
     others.insert(np.arange(len(VECTORS)), VECTORS)
