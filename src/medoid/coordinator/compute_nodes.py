@@ -55,6 +55,7 @@ class ComputeNodes:
     async def forget_silent(self, is_steward: bool) -> None:
         if not is_steward:
             return self._silent_since.clear()
+        asked = time.monotonic()
         heard = await roll_call(self._context.peers, list(self._members.compute.values()))
         silent = [
             each.record
@@ -62,7 +63,7 @@ class ComputeNodes:
             if each.record.url not in heard or each.key not in self._members.compute
         ]
         now = time.monotonic()
-        self._silent_since = {node: self._silent_since.get(node, now) for node in silent}
+        self._silent_since = {node: self._silent_since.get(node, asked) for node in silent}
         gone = [node for node, since in self._silent_since.items() if now - since >= FORGOTTEN_AFTER]
         await self.forget(gone)
 

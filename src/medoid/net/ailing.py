@@ -59,6 +59,11 @@ class Ailing:
         self._not_before[url] = math.inf
         self._examinations[url] = in_background(self._examine(url))
 
+    def forget(self, url: str) -> None:
+        self._ailing.discard(url)
+        if url not in self._examinations:
+            self._not_before.pop(url, None)
+
     def close(self) -> None:
         for examination in self._examinations.values():
             examination.cancel()

@@ -292,8 +292,10 @@ class Peers:
         return [url for url in urls if not self.is_up(url)]
 
     def forget(self, urls: Iterable[str]) -> None:
-        """They are no longer members. Or as machines come and go, ever more would be tried again."""
-        self._down.difference_update(urls)
+        """They are no longer members. Or as machines come and go, ever more would count as down or ailing."""
+        for url in urls:
+            self._down.discard(url)
+            self._ailing.forget(url)
 
     def is_ailing(self, url: str) -> bool:
         """It loses packets or is slow, so any other that can do the work is a better choice."""

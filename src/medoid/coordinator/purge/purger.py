@@ -23,6 +23,7 @@ from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import Stored
+from medoid.coordinator.compute_nodes import ComputeNodes
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.imports.bars import check_purge
 from medoid.coordinator.data.plane import Data
@@ -94,7 +95,7 @@ class Purger:
         self._survey = survey
         self._held = held
         self._stocktaker = stocktaker
-        self._remnants = Remnants(data.context, survey, late)
+        self._remnants = Remnants(data.context, survey, late, ComputeNodes(data.context))
         self._turns, self._had_turn = itertools.count(), dict[str, int]()
         self._ids: Cache[pa.Table] = Cache(_CACHED_BYTES, lambda ids: ids.nbytes)
         self._clean: dict[str, set[str]] = {}

@@ -64,8 +64,15 @@ class _Watch:
 
 
 class Remnants:
-    def __init__(self, context: Context, survey: Survey, late: Mapping[str, set[str]] = {}) -> None:
+    def __init__(
+        self,
+        context: Context,
+        survey: Survey,
+        late: Mapping[str, set[str]] = {},
+        compute_nodes: ComputeNodes | None = None,
+    ) -> None:
         """`late` has, by node, the files that it is still copying for repair."""
+        self._compute_nodes = compute_nodes
         self._late = late
         self._context = context
         self._etcd = context.etcd
@@ -167,9 +174,9 @@ class Remnants:
         return is_ending and watch.last_steps <= _LAST_STEPS
 
     async def _clear_caches(self) -> list[str]:
-        if self._uncleared is None:
-            self._uncleared = await ComputeNodes(self._context).evict_all_but(self._listed[0])
-        return self._uncleared
+        if self._uncleared is None and self._compute_nodes:
+            self._uncleared = await self._compute_nodes.evict_all_but(self._listed[0])
+        return self._uncleared or []
 
     async def _dropped(self, stored: Stored[Purge]) -> list[str]:
         """The uids of the dropped namesakes and annotations that it reaches. Their segments go as garbage."""
