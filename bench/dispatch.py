@@ -125,7 +125,11 @@ async def measure(job: Job, urls: dict[str, str], certs: Path, options: argparse
 
     async with Peers(load_security(certs, True)) as peers:
         members = SimpleNamespace(
-            nodes=nodes, workers=nodes, is_rush=False, down=lambda: [by_url[url] for url in peers.down()]
+            nodes=nodes,
+            workers=nodes,
+            refresh=lambda: asyncio.sleep(0),
+            is_rush=False,
+            down=lambda: [by_url[url] for url in peers.down()],
         )
         crews = Crews(
             context := SimpleNamespace(peers=peers, members=members, config=SimpleNamespace(url=""))

@@ -96,6 +96,7 @@ class Execution:
     ) -> None:
         self._sizes = sizes or Sizes()
         self._peers = context.peers
+        self._members = context.members
         self._data = data
         self._crews = crews
         self._work = work
@@ -137,7 +138,7 @@ class Execution:
         return [admission, *self.driver.trace]
 
     async def __aenter__(self) -> Self:
-        await self._locate()
+        await all_of([self._locate(), self._members.refresh()])  # so it uses the nodes that have just joined
         runs = Runs.of(self._partitions, self._crews.fleet().cores)
         self._bundler: Bundler = Bundler(self._next_stage, runs, self.driver.hops)
         self._digest = digest_of(self._work.digest, runs)  # other runs would make other tasks
