@@ -65,6 +65,6 @@ def test_a_merger_reserves_memory_for_its_sketches(topics, monkeypatch, bits):
     rows, sites = topics
     merger = costs.Costs(452, 0, bits=bits)
     memory = merger.picking(len(sites), len(rows), 0)[0]
-    monkeypatch.setattr(sketches, "_LEAST_AXES", 452)
+    monkeypatch.setattr(sketches, "_AXES", 452)
     held = sum(array.nbytes for each in topics for array in each.sketch.codes.arrays)
     assert memory - merger.picking(len(sites), len(rows), 0)[0] >= 2 * held

@@ -158,16 +158,17 @@ def test_a_first_cut_finds_picks_as_good_as_one_long_search(monkeypatch):
     assert gain != usual and gain > 0.95 * usual
 
 
-@pytest.mark.parametrize(("sent", "width"), [(50_000, 128), (5000, 512)])
+@pytest.mark.parametrize(("sent", "width"), [(50_000, 128), (49_900, 128), (5000, 512)])
 def test_only_a_share_that_is_sent_whole_is_gauged_on_few_axes(monkeypatch, sent, width):
     vectors, seen = Activations(50_000, 512, 0, "float16")[:], []
     frame = Frame.of(fit_frame(vectors[:8192], 16, 1), True)
     budget = LeafBudget(leaves=4, picks=sent, rows=3000, judges=300, depth=3)
 
-    def watched(problem, candidates, *rest):
+    def watched(problem, candidates, *rest, **more):
         seen.append(candidates.values.shape[1])
-        return leaf_picks(problem, candidates, *rest)
+        return leaf_picks(problem, candidates, *rest, **more)
 
     monkeypatch.setattr("medoid.tree.leaf.leaf_picks", watched)
     core = coreset(Problem(Cosine(), 500, 0, None, 1), vectors, None, budget, frame, 0, 4)
     assert seen == [width] and core.evidence.is_safe
+    assert len(np.unique(core.picks)) == sent

@@ -70,3 +70,12 @@ def test_only_an_earlier_and_clearly_better_edge_outdoes_another():
     )
     assert np.flatnonzero(edge_wire.is_outdone(rows, gains)).tolist() == [4, 6]
     assert not len(edge_wire.is_outdone(rows[:0], gains[:0]))
+
+
+def test_an_offer_s_rivals_are_the_picks_that_serve_its_rows():
+    far = 3_000_000  # a step that takes two words
+    rows = [[1, 5], [7, far], [9], [5, 7], [], [far], [9]]
+    flat = np.concatenate(rows).astype(np.uint32)
+    sent = edge_wire.columns(np.array(list(map(len, rows))), flat, np.ones(len(flat), np.float32))
+    found = edge_wire.Edges.of(pa.table(sent)).rivals(np.array([2, 0, 1]), far + 1, 3)
+    assert list(map(set, found.tolist())) == [{0}, {1}, {2}, {0, 1}, {2}, {1, 2}, {2}]

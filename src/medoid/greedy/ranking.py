@@ -1,11 +1,16 @@
 """Orders a set so that the head of the list is a good short list."""
 
+import math
+from dataclasses import replace
+
 import numpy as np
 
+from medoid.greedy.cells import near
 from medoid.greedy.demand import Demand
 from medoid.greedy.graph import EXACT
 from medoid.greedy.shortlist import Effort, sampled_graph, shortlist, stand_ins
 from medoid.kernels.codes import Codes
+from medoid.kernels.sketches import sketched
 
 _LENGTHS = (10, 100, 1000, 3000)
 _ROWS_PER_PICK, _LEAST_ROWS = 64, 4096
@@ -17,6 +22,9 @@ def ranked(picks: Codes, judges: Demand, threads: int) -> np.ndarray:
     """The picks were chosen as a set, so the first ones are not the best few. Each length that users take is
     chosen anew, among those that are left. Past the last, the order of picking is good.
     """
+    if judges.objective.smooth:
+        rows, picks = sketched(judges.codes, picks, 4 * _PAIRS_PER_PICK * min(len(picks), _BEST), threads)
+        judges = replace(judges, codes=rows)
     head, rest = np.empty(0, np.int64), np.arange(len(picks))
     for length in _LENGTHS:
         count = min(length, len(picks)) - len(head)
@@ -32,7 +40,7 @@ def ranked(picks: Codes, judges: Demand, threads: int) -> np.ndarray:
             picks[rest[: _BEST if count > 100 else None]],
         )
         sample = judges.drawn(_ROWS_PER_PICK * length + _LEAST_ROWS)
-        sample = sample.served(picks[head], threads) if len(head) else sample
+        sample = sample.capped(near(sample.codes, picks[head], math.inf, threads)[1]) if len(head) else sample
         if not sample.urn.count:
             break
         if count < 100:

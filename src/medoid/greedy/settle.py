@@ -17,11 +17,13 @@ from medoid.greedy.shortlist import Effort, nearest_candidates, sampled_graph
 from medoid.greedy.tuning import TUNING
 from medoid.greedy.urn import Urn
 from medoid.kernels.codes import Codes, scramble, spread
+from medoid.kernels.search import listed_distances
 
 _SERVED_ROWS_PER_PICK = 8
 _SPARE_DRAWS = 64  # or a small k leaves it to luck which clusters are seen
 _MOST_EDGES = 1 << 26
 _NEAREST = 8
+GUESSES, _GUESSES_IN_TURN = 12, (2, 6)
 
 
 def by_greedy(
@@ -140,26 +142,40 @@ def rescuers(candidates: Codes, rows: Demand, picks: np.ndarray, count: int, eff
 
 
 def checked(
-    candidates: Codes, picks: Picks, k: int, rows: Demand, is_missed: np.ndarray, effort: Effort
+    candidates: Codes,
+    picks: Picks,
+    k: int,
+    rows: Demand,
+    is_missed: np.ndarray,
+    effort: Effort,
+    guesses: np.ndarray | None = None,
 ) -> np.ndarray:
     """Up to k picks. The last make way for any that gain more by serving missed rows down to their floors.
 
     One that makes way may have been all that its own rows had, so they are checked next.
+    `guesses` lists, for each row, some of the picks that may well serve it. They spare the rough search.
     """
     index, rescued, gains = picks.index, picks.index[:0], np.append(picks.gain, np.zeros(k))
     owner, distance = np.full(len(rows), -1), np.full(len(rows), np.inf, np.float32)
-    some = np.arange(len(rows))
+
+    def still_unsure(met: np.ndarray, found: np.ndarray, to_found: np.ndarray) -> np.ndarray:
+        nearer = to_found <= distance[met]
+        owner[met[nearer]], distance[met[nearer]] = found[nearer], to_found[nearer]
+        return met[rows.capped(distance).at_stake[met] > 0]
+
+    some = unsure = np.arange(len(rows))
+    for listed in () if guesses is None else np.split(guesses, _GUESSES_IN_TURN, axis=1):
+        codes, listed = rows.codes if unsure is some else rows.codes[unsure], listed[unsure]
+        to_listed = listed_distances(codes, candidates, listed, effort.threads)
+        best = np.arange(len(listed)), to_listed.argmin(axis=1)
+        unsure = still_unsure(unsure, listed[best], to_listed[best])
     while len(some) and (room := k - len(rescued)):
-        part = effort.times(max(len(some) / len(rows), 1 / 16))
-        sites, unsure = candidates[index], some if len(index) else some[:0]
-        distance[some] = np.inf
+        sites, part = candidates[index], effort.times(max(len(unsure) / len(rows), 1 / 16))
         # A rough search settles most rows. The rest get a closer look, as a false alarm costs a good pick.
-        for pairs in (part.pairs / 64, part.pairs / 24):
-            if len(unsure):
-                found, to_found = near(rows.codes[unsure], sites, pairs, part.threads)
-                nearer = to_found <= distance[unsure]
-                owner[unsure[nearer]], distance[unsure[nearer]] = index[found[nearer]], to_found[nearer]
-                unsure = unsure[rows.capped(distance).at_stake[unsure] > 0]
+        for share in (1 / 64, 1 / 24) if unsure is some else (1 / 8,):
+            if len(unsure) and len(index):
+                found, to_found = near(rows.codes[unsure], sites, part.pairs * share, part.threads)
+                unsure = still_unsure(unsure, index[found], to_found)
         some = some if len(rescued) else np.flatnonzero(is_missed)
         left = rows.take(some).capped(distance[some])
         more = rescuers(candidates, left, index, room, part)
@@ -168,7 +184,8 @@ def checked(
             break
         rescued = np.append(rescued, more.index[is_better])
         index = np.append(rescued, picks.index[~np.isin(picks.index, rescued)])[:k]
-        some = np.flatnonzero(~np.isin(owner, index))
+        some = unsure = np.flatnonzero(~np.isin(owner, index))
+        distance[some] = np.inf
     return index
 
 

@@ -21,13 +21,16 @@ def main_axes(codes: Codes, threads: int = 1, most: int = WIDTHS[-1], rounds: in
     """Of int8 codes, largest first, by orthogonal iteration. There are none if the codes are short or few."""
     most = min(most, codes.values.shape[1] // 2, len(codes) // 2)
     count = max((width for width in WIDTHS if width <= most), default=0)
-    rows = spread(codes.values, _FITTED_ROWS).astype(np.float64)
-    axes = rows[:count]
-    for _ in range(rounds * (count > 0)):
+    rows = spread(codes.values, _FITTED_ROWS)
+    axes = rows[:count].astype(np.float64)
+    if not count:
+        return codes.like(axes)
+    # So few products of two codes add up exactly in float32.
+    halves = np.array_split(rows.astype(np.float32), 2)
+    moments = np.add(*map_in_threads(lambda half: half.T @ half, halves, threads), dtype=np.float64)
+    for _ in range(rounds):
         parts = np.array_split(axes, min(threads, count // 16))
-        axes = np.vstack(
-            map_in_threads(lambda some: _integers(_integers(some @ rows.T) @ rows), parts, threads)
-        )
+        axes = np.vstack(map_in_threads(lambda some: _integers(some @ moments), parts, threads))
         for place in range(count):
             done = axes[:place]
             left = axes[place] - np.rint(np.rint(done @ axes[place] / _ONE) @ done / _ONE)

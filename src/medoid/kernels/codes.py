@@ -87,7 +87,7 @@ class Sketch:
     codes: Codes
     axes: Codes
     stretch: float
-    """The most that they overstate a near pair's squared distance, for nearly all such pairs."""
+    """What they make of a near pair's squared distance, as a multiple."""
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,6 @@
 """Narrow twins of long codes. A search meets most pairs only there, and measures the few near ones in full.
 
-So every distance that it reports is true, and it misses only a few faint pairs.
+So every distance that it reports is true, and the pairs that it misses are faint ones.
 journal/sketches.md has the trials.
 """
 
@@ -9,15 +9,15 @@ from dataclasses import replace
 import numpy as np
 
 from medoid.kernels import search
-from medoid.kernels.axes import WIDTHS, main_axes, narrowed
+from medoid.kernels.axes import main_axes, narrowed
 from medoid.kernels.codes import Codes, Sketch, spread
 from medoid.kernels.search import Probes, Screen
 
 _LEAST_WORK = 1 << 35  # pairs times dimensions that pay for the axes and the trial
-_FITTED_ROWS, _ROUNDS, _MOST_AXES = 4096, 2, 256
-_LEAST_AXES = 128  # cells on 64 lose up to 0.008 of the gain
+_FITTED_ROWS, _ROUNDS = 2048, 2
+_AXES = 128  # cells on 64 lose up to 0.008 of the gain, and 192 gain 0.002 for a third more time
 _TRIAL_ROWS, _TRIAL_SITES, _NEIGHBOURS = 256, 2048, 4
-_RECALL = 0.95  # of the pairs at a row's very limit, which gain nothing. Nearer ones are far surer
+_RECALL = 0.6  # of the pairs at a row's very limit, which gain nothing. Nearer ones are far surer
 _EDGE_SHARE = 1 / 400  # of the pairs in a usual search
 
 
@@ -25,35 +25,30 @@ def sketched(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Code
     """Both with sketches, if a trial says that searches of so many pairs in all would gain."""
     dim, count = sites.values.shape[1], len(sites) + len(rows) * (rows is not sites)
     is_short = pairs * dim < _LEAST_WORK or min(len(rows), len(sites)) < _TRIAL_SITES
-    if is_short or dim < 3 * _LEAST_AXES or sites.values.dtype != np.int8 or sites.sketch:
+    if is_short or not sketch_bytes(dim) or sites.values.dtype != np.int8 or sites.sketch:
         return [rows, sites]
-    axes = main_axes(_spread(sites, _FITTED_ROWS), threads, min(dim // 3, _MOST_AXES), _ROUNDS)
+    axes = main_axes(_spread(sites, _FITTED_ROWS), threads, _AXES, _ROUNDS)
     tried, others = _spread(rows, _TRIAL_ROWS), _spread(sites[1:], _TRIAL_SITES)
     near, distance = search.top(tried, others, _NEIGHBOURS, threads)
-    best, least = None, 0.75 * (dim + 64)
-    for width in (width for width in WIDTHS if _LEAST_AXES <= width <= len(axes) and distance.any()):
-        first, second = (narrowed(each, axes[:width], threads) for each in (tried, others))
-        seen = search.distances(first, second)
-        shares = np.sort(
-            np.take_along_axis(seen, near, 1)[distance > 0] / distance[distance > 0].astype(float)
-        )
-        most = shares[int(_RECALL * len(shares))]
-        passing = np.count_nonzero(seen <= most * distance[:, -1:]) / distance.size * _EDGE_SHARE
-        cost = width + 64 + passing * _pair_cost(dim) + (width + 64) * dim * count / pairs
-        if cost < least:
-            best, least = Sketch(axes[:0], axes[:width], float(most)), cost
-    if best is None:
+    if not distance.any():
         return [rows, sites]
-    twin = replace(sites, sketch=replace(best, codes=narrow(sites, best, threads)))
-    return [
-        twin if rows is sites else replace(rows, sketch=replace(best, codes=narrow(rows, best, threads))),
-        twin,
-    ]
+    seen = search.distances(narrowed(tried, axes, threads), narrowed(others, axes, threads))
+    shares = np.sort(np.take_along_axis(seen, near, 1)[distance > 0] / distance[distance > 0].astype(float))
+    stretch = float(shares[int(_RECALL * len(shares))])
+    # Were nearly all edges to pass, so many pairs would. Where that is dear, a sketch tells little.
+    passing = np.count_nonzero(seen <= shares[int(0.75 * len(shares))] * distance[:, -1:]) / distance.size
+    cost = (_AXES + 64) * (1 + dim * count / pairs) + passing * _EDGE_SHARE * _pair_cost(dim)
+    if cost >= 0.75 * (dim + 64):
+        return [rows, sites]
+    twin = replace(sites, sketch=Sketch(narrowed(sites, axes, threads), axes, stretch))
+    if rows is sites:
+        return [twin, twin]
+    return [replace(rows, sketch=Sketch(narrowed(rows, axes, threads), axes, stretch)), twin]
 
 
 def sketch_bytes(dim: int) -> int:
-    """The most that a sketch adds to one row."""
-    return (min(dim // 3, _MOST_AXES) + 8) * (dim >= 3 * _LEAST_AXES)
+    """What a sketch adds to one row."""
+    return (_AXES + 8) * (dim >= 3 * _AXES)
 
 
 def narrow(codes: Codes, sketch: Sketch | None, threads: int) -> Codes:

@@ -37,21 +37,19 @@ def ceilings(
 
     def nearest(among: Codes, rows: np.ndarray, count: int, pairs: float) -> np.ndarray:
         """Other than the row itself. A row that meets too few is given the last pick."""
+        spare, among = (1, among.sketch.codes) if among.sketch else (0, among)
         sites = among[picks]
-        found = picks[Search.of(among[rows], sites, pairs, threads).top(sites, count + 1)[0]]
-        order = (found == rows[:, None]).argsort(axis=1, kind="stable")[:, :count]
-        others = np.take_along_axis(found, order, 1)
+        found = picks[Search.of(among[rows], sites, pairs, threads).top(sites, count + 1 + spare)[0]]
 
         def measured(start: int) -> np.ndarray:
-            own = codes[rows[start : start + _BLOCK]]
-            return np.stack(
-                [search.row_distances(own, codes[each]) for each in others[start : start + _BLOCK].T], 1
-            )
+            own, others = rows[start : start + _BLOCK], found[start : start + _BLOCK]
+            distance = search.listed_distances(codes[own], codes, others)
+            return np.sort(np.where(others == own[:, None], np.float32(np.inf), distance))[:, :count]
 
         return np.concatenate(map_in_threads(measured, range(0, len(rows), _BLOCK), threads)) + _TINY
 
     spacing = np.add(*nearest(rough, rows, 2, max(len(rows) * _PAIRS, GREEDY.least_pairs / 8)).T)
-    if rough.values.shape[1] < codes.values.shape[1] and len(lone := _lone(spacing)):
+    if (rough.sketch or rough.values.shape[1] < codes.values.shape[1]) and len(lone := _lone(spacing)):
         spacing[lone] = np.add(*nearest(codes, rows[lone], 2, math.inf).T)
     trial, stretch = nearest(codes, spread(rows, TUNING.trial_rows), _RANKS, math.inf), 0.5
     # A gap between clusters spoils one step of a row, and a median does not see it.

@@ -73,6 +73,20 @@ class Edges:
         bits |= np.uint32(1 << 31)
         return Graph(starts[:-1], starts[1:], rows, bits.view(np.float32))
 
+    def rivals(self, picks: np.ndarray, rows: int, count: int) -> np.ndarray:
+        """For each offer, so many of the picks: where it can, ones that serve its first rows too."""
+        owner = np.full(rows, picks[0], np.int32)
+        np.put(owner, self._first_rows(picks, 2 * count), picks.astype(np.int32).repeat(2 * count), "clip")
+        found = owner.take(self._first_rows(np.arange(len(self.counts)), count), mode="clip")
+        found[picks] = picks[:, None]
+        return found
+
+    def _first_rows(self, offers: np.ndarray, count: int) -> np.ndarray:
+        """An offer that has fewer repeats its last."""
+        starts, places = (self.counts.cumsum() - self.counts)[offers, None], np.arange(count)
+        steps = steps_of(self.words.take(starts + places, mode="clip").ravel()).reshape(-1, count)
+        return (steps * (places < self.counts[offers, None])).cumsum(axis=1, dtype=np.uint32)
+
     def greedy(self, rows: int, k: int) -> Picks:
         """Up to k picks, with no losses. All rows are numbered below `rows`."""
         starts, served = np.append(0, self.counts).cumsum(), np.zeros(rows, np.uint16)

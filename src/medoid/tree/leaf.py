@@ -19,6 +19,7 @@ from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
 from medoid.kernels.axes import enough_axes, main_axes, narrowed
 from medoid.kernels.codes import Codes, Space, spread, total
+from medoid.kernels.sketches import sketch_bytes, sketched
 from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
 from medoid.tree.frame import Frame
@@ -27,7 +28,9 @@ from medoid.tree.tuning import TUNING
 
 _STAND_IN_COPIES = 32  # stand-ins hide their own clusters, so the leaves send this many leaves' worth of them
 _LEAST_CUT = 50_000  # rows
+_NEARLY = 0.9  # of the rows: to send so many, no search need tell which are the very worst
 _FEW_AXES, _LOOSE_REGRET = 128, 0.35
+_GAUGE_CARE = 1 / 3  # of the usual pairs, on those axes. It loses 0.002 of the gain
 
 
 class LeafBudget(msgspec.Struct, frozen=True, array_like=True):
@@ -88,20 +91,24 @@ def coreset(
     codes, trial, rest = opening.codes, opening.take(held_out, times), opening.weight.copy()
     rest[held_out] = 0
     demand = replace(opening, weight=rest).paired(1 / budget.leaves)
-    placed, rough = _on_axes(frame, demand, threads) if space is frame.space else (None, codes)
+    placed, rough = _searched(problem, frame, demand, budget) if space is frame.space else (None, codes)
 
     # A share that is sent whole still needs a good set, to tell what one is worth.
-    count = budget.picks if budget.picks < size else size // 4 + 1
-    is_gauge = budget.picks >= size >= _LEAST_CUT and problem.objective.smooth and space is frame.space
+    is_gauge = budget.picks >= _NEARLY * size and size >= _LEAST_CUT
+    is_gauge = is_gauge and problem.objective.smooth and space is frame.space
+    count = size // 4 + 1 if is_gauge or budget.picks >= size else budget.picks
     among = _rougher(frame, demand, rough, threads) if is_gauge else rough
+    care = 1 if among is rough else _GAUGE_CARE
     own = np.arange(size) if allowed is None else np.flatnonzero(allowed)
     searched = replace(demand, codes=among)
     if 0 < len(own) < size:
-        lists = leaf_picks(problem, among[own], searched.among(own, size), count, budget.leaves)
+        lists = leaf_picks(problem, among[own], searched.among(own, size), count, budget.leaves, care=care)
         picks, finalist, sites = (own[each] for each in lists)
     else:
-        picks, finalist, sites = leaf_picks(problem, among, searched, count, budget.leaves)
+        picks, finalist, sites = leaf_picks(problem, among, searched, count, budget.leaves, care=care)
     tried = finalist
+    if is_gauge:
+        picks = _distinct([picks, own], budget.picks)
     if not len(own):  # such a share hides no hub, and its set only shows how well rows can be served
         picks = finalist = sites = own
     share = earned(codes[np.sort(tried[~np.isin(tried, held_out)])], trial, threads)
@@ -150,6 +157,27 @@ def coreset(
     return Coreset(picks, finalist, sample, sampled, twins, bits, evidence, opening, placed, is_unsearched)
 
 
+def _searched(
+    problem: Problem, frame: Frame, demand: Demand, budget: LeafBudget
+) -> tuple[Codes | None, Codes]:
+    """The rows as the frame places them, if that is at hand; and the codes to search."""
+    codes, threads, size = demand.codes, problem.threads, len(demand)
+    may_sketch = problem.objective.smooth and problem.k > GREEDY.few_picks
+    pairs = _pairs(problem.k, size, budget.leaves) * may_sketch
+    # If few rows travel, many axes cost more than they save beside a sketch.
+    needs_no_axes = _is_cut(problem.k, size, budget.picks) and sketch_bytes(len(frame.axes))
+    if needs_no_axes and (twin := sketched(codes, codes, pairs, threads)[0]).sketch:
+        return None, twin
+    placed, rough = _on_axes(frame, demand, threads)
+    # Without main axes, rare topics lose their picks in a search on any: journal/tighter-screens.md.
+    return placed, rough if rough is codes else sketched(rough, rough, 2 * pairs, threads)[0]
+
+
+def _is_cut(k: int, size: int, count: int) -> bool:
+    """Whether a leaf that picks `count` first cuts its rows by a rough search."""
+    return k >= GREEDY.least_cut_picks and size >= max(GREEDY.rows_per_sent * count, _LEAST_CUT)
+
+
 def _on_axes(frame: Frame, demand: Demand, threads: int) -> tuple[Codes | None, Codes]:
     """The rows as the frame places them, if that will do for a rough search; and that search's codes."""
     codes, axes = demand.codes, frame.axes
@@ -179,18 +207,20 @@ def _rescaled(narrow: Codes, ratio: float) -> Codes:
 
 
 def leaf_picks(
-    problem: Problem, candidates: Codes, demand: Demand, count: int, leaves: int, least_pairs: float = 0
+    problem: Problem,
+    candidates: Codes,
+    demand: Demand,
+    count: int,
+    leaves: int,
+    least_pairs: float = 0,
+    care: float = 1,
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """`count` picks or all; the best k; and those that greedy chose on merit, best first."""
     k, everything = problem.k, np.arange(len(candidates))
-    effort = problem.effort(_pairs(k, len(candidates), leaves)).at_least(least_pairs)
+    effort = problem.effort(_pairs(k, len(candidates), leaves) * care).at_least(least_pairs)
     stand_in_count = min(k // TUNING.picks_per_stand_in, len(candidates) // GREEDY.rows_per_stand_in)
     size = len(candidates)
-    if (
-        k >= GREEDY.least_cut_picks
-        and size >= max(GREEDY.rows_per_sent * count, _LEAST_CUT)
-        and demand.codes is candidates
-    ):
+    if _is_cut(k, size, count) and demand.codes is candidates:
         first, second = (problem.effort(size * pairs) for pairs in GREEDY.cut_pairs)
         stand, left = stand_ins(
             candidates, demand, stand_in_count, int(GREEDY.cut_demand * size), first.times(2)

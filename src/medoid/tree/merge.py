@@ -85,7 +85,9 @@ def offers(
 
     sites = np.arange(len(codes))
     homes = int(np.count_nonzero(is_home))
-    if (listed := int(count * TUNING.listed_per_offer)) < len(codes):
+    if (listed := int(count * TUNING.listed_per_offer[codes.sketch is not None and not hubs.radius])) < len(
+        codes
+    ):
         # Every row needs some pairs, and where visitors are many their cells alone would take them all.
         for_rows = min(len(demand) // 8, 3 * len(codes))
         effort = problem.effort(max(len(codes), least_rows // 2, for_rows) * TUNING.merger_pairs)

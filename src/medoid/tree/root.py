@@ -8,7 +8,7 @@ import numpy as np
 from medoid.greedy.demand import Demand
 from medoid.greedy.graph import Picks
 from medoid.greedy.greedy import greedy, is_small
-from medoid.greedy.settle import checked, swapped
+from medoid.greedy.settle import GUESSES, checked, swapped
 from medoid.kernels.codes import Space
 from medoid.tree.coreset import Candidates, Role, Sample
 from medoid.tree.edge_wire import Edges
@@ -78,9 +78,10 @@ def of_edges(
         replace(around, floor=facts["ceiling"].copy()),
         replace(picks, gain=picks.gain / around.unit),
     )
-    index = checked(
-        codes, picks, k, around, np.ones(len(codes), bool), problem.effort(len(codes) * _CHECK_PAIRS)
-    )
+    can_guess = len(picks.index) and not _is_sparse(edges, rows)
+    guesses = edges.rivals(picks.index, rows, GUESSES) if can_guess else None
+    effort = problem.effort(len(codes) * _CHECK_PAIRS)
+    index = checked(codes, picks, k, around, np.ones(len(codes), bool), effort, guesses)
     by_worth = np.argsort(-facts["worth"], kind="stable")
     return offers[np.append(index, by_worth[~np.isin(by_worth, index, kind="table")])[:k]]
 
@@ -90,8 +91,12 @@ def may_swap(rows: int) -> bool:
     return rows <= 1.25 * TUNING.small_rows
 
 
+def _is_sparse(edges: Edges, rows: int) -> bool:
+    return rows > _SPARSE * len(edges.words)
+
+
 def _by_edges(edges: Edges, rows: int, k: int, threads: int) -> Picks:
-    if not ((is_sparse := rows > _SPARSE * len(edges.words)) or may_swap(rows)):
+    if not ((is_sparse := _is_sparse(edges, rows)) or may_swap(rows)):
         return edges.greedy(rows, k)
     graph = edges.graph()
     if is_sparse:

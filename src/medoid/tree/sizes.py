@@ -8,13 +8,12 @@ from functools import cached_property
 import numpy as np
 
 from medoid.errors import BadRequest
-from medoid.tree.costs import judge_rows, pick_memory
+from medoid.tree.costs import Costs, judge_rows, pick_memory
 from medoid.tree.frame import cell_count
 from medoid.tree.leaf import LeafBudget
 from medoid.tree.tuning import TUNING
 
 _MAX_MEMORY = 8 << 30  # for one task's picks, whatever the request allows
-_REGION_ROWS = 800_000  # regions are fixed before the leaves run, and must do even if these send every row
 MAX_MERGERS = 8192
 _FILL = 0.8  # mergers take whole buckets, so they are not full
 _SURE = 2  # four standard deviations of the root of a count
@@ -100,7 +99,8 @@ class Sizes:
         if not self.by_region:
             return _HASH_BUCKETS * min(self.most_mergers, TUNING.regions[1])
         picks = self.sent(budget.picks)
-        for_all_rows = min(self.total * self.dim // 64 // _REGION_ROWS, TUNING.regions[1])
+        # Regions are fixed before the leaves run, and must do even if these send every row.
+        for_all_rows = min(self.total // Costs(self.dim, 0, bits=8).most_picks, TUNING.regions[1])
         wanted = max(self._mergers(picks), for_all_rows)
         return min(max(wanted, 2 * picks // self.capacity), cell_count(self.total, self.dim))
 

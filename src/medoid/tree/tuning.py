@@ -75,12 +75,12 @@ class Tuning:
     """Offers that the root takes. Several regions offer one small topic, so 2.5 can lose 0.03 of the gap."""
     least_pool: int = 1024
     """On top of those. At k = 1,000, four times as many gain 0.001 of the gap."""
-    offers_per_place: float = 1.5
-    """A region may deserve far more of the pool than its due."""
+    offers_per_place: tuple[float, float] = (1.5, 1.3)
+    """Of short and of long vectors. A region may deserve far more of the pool than its due."""
     outdone: float = 0.85
     """Of what an earlier offer gains a row. A root without swaps gets no weaker edge. At 1 it loses 0.002."""
-    listed_per_offer: float = 1.5
-    """On a merger's shortlist. A longer one with less effort loses up to 0.02: journal/leaner-mergers.md."""
+    listed_per_offer: tuple[float, float] = (1.5, 1.2)
+    """On a merger's shortlist. The lower two save a fifth, and lose up to 0.006 on a long tail."""
 
     # The route by challengers. journal/challengers.md has the trials.
     challenged_picks: int = 2000

@@ -14,6 +14,7 @@ from medoid.jobs.select.intake import Intake
 from medoid.jobs.select.leaves import Leaves, check_intake
 from medoid.jobs.select.mergers import MergeOrder, MergeReport, Region
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
+from medoid.kernels.sketches import sketch_bytes
 from medoid.rows.ipc import decode_table
 from medoid.tree import edge_wire, merge, root, wire
 from medoid.tree.coreset import Candidates
@@ -110,7 +111,8 @@ def _work(job: Job, leaves: Leaves) -> list[tuple[list[Pull], MergeOrder]]:
         within = sliced(loads, min(leaves.costs.most_picks, sizes.capacity))
         # The root takes an offer from each merger.
         loads = within if len(within) <= sizes.capacity else sliced(loads, leaves.costs.most_picks)
-    offered, work, homes = max(2 * sizes.k, TUNING.offers_per_place * sizes.pool), [], set()
+    is_dear = sketch_bytes(sizes.dim) > 0 and not usual.radius
+    offered, work, homes = max(2 * sizes.k, TUNING.offers_per_place[is_dear] * sizes.pool), [], set()
     for load, due in zip(loads, dues(loads, picks, leaves.needs), strict=True):
         (first, stop), intake = load.buckets, intake_of(load)
         # If the leaves split these picks, which is at random, every part meets all of the demand.
