@@ -92,8 +92,10 @@ def test_one_heavy_row_is_picked():
 
 
 def test_every_centre_gets_its_best_row_before_any_gets_a_rival_or_a_copy():
-    space, ones = Space(False, None), np.ones(2, np.float32)
-    centres = Centres.of(space, space.encode(np.array([[0.0], [100]])), 50 * ones, ones)
+    space = Space(False, None)
+    centres = Centres(
+        space, space.encode(np.array([[0.0], [100], [0], [100]])), 2, np.full(4, 50, np.float32)
+    )
     vectors = np.array([[3.0], [1], [1], [107], [2], [106]])
     assert centres.challengers(vectors, np.arange(6), 5, 1).tolist() == [1, 5, 4, 3, 0]
     assert centres.challengers(vectors, np.array([0, 3, 4]), 2, 1).tolist() == [4, 3]

@@ -4,7 +4,9 @@ Under a smooth objective the best pick for some rows lies near their mean. So a 
 and *centres* where picks may pay. A share's *challengers* are greedy's picks for those centres.
 """
 
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 
@@ -12,6 +14,7 @@ from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned, greedy
 from medoid.greedy.shortlist import shortlist
+from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, total
 from medoid.kernels.objectives import Rbf
@@ -23,7 +26,9 @@ from medoid.tree.tuning import TUNING
 _BLOCK_NUMBERS = 1 << 20  # its codes stay in the cache
 _NARROW = 128  # numbers of a rotated row. They find its centre as well as all do, unless it has no near one
 _RIVALS, _SPARE_RIVALS, _RIVAL_PAIRS = 2, 64, 500
+_DRAWN = 0.3  # of the rivals' centres start from rows drawn by loss, as greedy on a sample favours piles
 _STEPS, _HUB_STEPS = 2, 5  # of k-means
+_BAR = 3  # the rank of the sampled row that sets it. The first may be the centre's own seed
 _HELD_OUT = 2048
 _LEAST_SCORE = 0.2  # with less, the rows of a hub that is twice as good are too unlike for k-means
 _LEAST_EVEN = 0.35  # of the sample. With fewer rows that count, as beside a huge pile, it is too small
@@ -34,43 +39,74 @@ _MOST_UNSEEN = 0.25  # of what the first answer earns
 class Centres:
     space: Space
     codes: Codes
-    narrow: Codes
+    own: int
+    """The first so many belong to the first answer's picks."""
     bar: np.ndarray
-    """For each, a squared distance that few rows beat."""
-    weight: np.ndarray
-    """Makes the gains of wide and tight clusters compare."""
-
-    @staticmethod
-    def of(space: Space, codes: Codes, bar: np.ndarray, weight: np.ndarray) -> "Centres":
-        return Centres(space, codes, _narrowed(codes), bar, weight)
+    """For each, a squared distance that few sampled rows beat."""
 
     def challengers(self, vectors: np.ndarray, rows: np.ndarray, count: int, threads: int) -> np.ndarray:
         """So many of those rows, by greedy with the centres as its demand.
 
-        A row counts only for its nearest centre. So greedy takes the best row of each, in order of gain. It
-        then starts over on the rest, which gives the root rivals to choose from.
+        A row counts only for its nearest centre of each kind, and gains as it beats the bar there. So greedy
+        takes the best row of each, in order of gain. It then starts over, which gives the root a choice.
         """
         if len(rows) <= count:
             return rows
-        step = max(_BLOCK_NUMBERS // vectors.shape[1], 1)
+        step, is_all = max(_BLOCK_NUMBERS // vectors.shape[1], 1), len(rows) == len(vectors)
 
         def of_block(start: int) -> tuple[np.ndarray, np.ndarray]:
-            some = rows[start : start + step]
-            block = vectors[start : start + step] if len(rows) == len(vectors) else vectors.take(some, axis=0)
-            return _nearest(self.space.encode(block), self.codes, self.narrow, 1)
+            part = slice(start, start + step)
+            return self.nearest(
+                self.space.encode(vectors[part] if is_all else vectors.take(rows[part], 0)), 1
+            )
 
         found = map_in_threads(of_block, range(0, len(rows), step), threads)
         centre, distance = map(np.concatenate, zip(*found, strict=True))
         order, turn = _by_centre(centre, distance)
-        is_due = turn <= np.bincount(turn).cumsum().searchsorted(count)
+        is_due = turn <= np.bincount(turn).cumsum().searchsorted(2 * count)
         order, turn = order[is_due], turn[is_due]
-        gain = (self.bar[centre[order]] - distance[order]) * self.weight[centre[order]]
-        return rows[order[np.lexsort((-gain, turn))[:count]]]
+        bar = self.bar[centre[order]]
+        best = order[np.lexsort(((distance[order] - bar) / (bar + self._least_bar), turn))] // 2
+        return rows[best[np.sort(np.unique(best, return_index=True)[1])[:count]]]
+
+    def nearest(self, rows: Codes, threads: int) -> tuple[np.ndarray, np.ndarray]:
+        """Two centres for each row, with their squared distances.
+
+        The best row for a pick's wide cluster need not be the best for any of the rivals' smaller ones.
+        """
+        narrow = _narrowed(rows)
+        own, other = (each.nearest(rows, threads, narrow) for each in self._kinds)
+        return np.c_[own[0], other[0] + self.own].ravel(), np.c_[own[1], other[1]].ravel()
+
+    @cached_property
+    def _kinds(self) -> tuple["_Sites", "_Sites"]:
+        return _Sites(self.codes[: self.own]), _Sites(self.codes[self.own :])
+
+    @cached_property
+    def _least_bar(self) -> np.float32:
+        """So that a centre on a pile of copies does not draw every leaf."""
+        return np.float32(total(self.bar) / len(self.bar) / 16 + 1e-30)
+
+
+class _Sites:
+    def __init__(self, codes: Codes) -> None:
+        self._codes, self._narrow = codes, _narrowed(codes)
+
+    def nearest(
+        self, rows: Codes, threads: int, narrow: Codes | None = None
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """A near one for each row, and its true squared distance."""
+        if self._narrow is self._codes or len(self._codes) <= _NARROW // 4:
+            return search.nearest(rows, self._codes, threads)
+        site = search.nearest(_narrowed(rows) if narrow is None else narrow, self._narrow, threads)[0]
+        return site, search.listed_distances(rows, self._codes, site[:, None], threads)[:, 0]
 
 
 @dataclass(frozen=True)
 class FirstAnswer:
     picks: np.ndarray
+    rivals: np.ndarray
+    """Rows that would add most to them. One in a pile of copies may be near no centre."""
     centres: Centres
     bits: int
     """For each number of a sampled row."""
@@ -88,8 +124,13 @@ def first_answer(
     trial, rows = opening.take(held_out), opening.take(rest).paired(share)
     if not trial.left or not rows.left:
         return None
-    picks = greedy(rows.codes, rows, k, threads, is_hurried=True)
-    left = rows.served(rows.codes[picks], threads)
+    rough = rows if k <= GREEDY.few_picks else replace(rows, codes=_narrowed(rows.codes))
+    picks = greedy(rough.codes, rough, k, threads, is_hurried=True)
+    own = _moved(space, rows, rows.codes[picks], threads)
+    if rough.codes is not rows.codes:  # it has found the places, but not the best row in each
+        order, turn = _by_centre(*_Sites(own).nearest(rows.codes, threads))
+        picks = order[np.argsort(turn, kind="stable")[:k]]
+    left = rough.served(rough.codes[picks], threads)
     evidence = problem.evidence(earned(rows.codes[picks], trial, threads), opening.mean_score)
     heaviest = evidence.hub * opening.left * opening.unit / TUNING.evidence
     unseen = total(weight[weight > heaviest]) / (opening.left * opening.unit)
@@ -97,13 +138,16 @@ def first_answer(
         return None
 
     count = _RIVALS * k + _SPARE_RIVALS
-    rivals = shortlist(rows.codes, left, count, count, problem.effort(len(rows) * _RIVAL_PAIRS))
-    found = [_moved(space, rows, rows.codes[each], threads) for each in (picks, rivals) if len(each)]
+    rivals = shortlist(rough.codes, left, count, count, problem.effort(len(rows) * _RIVAL_PAIRS))
+    left = left.served(rough.codes[np.append(rivals, picks[0])], threads)
+    drawn = left.urn.draw(int(_DRAWN * count), problem.salt(9))[0]
+    seeds = np.union1d(np.append(rivals, picks[0])[: count - len(drawn)], drawn)
+    others = [_moved(space, replace(rows, weight=left.at_stake), rows.codes[seeds], threads)]
     if not evidence.is_safe:
-        found += _of_hubs(space, rows, count, problem)
-    centres = _with_bars(space, Codes.concatenate(found), rows.codes, threads)
+        others += _of_hubs(space, rows, count, problem)
+    centres = Centres(space, Codes.concatenate([own, *others]), len(own), np.empty(0))
     bits = 8 if space.centre is None else fewest_bits(trial.codes[:512], rows.codes[picks], np.inf)
-    return FirstAnswer(rest[picks], centres, bits, heaviest)
+    return FirstAnswer(rest[picks], rest[rivals], _with_bars(centres, rows.codes, threads), bits, heaviest)
 
 
 def will_do(evidence: Evidence, unseen: float) -> bool:
@@ -114,7 +158,7 @@ def will_do(evidence: Evidence, unseen: float) -> bool:
 def _moved(space: Space, rows: Demand, centres: Codes, threads: int) -> Codes:
     """By k-means on the rows that they gain. A row pulls as hard as its loss falls with the distance."""
     for _ in range(_STEPS):
-        centre, distance = _nearest(rows.codes, centres, _narrowed(centres), threads)
+        centre, distance = _Sites(centres).nearest(rows.codes, threads)
         loss = rows.objective.loss(distance)
         pull = rows.weight * (loss < rows.loss) * (1 - loss if isinstance(rows.objective, Rbf) else 1)
         centres = _means(space, rows.codes, centre, pull, threads) if pull.any() else centres
@@ -160,38 +204,33 @@ def _means(space: Space, rows: Codes, cell: np.ndarray, pull: np.ndarray, thread
     return space.encode(space.decode(means), threads) if space.unit else means
 
 
-def _with_bars(space: Space, codes: Codes, rows: Codes, threads: int) -> Centres:
-    """A centre with few rows is taken to be like the others."""
-    centre, distance = _nearest(rows, codes, _narrowed(codes), threads)
-    sizes, least = np.bincount(centre, minlength=len(codes)), np.full(len(codes), np.inf, np.float32)
-    np.minimum.at(least, centre, distance)
-    bar = np.where(sizes > 0, least, np.sort(least)[np.count_nonzero(sizes) // 2])
-    beyond = distance - bar[centre]
-    spread = (np.bincount(centre, beyond, len(codes)) + total(beyond) / len(rows)) / np.maximum(sizes, 1)
-    return Centres.of(space, codes, bar, (1 / (spread + 1e-30)).astype(np.float32))
+def _with_bars(centres: Centres, rows: Codes, threads: int) -> Centres:
+    """A centre with no rows is taken to be like the others."""
+    centre, distance = centres.nearest(rows, threads)
+    order, turn = _by_centre(centre, distance)
+    best, bar = order[turn < _BAR], np.full(len(centres.codes), -1, np.float32)
+    np.maximum.at(bar, centre[best], distance[best])
+    known = np.sort(bar[bar >= 0])
+    return replace(centres, bar=np.where(bar < 0, known[len(known) // 2], bar))
 
 
 def _narrowed(codes: Codes) -> Codes:
-    if codes.values.dtype != np.int8 or codes.values.shape[1] < 2 * _NARROW:
+    """On random axes, where distances are roughly kept."""
+    if codes.values.dtype != np.int8 or (width := codes.values.shape[1]) < 2 * _NARROW:
         return codes
     values = np.ascontiguousarray(codes.values[:, -_NARROW:])
     squares = np.einsum("ij,ij->i", values, values, dtype=np.int32).astype(np.float32)
-    return Codes(values, codes.scale, squares * (codes.scale * codes.scale))
-
-
-def _nearest(rows: Codes, centres: Codes, narrow: Codes, threads: int) -> tuple[np.ndarray, np.ndarray]:
-    """A near centre for each row, and its true squared distance."""
-    if narrow is centres or len(centres) <= _NARROW // 2:
-        return search.nearest(rows, centres, threads)
-    centre = search.nearest(_narrowed(rows), narrow, threads)[0]
-    return centre, search.listed_distances(rows, centres, centre[:, None], threads)[:, 0]
+    scale = codes.scale * np.float32(math.sqrt(width / _NARROW))
+    return Codes(values, scale, squares * (scale * scale))
 
 
 def _by_centre(centre: np.ndarray, distance: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """The rows by centre and distance, and each one's rank there. Copies of a row come after all others."""
-    # The bits of a distance sort as it does.
-    keys = centre.astype(np.int64) << 32 | distance.view(np.int32)
-    order = np.argsort(keys, kind="stable")
-    is_new = np.diff(keys[order], prepend=-1) > 0
-    place, first = is_new.cumsum(), np.diff(centre[order], prepend=-1) > 0
-    return order, np.where(is_new, place - np.maximum.accumulate(place * first), len(order))
+    """The rows by centre and distance, and each one's rank there. Copies of a row rank after all others."""
+    # The bits of a distance sort as it does, and keys sort far faster than their order is found.
+    low = len(centre).bit_length()
+    kept = min(63 - low - int(centre.max()).bit_length(), 31)
+    keys = centre.astype(np.int64) << kept | distance.view(np.int32) >> 31 - kept
+    keys = np.sort(keys << low | np.arange(len(keys)))
+    is_new, is_first = (np.diff(keys >> shift, prepend=-1) > 0 for shift in (low, low + kept))
+    place = is_new.cumsum()
+    return keys & (1 << low) - 1, np.where(is_new, place - np.maximum.accumulate(place * is_first), len(keys))

@@ -91,8 +91,8 @@ class Tuning:
     """That the root picks from, likewise. Half as many lose 0.01 on data without clusters."""
     challenged_rows: tuple[int, int] = (250, 65_536)
     """The root's sample, likewise."""
-    challengers_per_leaf: int = 8
-    """Many leaves send more than the root takes, as none can tell how good the others' are."""
+    spare_challengers: tuple[int, int] = (512, 32_768)
+    """What the leaves send beyond that: each, and all for the least k. With none, 1,000 leaves lose 0.04."""
 
     # The frame.
     most_cells: int = 8192

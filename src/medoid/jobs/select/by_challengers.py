@@ -89,11 +89,8 @@ class _First(msgspec.Struct, frozen=True, array_like=True):
 
 
 class _Challenged(Scan, frozen=True, gc=False):
-    """The report of a leaf, whose buckets are its challengers with its sample, and its heaviest rows."""
-
     candidates: int
     picks: int
-    heavy: int
     sampled: int
     unseen: float
     """The weight in rows that are too heavy for the first answer's sample."""
@@ -105,8 +102,9 @@ class _Challenged(Scan, frozen=True, gc=False):
 
 class _LeafOrder(msgspec.Struct, frozen=True, array_like=True):
     picks: int
-    heavy: int
     rows: int
+    sampled: int
+    """The partitions that sent rows for the first answer."""
     first: _First
 
 
@@ -115,25 +113,30 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="challengers")
     candidates: int
 
     def run(self, job: Job, inputs: Inputs) -> Output:
-        problem, (first, centres) = problem_of(job, inputs), _answer(job, inputs)
-        sent, heavy = inputs.joined("sent"), inputs.joined("heavy")
+        problem, (first, rivals, centres) = problem_of(job, inputs), _answer(job, inputs)
+        pool, twins, sample = self._received(job, inputs, rivals, centres)
+        pool = distinct(joined(pool, first))
+        twins = np.append(twins, np.full(len(pool) - len(twins), NO_TWIN, np.uint32))
+        demand, space = sample.demand(problem, twins)
+        sets = {"root": root.of_demand(problem, pool, demand, space), "first": first}
+        judges = demand.among(np.arange(0), len(pool)).drawn(TUNING.judge_rows, problem.salt(6))
+        return for_scoring(finalists(problem, sets, root.Judges(judges, space)), self.candidates, 3)
+
+    def _received(
+        self, job: Job, inputs: Inputs, rivals: pa.ChunkedArray, centres: Centres
+    ) -> tuple[Candidates, np.ndarray, Sample]:
+        """The best challengers, the rivals and the heaviest rows; the former's twins; and the sample."""
+        sent = inputs.joined("sent")
         picks, sample = (
             wire.candidates_in(sent, job.schema),
             wire.sample_in(sent, centres.space, job.schema.dim),
         )
-        heaviest = wire.candidates_in(heavy, job.schema)
-        check_intake(self.intake, len(picks) + len(heaviest), len(sample))
-
-        best = centres.challengers(picks.vectors, np.arange(len(picks)), _Sizes.of(job).pool, problem.threads)
-        by_weight = np.argsort(-wire.weights_in(heavy), kind="stable")[: _HEAVY_PER_PICK * problem.k]
-        pool = distinct(joined(picks[best], heaviest[by_weight], first))
-        twins = np.append(wire.twins_in(sent)[best], np.full(len(pool) - len(best), NO_TWIN, np.uint32))
-        demand, space = sample.demand(problem, twins)
-        sets = {"root": root.of_demand(problem, pool, demand, space), "first": first}
-        judges = root.Judges(
-            demand.among(best[:0], len(pool)).drawn(TUNING.judge_rows, problem.salt(6)), space
-        )
-        return for_scoring(finalists(problem, sets, judges), self.candidates, 3)
+        check_intake(self.intake, len(picks), len(sample))
+        best = centres.challengers(picks.vectors, np.arange(len(picks)), _Sizes.of(job).pool, inputs.threads)
+        best = np.union1d(best, np.flatnonzero(eligible.has_id(pa.table({ID: picks.ids}), rivals)))
+        if job.request.weight:
+            best = np.union1d(best, _heaviest(wire.weights_in(sent), _HEAVY_PER_PICK * job.request.k))
+        return picks[best], wire.twins_in(sent)[best], sample
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -171,7 +174,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     if not (first := msgspec.msgpack.decode(reports[FIRST][0], type=_First | None)):
         return None
     if CHALLENGE not in reports:
-        return _challenging(job, first, passing)
+        return _challenging(job, first, passing, len(seen(SAMPLE) + seen(MORE)))
     return _root(job, first, scans(job, reports[CHALLENGE], _Challenged))
 
 
@@ -196,7 +199,9 @@ def _partitions_with(job: Job, rows: float) -> int:
 
 
 def _each_sends(job: Job) -> int:
-    return max(-(-_Sizes.of(job).pool // len(job.rows)), TUNING.challengers_per_leaf)
+    """Many leaves send more than the root takes, as none can tell how good the others' challengers are."""
+    leaves, (each, least) = len(job.rows), TUNING.spare_challengers
+    return -(-(_Sizes.of(job).pool + min(each * leaves, least + 64 * job.request.k)) // leaves)
 
 
 def _sampling(job: Job, name: str, partitions: range, share: float, least: int) -> Stage:
@@ -209,10 +214,9 @@ def _sampling(job: Job, name: str, partitions: range, share: float, least: int) 
     return Stage(name=name, round=0, tasks=tuple(tasks), reason=reason, joins=True)
 
 
-def _challenging(job: Job, first: _First, passing: float) -> Stage:
+def _challenging(job: Job, first: _First, passing: float, sampled: int) -> Stage:
     leaves, dim = len(job.rows), job.schema.dim
-    heavy = -(-_HEAVY_PER_PICK * job.request.k // leaves) + 1 if job.request.weight else 0
-    order = _LeafOrder(_each_sends(job), heavy, -(-_Sizes.of(job).rows // leaves), first)
+    order = _LeafOrder(_each_sends(job), -(-_Sizes.of(job).rows // leaves), sampled, first)
     sending = costs_of(job).picking(order.picks + first.centres, order.rows, 0)[0]
 
     def cost(rows: int) -> tuple[int, float]:
@@ -231,11 +235,13 @@ def _root(job: Job, first: _First, leaves: list[_Challenged]) -> Stage | None:
     evidence, left = evidence_of(job, leaves), math.fsum(leaf.left for leaf in leaves)
     if not (left and challengers.will_do(evidence, math.fsum(leaf.unseen for leaf in leaves) / left)):
         return None
-    picks, rows = sum(leaf.picks + leaf.heavy for leaf in leaves), sum(leaf.sampled for leaf in leaves)
-    candidates, everyone = sum(leaf.candidates for leaf in leaves), (0, len(leaves))
-    pulls = Pull(CHALLENGE, everyone, (0, 1), name="sent"), Pull(CHALLENGE, everyone, (1, 2), name="heavy")
+    picks, rows = sum(leaf.picks for leaf in leaves), sum(leaf.sampled for leaf in leaves)
+    candidates, sent = (
+        sum(leaf.candidates for leaf in leaves),
+        Pull(CHALLENGE, (0, len(leaves)), (0, 1), name="sent"),
+    )
     cost = _root_cost(job, picks, rows, first.bits)
-    task = task_of(job, 0, [*pulls, _ANSWER], RootOrder((picks, rows), candidates), cost, is_framed=False)
+    task = task_of(job, 0, [sent, _ANSWER], RootOrder((picks, rows), candidates), cost, is_framed=False)
     reason = (
         f"the first answer earns {evidence.earned:.2g} of what is left to gain; one task can take its "
         f"challengers from all {candidates:,} rows"
@@ -244,7 +250,7 @@ def _root(job: Job, first: _First, leaves: list[_Challenged]) -> Stage | None:
 
 
 def _root_cost(job: Job, picks: int, rows: int, bits: int) -> tuple[int, float]:
-    held = min(picks, _Sizes.of(job).pool) + (1 + _HEAVY_PER_PICK) * job.request.k
+    held = min(picks, _Sizes.of(job).pool) + (3 + _HEAVY_PER_PICK) * job.request.k
     memory, seconds = replace(costs_of(job), bits=bits).picking(held, rows, 1)
     return memory + 2 * share_bytes(job, picks), seconds
 
@@ -275,37 +281,43 @@ def _first(job: Job, task: Task, inputs: Inputs) -> Output:
         return Output(pa.table({}), msgspec.msgpack.encode(None))
     centres, middle = answer.centres, answer.centres.space.centre
     values, scale, norm = centres.codes.arrays
+    is_own = np.arange(len(scale)) < centres.own
     parts = {
         "picks": rows[answer.picks].to_table(),
+        "rivals": pa.table({ID: rows.ids.take(answer.rivals)}),
         "space": pa.table({"centre": np.empty(0, np.float32) if middle is None else middle}),
         "values": pa.table({"values": values.ravel()}),
-        "centres": pa.table({"scale": scale, "norm": norm, "bar": centres.bar, "weight": centres.weight}),
+        "centres": pa.table({"scale": scale, "norm": norm, "bar": centres.bar, "own": is_own}),
     }
     return Output(pack(parts), msgspec.msgpack.encode(_First(len(scale), answer.bits, answer.heaviest)))
 
 
-def _answer(job: Job, inputs: Inputs) -> tuple[Candidates, Centres]:
+def _answer(job: Job, inputs: Inputs) -> tuple[Candidates, pa.ChunkedArray, Centres]:
+    """Its picks, the IDs of their rivals, and the centres."""
     parts = unpack(inputs.table(_ANSWER.name))
-    (middle,), (values,), (scale, norm, bar, weight) = (
+    (middle,), (values,), (scale, norm, bar, is_own) = (
         [column.to_numpy() for column in parts[name].columns] for name in ("space", "values", "centres")
     )
     space = Space(objective_of(job.request).unit, middle if len(middle) else None)
-    codes = Codes(values.reshape(len(scale), -1), scale, norm)
-    return Candidates.of(parts["picks"]), Centres.of(space, codes, bar, weight)
+    centres = Centres(space, Codes(values.reshape(len(scale), -1), scale, norm), int(is_own.sum()), bar)
+    return Candidates.of(parts["picks"]), parts["rivals"][ID], centres
 
 
 def _challenge(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None and task.partition is not None
     order, problem = msgspec.msgpack.decode(task.params, type=_LeafOrder), problem_of(job, inputs)
 
-    def shared() -> tuple[Codes, Centres]:
-        picks, centres = _answer(job, inputs)
-        return centres.space.encode(picks.vectors), centres
+    def shared() -> tuple[Codes, pa.ChunkedArray, Centres]:
+        picks, rivals, centres = _answer(job, inputs)
+        return centres.space.encode(picks.vectors), rivals, centres
 
-    (first, centres), share = inputs.once(FIRST, shared), Candidates.of(inputs.share)
+    (first, rivals, centres), share = inputs.once(FIRST, shared), Candidates.of(inputs.share)
     (rows, weight), leaves, threads = _eligible(job, inputs), len(job.rows), problem.threads
     picks = centres.challengers(share.vectors, rows, order.picks, threads)
-    heavy = np.argsort(-weight, kind="stable")[: order.heavy] if order.heavy else rows[:0]
+    if task.partition < order.sampled:
+        picks = np.union1d(picks, np.flatnonzero(eligible.has_id(inputs.share, rivals)))
+    if job.request.weight:
+        picks = np.union1d(picks, rows[_heaviest(weight, _HEAVY_PER_PICK * problem.k // leaves + 2)])
 
     drawn, times = Urn(weight).draw(order.rows, problem.salt(5))
     demand = problem.opening(share.vectors.take(rows[drawn], axis=0), weight[drawn] * times, centres.space)
@@ -314,15 +326,21 @@ def _challenge(job: Job, task: Task, inputs: Inputs) -> Output:
     facts["weight"], facts["opening"] = weight[drawn] * times, demand.loss
     twins[rows[drawn]] = np.where(times > 1, facts["number"], NO_TWIN)
     packer = wire.Packer(share, twins, Sample(demand.codes, centres.space, facts), order.first.bits, threads)
-    buckets = packer.bucket(picks, has_sample=True), packer.bucket(rows[heavy], weight[heavy])
+    table = packer.bucket(picks, weight[rows.searchsorted(picks)], has_sample=True)
 
     trial, left = demand.drawn(_TRIAL_ROWS // leaves + 1, problem.salt(4)), demand.left * demand.unit
     report = _Challenged(
-        *(task.partition, inputs.scanned, len(rows), len(picks), len(heavy), len(drawn)),
+        *(task.partition, inputs.scanned, len(rows), len(picks), len(drawn)),
         total(weight[weight > order.first.heaviest]),
         *(left, left * earned(first, trial, threads), left * demand.mean_score),
     )
-    return Output(pa.concat_tables(buckets), msgspec.msgpack.encode(report), np.arange(3))
+    return Output(table, msgspec.msgpack.encode(report), np.arange(2))
+
+
+def _heaviest(weight: np.ndarray, count: int) -> np.ndarray:
+    """Such a row may be worth picking for its own sake."""
+    least = np.sort(weight)[-count:][:1].max(initial=0)
+    return np.append(np.flatnonzero(weight > least), np.flatnonzero(weight == least))[:count]
 
 
 TASKS = {SAMPLE: _sample, MORE: _sample, FIRST: _first, CHALLENGE: _challenge}
