@@ -59,5 +59,8 @@ The most "by the nodes" of the small case is the first import, which starts the 
 All four gave the same digest. A table costs what its Parquet does, apart from importing its library once: 0.4 s for Lance, 0.7 s for PyIceberg, and 0.02 s for delta-rs.
 For 1,000 files of 5 rows, in process, the CPU seconds were 11.5 (Parquet), 11.4 (Lance, with its import), 8.9 (Delta) and 8.5 (Iceberg). That is the readers' cost for each file, whatever its format.
 
+**Memory.** Reading one Lance fragment of 920 MB levels off at 680 MiB, against 230 for the same rows in Parquet. Most is what glibc keeps: with its threshold for mapping at 1 MB it is 380.
+A smaller read-ahead gained nothing. Batches of 512 vectors gave 540, and are used. Before that change, a node with `--memory 2G` read a fragment of 460 MB, and its reading process peaked at 990 MiB. A node with too little leaves the table to the client.
+
 **Not measured:** tables of more than 1,000 files, or more than one machine. On a node each Lance fragment opens the manifest again, which grows with the square of the fragments.
 **Not tested:** Iceberg's deletion vectors in Puffin files, and stores other than S3.

@@ -43,6 +43,7 @@ _STORES = {
     "hf": "hf",
 }
 _READ_AHEAD = 1 << 26  # bytes; by default it is 2 GB
+_VECTORS_AT_ONCE = 512  # the allocator keeps what each of its threads has freed
 
 
 class LanceRows(Rows, frozen=True):
@@ -88,9 +89,10 @@ class _Reader(TypedReader):
             names = top_level(self._schema, columns)
             for name in (name for name in names if _is_blob(dataset.schema.field(name))):
                 raise BadRequest(f"column {name!r} holds blobs, which are not read")
+            has_lists = any(pa.types.is_nested(self._schema.field(name).type) for name in names)
             yield from dataset.get_fragment(self._own.fragment).to_batches(
                 columns=names,
-                batch_size=rows,
+                batch_size=min(rows, _VECTORS_AT_ONCE) if has_lists else rows,
                 batch_readahead=2,
                 io_buffer_size=_READ_AHEAD,
             )
