@@ -132,3 +132,17 @@ def test_a_drain_outlasts_the_removal(cluster, crowd):
     await_removal(cluster, "node-4")
     cluster.up()
     assert [each["name"] for each in cluster.json("nodes", "list") if each["draining"]] == ["node-4"]
+
+
+def test_a_later_failure_does_not_keep_a_node_whose_files_were_copied(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=6, coordinators=1, remove_after=100)
+    crowd = Crowd(cluster, partitions=1)
+    crowd.points.snapshot("v1")
+    back_up(cluster, tmp_path / "backup.json")
+    crowd.points.drop()
+    time.sleep(45)
+    first, second, _ = crowd.left_of(crowd.names)
+    cluster.kill(first)
+    time.sleep(85)
+    cluster.kill(second)
+    eventually(lambda: first not in nodes(cluster), 35, "its removal")

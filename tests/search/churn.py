@@ -23,6 +23,7 @@ from medoid.coordinator import steward
 from medoid.rows.schema import ID, VECTOR
 from tests.search.model import DIM, cosine_value, vectors
 from tests.simulator.world import World
+from tests.support.backups import back_up
 from tests.support.cluster import Cluster
 from tests.support.compute_nodes import offload_any_task
 
@@ -54,6 +55,9 @@ def play(folder, minutes, collections, machines, coordinators, every, rest, seed
         for number in range(collections):
             write(client.create_collection(f"c{number}", DIM, partitions=1 if number else machines))
         alive, everything = [slot.name for slot in cluster.layout.nodes(compute_only=False)], list(rows)
+        for points in everything:
+            points.snapshot("first")
+        back_up(cluster, folder / "backup.json")  # its files are kept to the end
         began = time.monotonic()
         for turn in range(1, 60 * minutes // every + 1):
             cluster.wipe(alive.pop(draw.randrange(len(alive))))  # etcd and the coordinators stay

@@ -54,13 +54,15 @@ async def _unneeded(context: Context, survey: Survey, listing: Listing, dead: se
         return set()
     if await survey.other_catalogs(listing) or await FALLBACKS.scan(context.etcd):
         return set()  # those need files that no listing has
-    short, needed = await survey.short(listing), set[str]()
+    short, needed, gone = await survey.short(listing), set[str](), context.members.absences.record.gone
     async for listed in breathing(listing.files + listing.exposed if short else []):
         if listed.file.name not in short or (isinstance(listed.record, Held) and listed.record.is_guess):
             continue
         if not short[listed.file.name]:  # any disk may have a copy that is not on record
             return set()
-        needed.update(listed.file.holders)
+        # Otherwise it has had its copies again, and lacks one only since a failure of the last minute.
+        if survey.domains.copies(name for name in listed.file.holders if name not in gone) < COPIES:
+            needed.update(listed.file.holders)
     return dead - needed
 
 
