@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from medoid.coordinator.jobs.admission import Admission, Claim
+from medoid.jobs.kinds import resolve
 from medoid.jobs.load import Load, load_of
 from medoid.jobs.request import Request
 from medoid.jobs.tasks import Job
@@ -121,3 +122,9 @@ async def test_a_priority_passes_only_the_teams_own_jobs():
 
     await asyncio.gather(*(run(*each) for each in [("a", 0), ("a", -1), ("a", 0), ("b", 0), ("a", 1)]))
     assert order == [("a", 0), ("b", 0), ("a", 1), ("a", 0), ("a", -1)]
+
+
+def test_one_box_admits_several_jobs_of_a_small_k_together():
+    schema, rows = Schema(dim=768, vector_type="float16"), (200_000,) * 16
+    job = Job(kind="select", request=resolve(Request(k=1_000), "select", schema), schema=schema, rows=rows)
+    assert 6 * Claim.of(load_of(job), 32, 64 << 30).weight <= 30_000

@@ -6,6 +6,7 @@ import numpy as np
 
 from medoid.jobs.kinds import kind_named
 from medoid.jobs.match.against import AGAINST
+from medoid.jobs.select import by_challengers
 from medoid.jobs.sweep import share_bytes
 from medoid.jobs.tasks import Job
 from medoid.tree.sizes import Sizes
@@ -32,5 +33,6 @@ def load_of(job: Job, passing: int | None = None) -> Load:
     moved = rows * kind_named(job.kind).moves_all_rows
     if job.request.k:
         moved = min(rows, Sizes(job.request.k, True, TUNING.whole_rows, np.array(job.rows), dim).rows)
-    outputs = _COPIES * share_bytes(job, moved) + _SUM_BYTES * min(rows, picks * partitions)
+    sent = min(_COPIES * share_bytes(job, moved), by_challengers.bytes_sent(job))
+    outputs = int(sent) + _SUM_BYTES * min(rows, picks * partitions)
     return Load(partitions, outputs, rows * (picks + others) * dim)

@@ -178,6 +178,14 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     return _root(job, first, scans(job, reports[CHALLENGE], _Challenged))
 
 
+def bytes_sent(job: Job) -> float:
+    """About what its leaves send, or infinity if it cannot take this route."""
+    if not (job.request.k and job.request.merge_capacity and _may_suit(job)):
+        return math.inf
+    sizes = _Sizes.of(job)
+    return share_bytes(job, sizes.first + _each_sends(job) * len(job.rows)) + sizes.rows * job.schema.dim
+
+
 def _may_suit(job: Job) -> bool:
     request = job.request
     if request.k > TUNING.challenged_picks or sum(job.rows) <= _whole(job) or request.routing != "region":
