@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 from collections import defaultdict
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -78,9 +79,9 @@ class Feeds:
             if each.created < since:
                 earlier.add(feed)
 
-        async def seal() -> None:
+        async def seal(tell: Callable[[int], None]) -> None:
             with self._seals.timing("a wave"):
-                await self._data.sealer.seal(found.stage.record)
+                await self._data.sealer.seal(found.stage.record, tell)
 
         size = _size(self._files, self._files.shards)
         self._waves = Waves(seal, size, self._most_bytes, len(self._names))

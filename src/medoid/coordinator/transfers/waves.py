@@ -18,14 +18,19 @@ _RETRIED_FOR = 30.0  # seconds from a seal's first failure
 
 class Waves:
     def __init__(
-        self, seal: Callable[[], Awaitable[object]], total_bytes: int, part_bytes: int, nodes: int
+        self,
+        seal: Callable[[Callable[[int], None]], Awaitable[object]],
+        total_bytes: int,
+        part_bytes: int,
+        nodes: int,
     ) -> None:
+        """`seal` is as `Sealer.seal`, and tells how many batches are left."""
         self._seal = seal
         parts = int(stored_twice(total_bytes, nodes, _LEAST) / part_bytes)
         parts = min(max(parts, _LEAST_PARTS), MOST_UNSEALED)
         self._room = asyncio.Semaphore(parts)
         self._wave = parts // 2  # so that one is read while the last is sealed
-        self._written = 0
+        self._written = self._sealing = 0
         self._is_due = asyncio.Event()
 
     @contextlib.asynccontextmanager
@@ -40,18 +45,23 @@ class Waves:
 
     async def run(self) -> None:
         while await self._is_due.wait():
-            written, self._written = self._written, 0
+            self._sealing, self._written = self._written, 0
             self._is_due.clear()
             await self._seal_patiently()
-            for _ in range(written):
-                self._room.release()
+            self._give_back(0)
+
+    def _give_back(self, left: int) -> None:
+        """A wave may fill several epochs, and each frees its room as it ends."""
+        while self._sealing > left:
+            self._sealing -= 1
+            self._room.release()
 
     async def _seal_patiently(self) -> None:
         """A failure makes every node start its files again."""
         give_up = math.inf
         while True:
             try:
-                await self._seal()
+                await self._seal(self._give_back)
                 return
             except Unavailable as error:
                 if time.monotonic() > (give_up := min(give_up, time.monotonic() + _RETRIED_FOR)):

@@ -26,7 +26,7 @@ _SMALL_BYTES = 64 << 20  # of small batches in one epoch, which pass through the
 _EPOCH_BATCHES = 2000
 _PARTS_IN_MEMORY = 16  # a seal holds its part six times, and leaves most of the memory to others
 _EPOCHS_BEHIND = 3
-MOST_UNSEALED = (_EPOCHS_BEHIND - 1) * _EPOCH_BATCHES
+MOST_UNSEALED = int((_EPOCHS_BEHIND - 0.5) * _EPOCH_BATCHES)
 """Batches of one import, which leaves room for other writes."""
 _SEAL_AFTER = 5
 _SEAL_WAVE_AFTER = 20  # a transfer has its parts sealed itself, in as few epochs as the disks allow

@@ -23,7 +23,7 @@ M = TypeVar("M", Seal, Patch, Compact, Thin, Erase)
 B = TypeVar("B", bound=Built)
 
 _AT_ONCE_A_NODE = 4
-_AT_ONCE = 1024
+_AT_ONCE = 2048
 _HEDGES = 16
 _BUILDERS = 4
 _MOST_DOUBLINGS = 5

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from functools import cache, partial
 from typing import NamedTuple
@@ -61,6 +61,43 @@ class _Outcome(NamedTuple):
     """Lists the new segments. None if upkeep has meanwhile changed what they rest on."""
 
 
+class Progress:
+    """Of an epoch that is being sealed, for the next to build on, a tablet at a time."""
+
+    def __init__(self, epoch: int) -> None:
+        self.epoch = epoch
+        self.sealed: dict[Span, _Sealed] = {}
+        self._news = defaultdict[Span, asyncio.Event](asyncio.Event)
+        self._has_ended, self._is_published = asyncio.Event(), False
+
+    def note(self, span: Span, sealed: _Sealed) -> None:
+        self.sealed[span] = sealed
+        self._news[span].set()
+
+    def end(self, is_published: bool) -> None:
+        self._is_published = is_published
+        for news in self._has_ended, *self._news.values():
+            news.set()
+
+    async def is_published(self) -> bool:
+        await self._has_ended.wait()
+        return self._is_published
+
+    async def leaves(self, tablet: Tablet) -> Tablet:
+        """The tablet as it will be once this epoch is published."""
+        if not self._has_ended.is_set():
+            await self._news[tablet.span].wait()
+        if not (own := self.sealed.get(tablet.span)) and self._is_published:  # it had no rows for this one
+            return tablet
+        if not (new := own and _with_segments({tablet.span: own}, self.epoch, Layout((tablet,)))):
+            raise Overtaken
+        return new.tablets[0]
+
+
+class Overtaken(Exception):
+    """The epoch on which this one builds will not be published."""
+
+
 class Epochs:
     def __init__(self, context: Context, clock: Clock, replicas: Replicas, layouts: Layouts) -> None:
         self._context = context
@@ -80,11 +117,14 @@ class Epochs:
         batches: Sequence[Stored[Batch]],
         imports: set[int],
         is_purge: bool,
+        own: Progress,
+        after: Progress | None,
     ) -> bool:
         """Publish the epoch after `head`, unless another sealer does first.
 
         `batches` are the next ones in commit order, `collection` was read after them, and `imports` are the
         numbers of the unfinished imports. A purge's delete stays out of the tail, which keeps fingerprints.
+        If the epoch of `head` is still under way, `after` has its progress.
         """
         if any(batch.record.splits > head.splits for batch in batches):  # there is a later head
             return False
@@ -93,10 +133,17 @@ class Epochs:
         async with self._clock.stamp() as stamp:
             began, size = time.monotonic(), sum(batch.record.file.size for batch in batches)
             in_tail, oldest = not (is_purge or collection.stage_of), min(imports, default=0)
-            sealed = await self._build(collection, head, start, batches, stamp, oldest, in_tail)
+            sealed = await self._build(
+                collection, head, start, batches, stamp, oldest, in_tail, own, not after, after
+            )
             if size > _WORTH_LOGGING:
                 figures = len(batches), size / 1e9, time.monotonic() - began
                 log.info("%s: %d batches, %.1f GB, were sealed in %.1f s", collection.name, *figures)
+            if after:
+                is_next, latest = await after.is_published(), (await self._layouts.head(collection)).record
+                if not is_next or (latest.epoch, latest.splits) != (head.epoch, head.splits):
+                    raise Overtaken
+                start = await self._layouts.load(collection.uid, latest)
             built = sealed.apply(start)
             split = built and await self._splits.plan(collection, built, head.epoch + 1)
 
@@ -140,7 +187,8 @@ class Epochs:
         self, collection: Collection, head: Head, layout: Layout, batches: Sequence[Stored[Batch]], stamp: int
     ) -> Layout:
         """The layout with the epoch after `head` in segments of its own. Nothing is published."""
-        sealed = await self._build(collection, head, layout, batches, stamp, 1, in_tail=False, folds=False)
+        own = Progress(head.epoch + 1)
+        sealed = await self._build(collection, head, layout, batches, stamp, 1, False, own, folds=False)
         new = sealed.apply(layout)
         assert new
         return new
@@ -154,7 +202,9 @@ class Epochs:
         stamp: int,
         oldest_import: int,
         in_tail: bool,
-        folds: bool = True,
+        own: Progress,
+        folds: bool,
+        after: Progress | None = None,
     ) -> _Outcome:
         failed, failures = self._failed.pop(collection.uid, (None, 0))
         builds = Builds(self._peers, self._clock, self._replicas, collection.uid, failures)
@@ -236,13 +286,13 @@ class Epochs:
             return _Outcome([built], lambda now: tail.with_sealed(now, written, folded, file, built, epoch))
 
         parts: dict[int, list[Ragged]] = {at: [] for at in range(len(layout.tablets))} if bulk else {}
-        for rows, own in zip(inline, hashes, strict=True):
-            async for at, part in breathing(by_tablet(layout, own).items()):
+        for rows, theirs in zip(inline, hashes, strict=True):
+            async for at, part in breathing(by_tablet(layout, theirs).items()):
                 parts.setdefault(at, []).append(rows[part])
-        sealed: dict[Span, _Sealed] = {}
 
         async def seal_tablet(at: int, pulls: Pulls | None = None) -> None:
-            sealed[layout.tablets[at].span] = await build(layout.tablets[at], parts[at], pulls=pulls)
+            tablet = await after.leaves(layout.tablets[at]) if after else layout.tablets[at]
+            own.note(tablet.span, await build(tablet, parts[at], pulls=pulls))
 
         async def seal_patiently(at: int, pulls: Pulls) -> None:
             """Its failure would waste the work of hundreds."""
@@ -266,7 +316,9 @@ class Epochs:
         else:
             await all_of(seal_tablet(at) for at in parts if at not in first)
         self._failed.pop(collection.uid, None)
-        return _Outcome([each.built for each in sealed.values()], partial(_with_segments, sealed, epoch))
+        return _Outcome(
+            [each.built for each in own.sealed.values()], partial(_with_segments, own.sealed, epoch)
+        )
 
     async def _read(self, collection: Collection, batches: Sequence[Stored[Batch]]) -> list[Ragged]:
         """Their writes, sorted by hash. Sending those along saves each node many tiny pulls."""

@@ -6,8 +6,9 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from itertools import takewhile
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -24,9 +25,10 @@ from medoid.catalog.usage import LEDGER
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas.files import Replicas
-from medoid.coordinator.data.writes.backlog import Backlog, next_epoch
-from medoid.coordinator.data.writes.epochs import Epochs
+from medoid.coordinator.data.writes.backlog import Backlog, next_epoch, stored_twice
+from medoid.coordinator.data.writes.epochs import Epochs, Overtaken, Progress
 from medoid.errors import Error, Unavailable
+from medoid.net.loops import for_callers
 from medoid.protocol.copies import COPIES
 from medoid.storage.disk import is_for_room
 
@@ -35,11 +37,20 @@ log = logging.getLogger(__name__)
 _POLL = 0.01
 _LONGEST_POLL = 0.1
 _ATTEMPTS = 3
+_LOOK_AHEAD = 0.5  # seconds
+_NEARLY_TWICE = 1.8  # times an epoch's batches. With fewer, the next one is not worth a look
 _REST_AFTER_FAILURE = 3.0  # in which a coordinator that reaches the nodes can take over
 _OF_FREE_DISK = 1 / 8  # for an epoch: writes since the steward's count may have taken four fifths
 _IN_RESERVE = 1 << 20  # which the count leaves out, so small writes are still sealed together
 _SMALLER = 4  # times, after an epoch has found no room
 _SMALLER_FOR = 60.0  # seconds, or under steady writes small epochs might never catch up
+
+
+class _Epoch(NamedTuple):
+    batches: Sequence[Stored[Batch]]
+    progress: Progress
+    task: asyncio.Task[bool]
+    """Whether this coordinator has published it."""
 
 
 class Sealer:
@@ -59,17 +70,19 @@ class Sealer:
         self._room: dict[str, tuple[float, float]] = {}
         """For a collection whose seal has found no room, the bytes of its epochs, and until when."""
 
-    async def seal(self, collection: Collection) -> Stored[Head]:
-        """A head that holds every write acknowledged before this call."""
+    async def seal(
+        self, collection: Collection, tell: Callable[[int], None] = lambda _: None
+    ) -> Stored[Head]:
+        """A head that holds every write acknowledged before this call. It tells how many are left."""
         # Batches first: one that is gone by then is in the head that is read afterwards.
-        last = max(
-            (batch.created for batch in await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")),
-            default=0,
-        )
+        waiting = [batch.created for batch in await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")]
         head, failures = await self._head(collection), 0
-        while head.record.sealed_through < last:
+        while left := sum(each > head.record.sealed_through for each in waiting):
+            tell(left)
             try:
-                await asyncio.shield(self._start(collection))
+                step = self._start(collection)  # which for a stage may take many epochs
+                if (await asyncio.wait([step], timeout=_LOOK_AHEAD if collection.stage_of else None))[0]:
+                    step.result()
             except Unavailable as error:
                 if blocked := await BLOCKED.get(self._etcd, collection.uid + "/"):
                     raise Unavailable(f"{blocked.record.why} The seal failed: {error}") from None
@@ -122,10 +135,10 @@ class Sealer:
         return step
 
     async def _step(self, collection: Collection) -> None:
-        """Seal one epoch, or wait while another coordinator does."""
+        """Seal, or wait while another coordinator does."""
         async with self._locked(collection) as is_held:
             if is_held:
-                await self._seal_epoch(collection)
+                await (self._seal_overlapping if collection.stage_of else self._seal_epoch)(collection)
 
     @contextlib.asynccontextmanager
     async def holding_off(self, collection: Collection) -> AsyncIterator[None]:
@@ -181,46 +194,87 @@ class Sealer:
     async def _release(self, lock: etcd.Entry) -> None:
         await self._etcd.txn([etcd.at_revision(lock.key, lock.revision)], [etcd.delete(lock.key)])
 
+    async def _seal_overlapping(self, stage: Collection) -> None:
+        """An epoch waits for its slowest machine, so the others go on to the next while that is full."""
+        epoch, ahead = await self._begin(stage), None
+        try:
+            while epoch:
+                while not (ahead or (await asyncio.wait([epoch.task], timeout=_LOOK_AHEAD))[0]):
+                    if len(self._backlog.batches.get(stage.uid, ())) > _NEARLY_TWICE * len(epoch.batches):
+                        with contextlib.suppress(Unavailable):
+                            ahead = await self._begin(stage, after=epoch)
+                if not await epoch.task:
+                    return
+                epoch, ahead = ahead, None
+        finally:
+            for each in filter(None, (epoch, ahead)):
+                each.task.cancel()
+
     async def _seal_epoch(self, collection: Collection, through: float = math.inf) -> None:
+        if epoch := await self._begin(collection, through):
+            await epoch.task
+
+    async def _begin(
+        self, collection: Collection, through: float = math.inf, after: _Epoch | None = None
+    ) -> _Epoch | None:
         uid = collection.uid
         head = await self._head(collection)
+        if after and not (head.record.layout and head.record.epoch + 1 == after.progress.epoch):
+            return None
         batches = sorted(await BATCHES.scan(self._etcd, uid + "/"), key=lambda batch: batch.created)
-        batches = [batch for batch in batches if batch.created <= through]
-        sealed = [batch for batch in batches if batch.created <= head.record.sealed_through]
+        if sealed := [batch for batch in batches if batch.created <= head.record.sealed_through]:
+            await self._retire(uid, sealed)
+        taken = after.batches[-1].created if after else head.record.sealed_through
+        batches = [batch for batch in batches if taken < batch.created <= through]
         nodes, weights = self._context.members.nodes.values(), head.record.weights
         memory = min((node.memory for node in nodes if node.memory), default=0)
         sizes = weights.live if weights else 0, self._backlog.expected_bytes(collection)
-        room = await self._room_for(uid) if len(batches) > len(sealed) + 1 else math.inf
-        if waiting := next_epoch(collection, batches[len(sealed) :], memory, len(nodes), *sizes, room):
-            asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
-            (*_, reads), unfinished = await asyncio.gather(
-                self._etcd.txn((), asked), PURGES.scan(self._etcd, uid + "/")
-            )
-            latest = COLLECTIONS.one(reads[0])
-            imports = {IMPORTS.decode(entry).record.number for entry in reads[1]}
-            imports |= {collection.turn} if collection.stage_of else set()
-            purges = {purge.created: purge for purge in unfinished}
-            # A purge's delete starts an epoch, so that epochs tell the rows before it from those after.
-            waiting = [waiting[0], *takewhile(lambda batch: batch.created not in purges, waiting[1:])]
-            if is_purge := waiting[0].created in purges:
-                # It erases that epoch's tombstones, and one with a turn must stay to keep imports out.
-                waiting = list(takewhile(lambda batch: not batch.record.origin, waiting))
-            if (
-                latest
-                and latest.record.uid == uid
-                and await self._bound(purges.get(waiting[0].created), head)
-            ):
-                with self._learning_room(uid, sum(batch.record.file.size for batch in waiting)):
+        room = await self._room_for(uid) if len(batches) > 1 else math.inf
+        if not (waiting := next_epoch(collection, batches, memory, len(nodes), *sizes, room)):
+            if not after:
+                self._room.pop(uid, None)
+            return None
+        if after:
+            size = sum(batch.record.file.size for batch in (*after.batches, *waiting))
+            if len(waiting) == len(batches) or size > min(room, stored_twice(max(sizes), len(nodes))):
+                return None
+        asked = [COLLECTIONS.read(collection.name), IMPORTS.read_under(uid + "/")]
+        # A purge of a stage's collection waits for the stage's lock.
+        purged = collection.stage_of.uid if after and collection.stage_of else uid
+        (*_, reads), unfinished = await asyncio.gather(
+            self._etcd.txn((), asked), PURGES.scan(self._etcd, purged + "/")
+        )
+        latest = COLLECTIONS.one(reads[0])
+        if not latest or latest.record.uid != uid or (after and unfinished):
+            return None
+        imports = {IMPORTS.decode(entry).record.number for entry in reads[1]}
+        imports |= {collection.turn} if collection.stage_of else set()
+        purges = {purge.created: purge for purge in unfinished}
+        # A purge's delete starts an epoch, so that epochs tell the rows before it from those after.
+        waiting = [waiting[0], *takewhile(lambda batch: batch.created not in purges, waiting[1:])]
+        if is_purge := waiting[0].created in purges:
+            # It erases that epoch's tombstones, and one with a turn must stay to keep imports out.
+            waiting = list(takewhile(lambda batch: not batch.record.origin, waiting))
+        if not await self._bound(purges.get(waiting[0].created), head):
+            return None
+        start = replace(head.record, epoch=head.record.epoch + bool(after))
+        own, earlier = Progress(start.epoch + 1), after.progress if after else None
+
+        async def seal() -> bool:
+            is_sealed, size = False, sum(batch.record.file.size for batch in waiting)
+            try:
+                with self._learning_room(uid, size), contextlib.suppress(Overtaken):
                     is_sealed = await self._epochs.seal(
-                        latest.record, head.record, waiting, imports, is_purge
+                        latest.record, start, waiting, imports, is_purge, own, earlier
                     )
-                if is_sealed:
-                    sealed += waiting
-                else:
-                    await self._clock.refresh()
-        if len(sealed) == len(batches):
-            self._room.pop(uid, None)
-        await self._retire(uid, sealed)
+            finally:
+                own.end(is_sealed)
+            if is_sealed and len(waiting) == len(batches):
+                self._room.pop(uid, None)
+            await (self._retire(uid, waiting) if is_sealed else self._clock.refresh())
+            return is_sealed
+
+        return _Epoch(waiting, own, for_callers(seal()))
 
     async def _room_for(self, uid: str) -> float:
         """The most bytes of an epoch, which are on the disks twice until it is published."""
