@@ -1,6 +1,7 @@
 """An import's next epoch is built while the last waits for a slow tablet, and gives the same rows."""
 
 import asyncio
+import time
 
 import numpy as np
 import pyarrow as pa
@@ -8,7 +9,7 @@ import pytest
 
 from medoid.catalog.data import SEALERS
 from medoid.coordinator.data.imports.stages import still_open
-from medoid.coordinator.data.writes import backlog, sealer
+from medoid.coordinator.data.writes import backlog, epochs, sealer
 from medoid.errors import Unavailable
 from medoid.protocol.files import SEAL
 from medoid.storage.segment import STAGED
@@ -68,3 +69,31 @@ def test_each_row_is_its_highest_parts(cluster, monkeypatch, fault):
     assert (snapshot["rows"], done["replaced"]) == (distinct, ROWS * len(PARTS) - distinct)
     table = points.export(snapshot["name"]).sort_by("$id")
     assert np.array_equal(table["by"], np.minimum(np.arange(distinct) // STEP, max(PARTS)))
+
+
+@pytest.mark.parametrize("victim", ["node-1", "coordinator-0", "coordinator-1", "a purge"])
+def test_faults_and_purges_among_overlapping_epochs_lose_no_row(start_cluster, world, monkeypatch, victim):
+    async def seal(self, *arguments, real=epochs.Epochs.seal):
+        begun.append(arguments[-1])
+        return await real(self, *arguments)
+
+    begun, parts, cluster = [], 30, start_cluster(nodes=4, coordinators=2)
+    points = Tracked(cluster, partitions=4)
+    import_id = points.call("POST", "/imports", {"fingerprint": "files"})["import_id"]
+    for part in np.random.default_rng(0).permutation(parts).tolist():
+        by = {"by": pa.array(np.full(20, part))}
+        points.send(range(7 * part, 7 * part + 20), points.vectors(20), by, import_id=import_id, part=part)
+    with world.everywhere():
+        monkeypatch.setattr(backlog, "_EPOCH_BATCHES", 2)
+        monkeypatch.setattr(sealer, "_LOOK_AHEAD", 0.002)
+        monkeypatch.setattr(epochs.Epochs, "seal", seal)
+    while sum(map(bool, begun)) < 3:
+        time.sleep(0.002)
+    if victim == "a purge":
+        cluster.client().collection(points.name).delete([0, 100], purge=True)
+    else:
+        cluster.kill(victim)
+    points.call("POST", f"/imports/{import_id}/finish")
+    table = points.export(points.call("POST", "/snapshots", {})["name"]).sort_by("$id")
+    ids = np.setdiff1d(np.arange(7 * parts + 13), [0, 100] if victim == "a purge" else [])
+    assert np.array_equal(table["$id"], ids) and np.array_equal(table["by"], np.minimum(ids // 7, parts - 1))
