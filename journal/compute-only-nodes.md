@@ -1,0 +1,84 @@
+# Compute-only nodes
+
+Every node stored files. Six borrowed nodes that joined four and left minutes later took 30% of a collection out of reach.
+And new machines did only a third of the first job, since tasks ran only where their rows were.
+
+## Membership: a table of their own
+
+| Option | Why not, or why |
+|---|---|
+| A flag on `NodeInfo` | `members.nodes` is read in 60 places: placement, surveys, drains, the electorate, the roll, restores, the upgrade's gate, transfers. Each would need a filter, and one that is missed loses data or blocks a restore. Release 0.6.0 would also ignore the flag and send copies |
+| A table of their own (**chosen**) | Only the fleet of the jobs, `status`, `nodes list` and the purge's last step read `members.workers` or `members.compute`. Storage cannot meet them, whatever is added later |
+| An etcd lease for each | 6,400 nodes would renew 640 leases a second. And a node that can call but cannot be called would stay a member, and hold up a purge for good |
+
+So the steward pings them and forgets one after 60 s of silence. Each asks a coordinator every 10 s whether it is a member, which is answered from memory.
+
+## The cache: memory, not disk
+
+| Option | |
+|---|---|
+| Files with names | A killed node leaves rows on a borrowed disk, where no purge reaches them. They would need digests too |
+| Files without names | That solves the first, but they can still rot. And a disk is no faster than the fetch that it saves |
+| The heap | The board counts it against the tasks' memory, so it would have to be given back whenever a task waits |
+| Anonymous shared memory beside `--memory` (**chosen**) | It ends with the process, goes back to the system at once, and takes the half of the machine that a storage node leaves to the page cache. At the target, 800 such machines keep 1.9 GB each |
+
+Jobs read their partitions in a cycle, so plain LRU has no hit at all once they do not fit. An entry therefore makes way only after a minute without use.
+
+A purge cannot simply tell the nodes at its start: a running job could fetch the old files again. It asks in its last step, once no holder in reach has them.
+It first lists what a node has or awaits, and then evicts what the catalog does not list. So other collections stay warm, and a fetch that is under way is not kept.
+A silent node makes the purge `waiting`, as a storage node does, until it is forgotten. By then it has dropped everything if it runs, since it does so after at most 45 s without an answer.
+
+## Where a task runs
+
+A fetch of 90 MB over loopback, in ns for each byte (three runs, on a busy AMX machine):
+
+| | CPU of the taker | CPU of the holder | wall |
+|---|---|---|---|
+| plain | 1.40 to 1.47 | 1.41 to 1.52 | 3.3 to 3.7 |
+| TLS | 2.38 to 2.49 | 2.01 to 2.08 | 4.5 to 5.0 |
+
+The driver charges 4 and 2. A partition of the main job, 300 MB, thus costs its taker 1.2 s, about as much as its leaf task. That is why the cache matters.
+
+- **Stealing alone** would do nothing for the main job. It has 12 tasks for a box of 8 cores, and a box is sent 11 at once.
+- **Counting a compute-only node as a fourth holder** needs almost no code, but levelling counts tasks, not bytes. Small jobs would fetch rows to save milliseconds.
+- **Chosen:** level among the holders, then move tasks to *takers* in three passes: to the node that this coordinator knows to be warm, to the partition's place on a hash ring, and from the last box to the idlest.
+  Idle boxes may later steal only tasks whose rows they have.
+
+The ring is for the other coordinators, which know nothing of this one's jobs. My first version filled it only up to the end that free fetches would give. Half of the moves then fell to the third pass,
+and a second coordinator hit 56% of the time (50 + 50 boxes). With the fetches in that end, and three tries on the ring, it hits 99% of the time on 800 + 800 boxes, and 95% on 800 + 40.
+
+In the model of `tests/coordinator/test_offloading.py`, with 10,000 partitions of 300 MB and 800 + 800 boxes, the fullest box has 13 tasks without takers, 8 in the first stage and 7 from then on.
+Choosing takes the coordinator 0.22 to 0.36 s for each such stage, against 0.03 s without takers. So takers with under 2% of the holders' cores are ignored.
+
+## What they gain
+
+One round of `python -m bench.compute_nodes --points 600000 --partitions 8 -k 5000 200 --cores 2 --machines 1 --jobs 3`, at 768 dimensions on a busy AMX machine, before the ring was improved.
+All results had the same bits. Seconds:
+
+| | k = 5,000 | leaf | merge | root | score | CPU seconds | k = 200 |
+|---|---|---|---|---|---|---|---|
+| 2 cores | 56.2 | 15.7 | 30.3 | 2.4 | 7.2 | 81 | 9.6 |
+| 2 + 2, first job | 31.4 | 7.9 | 15.9 | 2.5 | 4.5 | 76 | 9.0 |
+| second job | 28.4 | 10.3 | 12.3 | 1.5 | 3.6 | 74 | 7.4 |
+| third job | 25.6 | 7.3 | 12.8 | 1.5 | 3.3 | 71 | 6.8 |
+
+That is 1.98 and 2.20 times as fast, or 1.8 and 1.9 times after allowing for the first run's higher CPU time. **It has only one run without them, so the target of 1.7 is not confirmed.**
+Three alternating rounds at k = 50,000 on an idle machine are still to be run: `python -m bench.compute_nodes`, with its defaults.
+A job that is one large task gains nothing from its leaves moving. At 400,000 x 256 on one core the root was 60 of 66 s.
+
+## Faults that the tests found
+
+A test pauses all of them until they are forgotten, wakes them, and expects the next job to use them. It failed for three of twelve seeds, each for another reason:
+
+- A node that had been marked as ailing kept that mark after it had left. Sixteen such dead nodes would also have stopped the search for ailing ones for good.
+- The coordinator that drove the job had not yet read the members, though `status` on another had counted them. A job now reads them as it starts, beside its snapshot's files.
+- The minute of silence was counted from the end of the first failed ping.
+
+If they reach the coordinators but not the holders, a simulated job took 9 to 13 s longer, and each job pays that again.
+
+## What stands in the way
+
+- A coordinator's first stage on a snapshot takes every cache for cold, and moves 42% of the tasks in place of 49%. Asking 6,400 nodes what they hold would cost more.
+- The root is one task, and gains nothing. Neither does a small job with k = 200, of which the root is half.
+- Network speed is a constant. On links below about 2 Gbit/s for each core the first job fetches more than pays.
+- Annotations' entries are fetched for each stage. A storage machine that takes a task keeps no cache, since a purge would then have to reach every node's memory.

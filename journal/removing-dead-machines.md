@@ -1,0 +1,60 @@
+# Removing dead machines with no person
+
+Repair already went on under churn ([repair-under-churn.md](repair-under-churn.md)), but the dead stayed members. `status` was never healthy again, asked for a person once a quarter were dead, and every purge waited for ever.
+
+## When
+
+| Rule | |
+|---|---|
+| No file of the cluster lacks a copy | With a death every 30 s and repair after 60 s, that is never so. All dead nodes would stay |
+| Each file that lists the node has had three copies without it, and no file has none (**chosen**) | A copy that is not on record matters only to a file with no other. A new steward does not know which of a backup's files a silent node has, and the second half covers that too |
+
+It also waits while a layout or a backup's list is unreadable, a fallback exists, or a lost catalog's rows are on the nodes, since those need files that no listing names.
+Removing the last machine of a third rack would silently end the promise about racks, so that one stays.
+
+The default is an hour. A return is harmless, so the time guards only against pointless copying and against a purge that says `done` beside a disk in repair.
+At 120 deaths an hour among 800 machines, an hour leaves 13% dead, below the quarter that needs a person.
+
+## What could harm a promise
+
+- **Generations.** A replaced catalog that is cut off with three machines would remove the others, and then have "over two thirds" vouch for it.
+  The electorate already changes only with a roll in the recovery location, so safety does not depend on the removal. It asks the location all the same, so that such a catalog changes nothing.
+- **Purges.** One ends without the removed disk, as after `nodes remove`. But now no person knows, so the catalog keeps the last 2,000 removals for `status`.
+  When the node is back, its old files are garbage.
+- **Upgrades.** Removing the last node of 0.6.0 would finish the upgrade, with no way back. That stays a person's choice.
+- **Drains.** A node that was draining comes back draining.
+- **Scripts** that run `nodes remove` on the dead would have failed with "no such node". The command takes the removed ones too.
+
+## Coming back
+
+A node that was only paused or cut off never joined again once its name was unknown, since that is how a drained node stays out. Two faults followed from my first answer, a record of each removal:
+
+1. A restore forgets those records. A node that was paused through a removal, a purge and a restore then ran on outside the cluster with the purged rows. A test of that sequence showed it.
+   Now a node also says whether it has been out of touch, and one that has is let in. So a silent node that a person removed joins again when it wakes, as it did at its next start.
+2. The seeded search (seed 1003) found that a node which was cut off took up to five minutes. It took each failed call for overload, and quadrupled its rest. Now only a slow answer does that.
+
+Each coordinator also went on pinging every address that had ever been down. It now forgets those that leave.
+
+## Under churn
+
+`python -m tests.search.churn` destroys one of 12 machines and adds one every 30 s, with `--remove-after 120`, while rows are written and each job's value is recomputed. So four dead members are to be expected.
+Times are simulated, and computing takes none. An hour with 1,000 collections takes 55 to 90 minutes to simulate.
+
+| Run | Replaced | Members at each tenth replacement | Slowest job | The end |
+|---|---|---|---|---|
+| 20 collections | 10 | 16 | 0.16 s | healthy after 89 s; every row as written |
+| 1,000 collections | 20, then stopped | 19, 16 | 0.15 s | not checked |
+| 1,000 collections, `--rest 10` | 50 when this was written | 16, 16, 16, 21, 22 | 0.15 s | not reached yet |
+| 60 collections and a kept backup, `--rest 10`, before the fix below | 20 | 16, 17 | 12.6 s | healthy after 104 s; every row as written |
+| the same, after it | 20 | 16, 16 | 12.3 s | healthy after 103 s; every row as written |
+
+The third run showed that removals fell behind once a backup had been made, by up to 368 s. A file that only a backup needs has no record, so the steward counts every node that ever showed it as its holder.
+Each later failure thus made the file short again, and kept the earlier dead. Now a file keeps a node only until it has three holders that have not been given up.
+The 1,000-collection runs were made before that fix, and without the kept backup. Why one job took 12 s in the runs with that backup is not known.
+
+With 12 machines and the default of an hour, `status` would ask for a person long before any removal, since over a quarter are down. Such a cluster needs a lower `--remove-after`.
+
+On real processes with TLS and `--remove-after 65`, a paused node was removed after 69 s, and the cluster was healthy. It joined within a second of waking, and 34 s later its disk had no purged row.
+
+The seeded search has both features from seed 1,000 on, so that the fixed seeds keep their histories. Seeds 1001 to 1017 kept every promise, 1003 only after its fix. They ran before the fix for backups above.
+A planted bug, in which a purge spares the caches, was found by one of six seeds. Two of three histories that were looked into fetched no rows at all, so the search reaches the caches only now and then.
