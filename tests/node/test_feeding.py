@@ -39,7 +39,7 @@ def job_of(rows, dim, k):
 def test_two_tasks_of_the_main_job_fit_on_a_machine_of_8_gb():
     job = job_of((200_000,) * 10_000, 768, 50_000)
     for stage in leaves.stage(job), scoring.next_stage(job, {}, scoring.Round(2 * 10**9, 50_000), ()):
-        assert 2 * stage.tasks[1].memory < MOST_MEMORY * 3_300_000_000  # the first also tries random picks
+        assert 2 * max(task.memory for task in stage.tasks) < MOST_MEMORY * 3_300_000_000
 
 
 def test_a_lean_leaf_asks_for_more_before_it_makes_float_codes():

@@ -100,7 +100,8 @@ def tried_in_place(
         drawn = replace(Sample.of(own), candidates=candidates)
         earned, at_stake = _earned(request, drawn, to_matrix(given[VECTOR]), picks, threads)
     tried = pa.table({"earned": [earned], "at_stake": [at_stake]})
-    return {"sample": own["sample"][:MAP_SAMPLE], "tried": tried[: len(own["sample"])]}
+    few = np.arange(min(len(own["sample"]), MAP_SAMPLE))  # a slice would keep all in memory
+    return {"sample": own["sample"].take(few), "tried": tried[: len(own["sample"])]}
 
 
 def random_value(

@@ -135,8 +135,10 @@ def _next_stage(
     def scan_task(partition: int) -> Task:
         memory, seconds = cost(job.rows[partition])
         if partition == 0 and in_first:
+            # The estimate's memory is free again before the share is scored.
+            held = share_bytes(job, job.rows[0] * (2 - all_count) + 3 * estimates.sample_size(round.picks))
             memory, seconds = (
-                memory + share_bytes(job, 3 * estimates.sample_size(round.picks)),
+                max(memory, held + _memory(job, estimates.PROBES, centres, others)),
                 seconds + trying,
             )
         return Task(
