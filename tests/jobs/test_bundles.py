@@ -121,7 +121,12 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     if name == "pieces":
         with_little_room(monkeypatch.setattr, 1500, is_routed=False)
     if name == "challengers":
-        for field, size in {"whole_rows": 1000, "first_rows": (96, 900), "challengers": (8, 100)}.items():
+        for field, size in {
+            "whole_rows": 1000,
+            "challenged_share": 1,
+            "first_rows": (96, 900),
+            "challengers": (8, 100),
+        }.items():
             monkeypatch.setitem(vars(TUNING), field, size)
     if name == "one region":
         monkeypatch.setattr(borders, "may_do_without", lambda *_: True)

@@ -17,4 +17,4 @@ def tuned(tuning, **numbers):
 def with_small_challenges():
     """Over 2,500 rows then go by challengers."""
     sizes = {"first_rows": (96, 4096), "challengers": (8, 512), "challenged_rows": (250, 4096)}
-    return tuned(TUNING, whole_rows=2500, spare_challengers=(8, 1024), **sizes)
+    return tuned(TUNING, whole_rows=2500, challenged_share=1, spare_challengers=(8, 1024), **sizes)

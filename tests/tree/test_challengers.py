@@ -6,9 +6,11 @@ import pytest
 import medoid
 from bench.generators.stream import unit
 from medoid.greedy.tuning import TUNING as GREEDY
+from medoid.jobs.select import by_challengers
 from medoid.kernels.codes import Space
 from medoid.tree.challengers import Centres
 from tests.support.shapes import normal
+from tests.support.snapshot import job_of
 from tests.support.tuning import tuned, with_small_challenges
 
 ROWS, K = 40_000, 12
@@ -99,3 +101,13 @@ def test_every_centre_gets_its_best_row_before_any_gets_a_rival_or_a_copy():
     vectors = np.array([[3.0], [1], [1], [107], [2], [106]])
     assert centres.challengers(vectors, np.arange(6), 5, 1).tolist() == [1, 5, 4, 3, 0]
     assert centres.challengers(vectors, np.array([0, 3, 4]), 2, 1).tolist() == [4, 3]
+
+
+def test_a_sample_that_is_a_little_short_is_topped_up_with_rows_of_the_same_weight():
+    stages, share = select(stars(0.6), {"keep": np.arange(ROWS) % 100 < 70}, 8, where="keep")
+    assert stages == "sample sample.more first challenge root" and share > 0.95
+
+
+def test_the_plan_is_sized_before_an_automatic_gamma_is_known():
+    job = job_of((200_000,) * 10_000, 768, k=1000, objective="rbf", gamma="auto")
+    assert by_challengers.may_suit(job) and by_challengers.bytes_sent(job) < 1e9

@@ -87,6 +87,8 @@ class Tuning:
     """Past this k its two lone tasks take longer than mergers do."""
     first_rows: tuple[int, int] = (96, 16_384)
     """For the first answer: for each pick, and the least. At k = 1,000, 64 lose 0.01 of the gain."""
+    challenged_share: int = 5
+    """The eligible rows must be so many times that sample. With fewer the usual leaves cost no more."""
     challengers: tuple[int, int] = (48, 12_288)
     """That the root picks from, likewise. Half as many lose 0.01 on data without clusters."""
     challenged_rows: tuple[int, int] = (250, 65_536)

@@ -51,6 +51,7 @@ from medoid.jobs.auto import parameter
 from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.match.against import AGAINST
 from medoid.jobs.score.summary import Summary
+from medoid.jobs.select import by_challengers
 from medoid.jobs.tasks import NO_FRAME, Job, Output
 from medoid.net.loops import SingleFlight, running, until_beat
 from medoid.rows.ipc import decode_table, encode_table
@@ -348,10 +349,10 @@ class Run:
         return output
 
     async def _framed(self, job: Job, snapshot: Snapshot, blobs: dict[str, str]) -> Output:
-        """Inserts soon outdate a frame, and a job whose filter leaves few rows never reads it."""
+        """Inserts soon outdate a frame, and a job with a narrow filter or a small k seldom reads it."""
         if not kind_named(job.kind).uses_frame:
             return await self._execute(job, snapshot, blobs)
-        if job.request.where and not snapshot.has_frame:
+        if (job.request.where or by_challengers.may_suit(job)) and not snapshot.has_frame:
             try:
                 return await self._execute(job, snapshot, blobs)
             except Conflict as error:

@@ -10,6 +10,7 @@ The first three may show that the route does not suit. The job then goes on with
 
 import math
 from dataclasses import dataclass, replace
+from functools import cache
 
 import msgspec
 import numpy as np
@@ -18,7 +19,8 @@ import pyarrow as pa
 from medoid.greedy.greedy import earned
 from medoid.greedy.urn import Urn
 from medoid.jobs.parts import pack, unpack
-from medoid.jobs.request import has_target, objective_of
+from medoid.jobs.request import objective_of
+from medoid.jobs.score.estimates import is_plain
 from medoid.jobs.select.common import (
     Scan,
     costs_of,
@@ -30,10 +32,10 @@ from medoid.jobs.select.common import (
     sizes_of,
     task_of,
 )
-from medoid.jobs.select.leaves import check_intake
+from medoid.jobs.select.leaves import check_intake, may_pool
 from medoid.jobs.shares import eligible
 from medoid.jobs.sweep import share_bytes
-from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
+from medoid.jobs.tasks import NARROW, Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import Codes, Space, total
 from medoid.rows.schema import ID, VECTOR
 from medoid.tree import challengers, root, wire
@@ -48,6 +50,7 @@ _ANSWER = Pull(FIRST, (0, 1), name="first")
 _FOR_WEIGHTS = 4  # times the rows, to draw from
 _TRIAL_ROWS = 8192  # of all leaves
 _HEAVY_PER_PICK = 2
+_POOLED = 64  # rows of a partition, under which a task for each costs more than its rows do
 _SIFTED = 0.5  # of the rows. If more pass a filter, a leaf spares the copy of them
 
 
@@ -72,8 +75,9 @@ class _Sizes:
 class _SampleOrder(msgspec.Struct, frozen=True, array_like=True):
     share: float
     """Of a partition's rows, the most that it sends."""
-    least: int
-    """With fewer eligible rows it sends none, as one root is likely to take all."""
+    least: int | None
+    """With fewer eligible rows it sends none, as the route is unlikely to pay. None if it follows partitions
+    that sent all theirs. It then sends its first ones, which weigh no more than those."""
 
 
 class _Sampled(msgspec.Struct, frozen=True, array_like=True):
@@ -141,34 +145,36 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="challengers")
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     """None if the route does not suit the job."""
-    if not _may_suit(job):
+    if not may_suit(job):
         return None
-    sizes, leaves, costs = _Sizes.of(job), len(job.rows), costs_of(job)
+    sizes, leaves = _Sizes.of(job), len(job.rows)
     wanted = sizes.first * (_FOR_WEIGHTS if job.request.weight else 1)
     count = _partitions_with(job, wanted)
     if SAMPLE not in reports:
         return _sampling(
-            job, SAMPLE, range(count), sizes.first / sum(job.rows[:count]), _whole(job) // leaves // 2
+            job, SAMPLE, range(count), sizes.first / sum(job.rows[:count]), _least_rows(job) // leaves // 2
         )
 
     def seen(name: str) -> list[_Sampled]:
         return [msgspec.msgpack.decode(report, type=_Sampled) for report in reports.get(name, ())]
 
     passing = sum(each.points for each in seen(SAMPLE)) / sum(job.rows[:count])
-    if (points := int(passing * sum(job.rows))) <= max(_whole(job), sizes.first):
+    if (points := int(passing * sum(job.rows))) <= _least_rows(job):
         return None
     sampled = sum(each.rows for each in seen(SAMPLE))
     pulls = [Pull(SAMPLE, (0, count), (0, 1), name="sample")]
     if sampled < 0.9 * sizes.first and count < leaves:
         more = range(count, max(_partitions_with(job, sizes.first / passing), count + 1))
         if MORE not in reports:
-            return _sampling(job, MORE, more, (sizes.first - sampled) / sum(job.rows[count : more.stop]), 0)
+            return _sampling(
+                job, MORE, more, (sizes.first - sampled) / (sum(job.rows[count : more.stop]) or 1), None
+            )
         sampled += sum(each.rows for each in seen(MORE))
         pulls.append(Pull(MORE, (0, len(more)), (0, 1), name="sample"))
     if 2 * sampled < sizes.first:  # only a list made from the placement leaves its rows so unevenly
         return None
     if FIRST not in reports:
-        task = task_of(job, 0, pulls, sampled / points, costs.picking(sampled, 0, 0.5), is_framed=False)
+        task = task_of(job, 0, pulls, sampled / points, _first_cost(job, sampled), is_framed=False)
         reason = "greedy on a sample gives a first answer"
         return Stage(name=FIRST, round=1, tasks=(task,), picks=sampled, demand=sampled, reason=reason)
     if not (first := msgspec.msgpack.decode(reports[FIRST][0], type=_First | None)):
@@ -180,26 +186,29 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 def bytes_sent(job: Job) -> float:
     """About what its leaves send, or infinity if it cannot take this route."""
-    if not (job.request.k and job.request.merge_capacity and _may_suit(job)):
+    if not (job.request.merge_capacity and may_suit(job)):
         return math.inf
     sizes = _Sizes.of(job)
     return share_bytes(job, sizes.first + _each_sends(job) * len(job.rows)) + sizes.rows * job.schema.dim
 
 
-def _may_suit(job: Job) -> bool:
-    request = job.request
-    if request.k > TUNING.challenged_picks or sum(job.rows) <= _whole(job) or request.routing != "region":
+def may_suit(job: Job) -> bool:
+    request, sizes = job.request, _Sizes.of(job)
+    if not 0 < request.k <= TUNING.challenged_picks or request.routing != "region" or not is_plain(request):
         return False
-    if has_target(request) or request.avoid or request.min_gain or not objective_of(request).smooth:
+    if request.avoid or request.min_gain or request.objective == "coverage":
         return False
-    sizes, sent = _Sizes.of(job), _each_sends(job) * len(job.rows)
-    memory = max(costs_of(job).picking(sizes.first, 0, 0)[0], _root_cost(job, sent, sizes.rows, 8)[0])
-    return max(sent, sizes.first) <= sizes_of(job).capacity and memory <= USUAL_MEMORY
+    sent = _each_sends(job) * len(job.rows)
+    memory = max(_first_cost(job, sizes.first)[0], _root_cost(job, sent, sizes.rows, 8)[0])
+    fits = max(sent, sizes.first) <= sizes_of(job).capacity and memory <= USUAL_MEMORY
+    return fits and sum(job.rows) > _least_rows(job)
 
 
-def _whole(job: Job) -> int:
-    """The rows that one root takes as quickly, whatever the capacity."""
-    return min(TUNING.whole_rows, TUNING.whole_numbers // job.schema.dim)
+def _least_rows(job: Job) -> int:
+    """With fewer, one root is as quick, or the usual leaves, or pools of tiny ones."""
+    whole = min(TUNING.whole_rows, TUNING.whole_numbers // job.schema.dim)
+    pooled = _POOLED * len(job.rows) * may_pool(job)
+    return max(whole, pooled, TUNING.challenged_share * _Sizes.of(job).first)
 
 
 def _partitions_with(job: Job, rows: float) -> int:
@@ -212,12 +221,17 @@ def _each_sends(job: Job) -> int:
     return -(-(_Sizes.of(job).pool + min(each * leaves, least + 64 * job.request.k)) // leaves)
 
 
-def _sampling(job: Job, name: str, partitions: range, share: float, least: int) -> Stage:
+def _sampling(job: Job, name: str, partitions: range, share: float, least: int | None) -> Stage:
     request, tasks = job.request, list[Task]()
-    costs = (costs_of(job).sending(rows) for rows in job.rows[: partitions.stop])
-    order = _SampleOrder(share, least)
-    for task in on_partitions(job, costs, (), order, filtered=True)[partitions.start :]:
-        tasks.append(msgspec.structs.replace(task, index=len(tasks)))
+    sizes, order = job.rows[: partitions.stop], _SampleOrder(share, least)
+
+    def cost(rows: int) -> tuple[int, float]:
+        sent = min(int(share * max(sizes)) + 1, rows)
+        return _reading(job, rows) + costs_of(job).sending(sent)[0], costs_of(job).sending(rows)[1] / 4
+
+    narrow = cost(max(sizes) // NARROW + 1)[0] * bool(request.where)
+    for task in on_partitions(job, map(cost, sizes), (), order, filtered=True)[partitions.start :]:
+        tasks.append(msgspec.structs.replace(task, index=len(tasks), narrow_memory=narrow))
     reason = f"for k = {request.k:,}, {len(tasks):,} of the partitions send rows for a first answer"
     return Stage(name=name, round=0, tasks=tuple(tasks), reason=reason, joins=True)
 
@@ -227,11 +241,15 @@ def _challenging(job: Job, first: _First, passing: float, sampled: int) -> Stage
     order = _LeafOrder(_each_sends(job), -(-_Sizes.of(job).rows // leaves), sampled, first)
     sending = costs_of(job).picking(order.picks + first.centres, order.rows, 0)[0]
 
+    @cache
     def cost(rows: int) -> tuple[int, float]:
-        each = 2e-7 + dim * 2e-9 + first.centres * min(dim, 128) * 1e-11
-        return sending + 2 * share_bytes(job, rows) + 128 * rows, passing * rows * each + 0.001
+        each = 3e-7 + dim * 1.5e-9 + first.centres * min(dim, 128) * 1e-11
+        return sending + _reading(job, rows), passing * rows * each + 0.002
 
     tasks = on_partitions(job, map(cost, job.rows), (_ANSWER,), order, filtered=passing < _SIFTED)
+    if passing * NARROW < 1:
+        narrow = cost(max(job.rows) // NARROW + 1)[0]
+        tasks = tuple(msgspec.structs.replace(task, narrow_memory=narrow) for task in tasks)
     reason = (
         f"each leaf sends {order.picks:,} greedy picks for the {first.centres:,} centres of the first answer"
         f", and {order.rows:,} sampled rows"
@@ -257,6 +275,14 @@ def _root(job: Job, first: _First, leaves: list[_Challenged]) -> Stage | None:
     return Stage(name="root", round=3, tasks=(task,), picks=picks, demand=rows, reason=reason)
 
 
+def _reading(job: Job, rows: int) -> int:
+    return 2 * share_bytes(job, rows) + 160 * rows
+
+
+def _first_cost(job: Job, rows: int) -> tuple[int, float]:
+    return costs_of(job).picking(rows, 0, 0.5)
+
+
 def _root_cost(job: Job, picks: int, rows: int, bits: int) -> tuple[int, float]:
     held = min(picks, _Sizes.of(job).pool) + (3 + _HEAVY_PER_PICK) * job.request.k
     memory, seconds = replace(costs_of(job), bits=bits).picking(held, rows, 1)
@@ -274,9 +300,11 @@ def _eligible(job: Job, inputs: Inputs) -> tuple[np.ndarray, np.ndarray]:
 def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None
     order, (rows, weight) = msgspec.msgpack.decode(task.params, type=_SampleOrder), _eligible(job, inputs)
-    urn = Urn(weight)
-    count = math.ceil(order.share * inputs.scanned) * (urn.count >= order.least)
-    drawn, times = urn.draw(count, problem_of(job, inputs).salt(7)) if count else (rows[:0], 1)
+    urn, count = Urn(weight), math.ceil(order.share * inputs.scanned)
+    if count and order.least is not None and urn.count >= order.least:
+        drawn, times = urn.draw(count, problem_of(job, inputs).salt(7))
+    else:
+        drawn, times = np.flatnonzero(weight)[: count if order.least is None else 0], np.ones(1)
     table = wire.weighted(inputs.share.select([ID, VECTOR]).take(rows[drawn]), weight[drawn] * times)
     return Output(table, msgspec.msgpack.encode(_Sampled(urn.count, len(drawn))), np.arange(2))
 
