@@ -164,6 +164,21 @@ def test_pairs_fit_their_room_exactly_or_not_at_all(name, threads):
         assert search.pairs(codes, codes, limit, 350 * 700 - 1, threads=threads) is None
 
 
+@pytest.mark.parametrize("threads", [1, 3])
+def test_pairs_come_in_order_of_point_when_the_points_outgrow_the_cache(threads):
+    rng = np.random.default_rng(0)
+    codes = Space(False, np.zeros(256, np.float32)).encode(rng.normal(size=(7500, 256)))
+    points, sites, cell = codes[:7000], codes[7000:], rng.integers(20, size=500)
+    does_visit, distance = rng.random((20, 7000)) < 0.3, search.distances(sites, points)
+    probes = search.Probes(20, cell, *np.array(does_visit.nonzero(), np.int32))
+    limit = np.sort(distance, axis=0)[20]
+    site, point = ((distance < limit) & does_visit[cell]).nonzero()
+    begin, end, found, _, _ = search.pairs(points, sites, limit, len(point), probes, threads)
+    assert (end - begin == np.bincount(site, minlength=500)).all()
+    assert (found[search.places_of_runs(begin, end)] == point).all()
+    assert search.pairs(points, sites, limit, len(point) - 1, probes, threads) is None
+
+
 @pytest.mark.parametrize("name", KERNELS)
 def test_a_point_meets_the_sites_of_its_cells_and_no_others(name):
     rng = np.random.default_rng(0)

@@ -2,6 +2,8 @@ import numpy as np
 import pytest
 
 from bench.corpus import Corpus
+from bench.generators.topics import Subspaces
+from medoid.greedy.cells import sketched_if_safe
 from medoid.kernels import search, sketches
 from medoid.kernels._native import KERNELS
 from medoid.kernels.codes import Space
@@ -68,3 +70,10 @@ def test_a_merger_reserves_memory_for_its_sketches(topics, monkeypatch, bits):
     monkeypatch.setattr(sketches, "_AXES", 452)
     held = sum(array.nbytes for each in topics for array in each.sketch.codes.arrays)
     assert memory - merger.picking(len(sites), len(rows), 0)[0] >= 2 * held
+
+
+def test_rare_topics_that_suit_no_cell_are_picked_without_a_sketch():
+    rare, usual = (encoded(data[:]) for data in (Subspaces(9000, 384, 0), Corpus(9000, 768)))
+    assert sketches.sketched(*rare[::-1], MANY_PAIRS, 1)[0].sketch
+    assert not sketched_if_safe(*rare[::-1], MANY_PAIRS, 1)[0].sketch
+    assert sketched_if_safe(*usual[::-1], MANY_PAIRS, 1)[0].sketch

@@ -20,6 +20,7 @@ _TRIAL_ROWS, _TRIAL_SITES, _TRIAL_EDGES = 512, 4096, 4
 _TRIAL_HUBS, _TRIAL_POINTS, _NEIGHBOURS = 256, 2048, 16
 _REAL_HUBS = 8  # rows of hubs in a trial, which then has none about once in 3,000 times
 _LEAST_HUB_ROWS = 3
+_TRIAL_CELLS, _MIDDLE_SHARE = 128, 1 / 8  # the largest has under 0.1 of usual rows, and 0.5 of such ones
 
 
 @dataclass(frozen=True)
@@ -165,6 +166,20 @@ def near(points: Codes, sites: Codes, pairs: float, threads: int) -> tuple[np.nd
     index, distance, lost = index[:, 0], distance[:, 0], np.flatnonzero(index < 0)
     index[lost], distance[lost] = search.nearest(points[lost], sites, threads)
     return index, distance
+
+
+def sketched_if_safe(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Codes]:
+    """With sketches, for searches that must find most rows' nearest picks.
+
+    Rows of rare topics may suit no cell. They then gather in one in the middle, where they meet their like.
+    A sketch scatters them, and that loses up to a tenth of the gain.
+    """
+    if not sketches.may_pay(rows, sites, pairs):
+        return [rows, sites]
+    trial = rows[spread(np.arange(len(rows)), 2 * _TRIAL_CELLS * _TRAINING_ROWS)]
+    cell = search.nearest(trial[1::2], k_means(trial[::2], _TRIAL_CELLS, threads), threads)[0]
+    is_safe = np.bincount(cell).max() < _MIDDLE_SHARE * len(cell)
+    return sketches.sketched(rows, sites, pairs, threads) if is_safe else [rows, sites]
 
 
 def k_means(points: Codes, count: int, threads: int) -> Codes:

@@ -10,7 +10,7 @@ from dataclasses import replace
 import numpy as np
 import numpy.ma  # np.unique would load it at first use, in each of a thousand forked nodes
 
-from medoid.greedy.cells import Search
+from medoid.greedy.cells import Search, sketched_if_safe
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence, Hubs
 from medoid.greedy.graph import EXACT, Graph
@@ -76,6 +76,10 @@ def _searched(candidates: Codes, demand: Demand, k: int, effort: Effort, is_hurr
     """`effort` is the least for any step."""
     threads, rows = effort.threads, max(TUNING.rows_per_pick * k, TUNING.least_rows)
     listing = effort.at_least(len(candidates) * TUNING.shortlist_pairs * min(math.sqrt(max(k / 2500, 1)), 4))
+    if demand.objective.smooth and k >= TUNING.least_sketched:
+        pairs = 3 * min(len(demand), rows) * _settling_pairs(k)
+        codes, candidates = sketched_if_safe(demand.codes, candidates, pairs, threads)
+        demand = replace(demand, codes=codes)
     pool, wanted = np.arange(len(candidates)), TUNING.shortlist_per_pick * k + 50 * math.isqrt(k)
     if wanted < len(candidates):
         count = max(min(k, len(candidates) // TUNING.rows_per_stand_in), 1)
@@ -86,7 +90,7 @@ def _searched(candidates: Codes, demand: Demand, k: int, effort: Effort, is_hurr
 
     urn = demand.fair_urn(k, threads) if demand.urn.count > rows else demand.urn
     sample = demand.take(*urn.draw(rows)) if urn.count > rows else demand.drawn(len(demand))
-    settling = effort.at_least(len(sample) * (TUNING.settling_pairs + min(k, 20_000) // 2))
+    settling = effort.at_least(len(sample) * _settling_pairs(k))
     few = sample.drawn(max(TUNING.rows_per_pick * k // 2, TUNING.least_rows // 4))
     rough = settling.times(len(few) / len(sample))
     picks, rivals = by_greedy(candidates, pool, few, k, rough)
@@ -111,6 +115,11 @@ def _searched(candidates: Codes, demand: Demand, k: int, effort: Effort, is_hurr
     # A search for hubs leaves faint edges out, and the picks in hand may have lived on those.
     judges = sample.drawn(max(hub_rows(sample, hubs), TUNING.least_rows), 2)
     return min(found, picks, key=lambda each: total(losses(candidates[each], judges, threads)))
+
+
+def _settling_pairs(k: int) -> int:
+    """For each row."""
+    return TUNING.settling_pairs + min(k, 20_000) // 2
 
 
 def _share(picks: Codes, demand: Demand, threads: int) -> float:

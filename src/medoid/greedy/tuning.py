@@ -54,6 +54,8 @@ class Tuning:
     """With few picks, candidates differ by less than a smaller sample's noise."""
     settling_pairs: int = 2500
     """For each row, and half of k. The last graph must miss few pairs, or swaps chase its gaps."""
+    least_sketched: int = 2500
+    """From this k on long codes get a sketch, which halves the time and loses 0.001 to 0.011 of the gain."""
     depth: int = 3
     """A row's ceiling is its loss at this rank among k rough picks."""
     central: int = 4

@@ -23,10 +23,9 @@ _EDGE_SHARE = 1 / 400  # of the pairs in a usual search
 
 def sketched(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Codes]:
     """Both with sketches, if a trial says that searches of so many pairs in all would gain."""
-    dim, count = sites.values.shape[1], len(sites) + len(rows) * (rows is not sites)
-    is_short = pairs * dim < _LEAST_WORK or min(len(rows), len(sites)) < _TRIAL_SITES
-    if is_short or not sketch_bytes(dim) or sites.values.dtype != np.int8 or sites.sketch:
+    if not may_pay(rows, sites, pairs):
         return [rows, sites]
+    dim, count = sites.values.shape[1], len(sites) + len(rows) * (rows is not sites)
     axes = main_axes(_spread(sites, _FITTED_ROWS), threads, _AXES, _ROUNDS)
     tried, others = _spread(rows, _TRIAL_ROWS), _spread(sites[1:], _TRIAL_SITES)
     near, distance = search.top(tried, others, _NEIGHBOURS, threads)
@@ -44,6 +43,13 @@ def sketched(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Code
     if rows is sites:
         return [twin, twin]
     return [replace(rows, sketch=Sketch(narrowed(rows, axes, threads), axes, stretch)), twin]
+
+
+def may_pay(rows: Codes, sites: Codes, pairs: float) -> bool:
+    """Whether that trial is worth making."""
+    dim = sites.values.shape[1]
+    is_long = pairs * dim >= _LEAST_WORK and min(len(rows), len(sites)) >= _TRIAL_SITES
+    return is_long and sketch_bytes(dim) > 0 and sites.values.dtype == np.int8 and not sites.sketch
 
 
 def sketch_bytes(dim: int) -> int:

@@ -37,7 +37,9 @@ def ceilings(
 
     def nearest(among: Codes, rows: np.ndarray, count: int, pairs: float) -> np.ndarray:
         """Other than the row itself. A row that meets too few is given the last pick."""
-        spare, among = (1, among.sketch.codes) if among.sketch else (0, among)
+        spare = 0
+        if among.sketch and len(rows) * len(picks) > GREEDY.least_pairs / 8:
+            spare, among = 1, among.sketch.codes
         sites = among[picks]
         found = picks[Search.of(among[rows], sites, pairs, threads).top(sites, count + 1 + spare)[0]]
 

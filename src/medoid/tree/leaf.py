@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 import msgspec
 import numpy as np
 
+from medoid.greedy.cells import sketched_if_safe
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned
@@ -19,7 +20,7 @@ from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
 from medoid.kernels.axes import enough_axes, main_axes, narrowed
 from medoid.kernels.codes import Codes, Space, spread, total
-from medoid.kernels.sketches import sketch_bytes, sketched
+from medoid.kernels.sketches import sketch_bytes
 from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
 from medoid.tree.frame import Frame
@@ -162,15 +163,14 @@ def _searched(
 ) -> tuple[Codes | None, Codes]:
     """The rows as the frame places them, if that is at hand; and the codes to search."""
     codes, threads, size = demand.codes, problem.threads, len(demand)
-    may_sketch = problem.objective.smooth and problem.k > GREEDY.few_picks
+    may_sketch = problem.objective.smooth and problem.k >= GREEDY.least_sketched
     pairs = _pairs(problem.k, size, budget.leaves) * may_sketch
     # If few rows travel, many axes cost more than they save beside a sketch.
     needs_no_axes = _is_cut(problem.k, size, budget.picks) and sketch_bytes(len(frame.axes))
-    if needs_no_axes and (twin := sketched(codes, codes, pairs, threads)[0]).sketch:
+    if needs_no_axes and (twin := sketched_if_safe(codes, codes, pairs, threads)[0]).sketch:
         return None, twin
     placed, rough = _on_axes(frame, demand, threads)
-    # Without main axes, rare topics lose their picks in a search on any: journal/tighter-screens.md.
-    return placed, rough if rough is codes else sketched(rough, rough, 2 * pairs, threads)[0]
+    return placed, sketched_if_safe(rough, rough, 2 * pairs, threads)[0]
 
 
 def _is_cut(k: int, size: int, count: int) -> bool:
