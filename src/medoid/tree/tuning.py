@@ -26,6 +26,8 @@ class Tuning:
     """With so many, the root by region also picks a set for the judges."""
     visits: float = 11
     """Regions that a sampled row visits on average."""
+    long_visits: tuple[float, float] = (0.73, 4.5)
+    """A long row makes that part of them, but at least so many. It loses 0.002, for a sixth fewer bytes."""
     coarse_error: float = 0.035
     """What fewer bits may add to a sampled row's distances, against those to its nearest picks."""
 
