@@ -83,6 +83,12 @@ def test_memory_that_large_tasks_free_goes_to_small_ones_first():
     assert admit(board(*large, *[{"memory": 12}] * 6), cores=8, memory=100) == [6, 7, 8]
 
 
+@pytest.mark.parametrize(("in_its_way", "admitted"), [(2, [2]), (0.1, [])])
+def test_a_large_task_that_waits_for_memory_holds_up_only_those_that_are_in_its_way(in_its_way, admitted):
+    running = {"state": RUNNING, "memory": 60, "size": in_its_way}
+    assert admit(board({"memory": 50, "size": 20}, running, {"memory": 5, "size": 0.1}), 8, 100) == admitted
+
+
 def test_a_task_with_every_thread_counts_as_one_core():
     rows = board({"state": RUNNING, "threads": 3}, *[{}] * 3)
     assert admit(rows, cores=3, memory=100) == [1, 2]

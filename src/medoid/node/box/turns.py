@@ -55,25 +55,21 @@ class _Waiter(NamedTuple):
 @dataclass(eq=False)
 class _Lane:
     memory: int = 0
-    tasks: int = 0
     cores: int = 0
     by_team: Counter[int] = field(default_factory=Counter)
     waiting: list[_Waiter] = field(default_factory=list)
-    is_blocked: bool = False
-    """One of its tasks waits for memory, which is set aside."""
+    lacks: int = 0
+    """The memory for which its first task waits."""
 
     def add(self, task: _Waiter) -> None:
         self.memory += task.memory
-        self.tasks += 1
         self.cores += task.cores
         self.by_team[task.team] += task.cores
 
     def head(self, has_core: bool) -> _Waiter | None:
         """The team with the fewest cores for its share goes first, and then the oldest job."""
         able = (
-            task
-            for task in self.waiting
-            if (has_core or not task.cores) and not (self.is_blocked and task.memory)
+            task for task in self.waiting if (has_core or not task.cores) and not (self.lacks and task.memory)
         )
         return min(able, key=lambda t: (t.cores * (self.by_team[t.team] + 0.5) / t.share, t), default=None)
 
@@ -116,6 +112,17 @@ def _oldest_width(cores: int) -> int:
     return max(int(2 * _OWED * cores), 1)
 
 
+def _has_room(held: Counter[int], lane: int, task: int, memory: int) -> bool:
+    """For a task of so many bytes, beside what each lane holds. An empty box takes any."""
+    if held.total() + task > memory:
+        return not held.total()
+    if not held[lane] or 2**lane < _UNNOTICED:  # those give it back at once
+        return True
+    larger = sum(size for other, size in held.items() if other >= lane + _FAR)
+    alike = sum(size for other, size in held.items() if abs(other - lane) < _FAR)
+    return alike + task <= MOST_MEMORY * (memory - larger)
+
+
 def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
     """Which of the waiting rows may start now, if `memory` bytes are there for all the rows together."""
     if (rows["state"] == RUNNING).all():
@@ -133,15 +140,13 @@ def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
             lane.add(task)
 
     def fits(number: int, task: _Waiter) -> bool:
-        if not (task.memory and any(each.tasks or each.is_blocked for each in lanes.values())):
-            return True
-        if sum(each.memory for each in lanes.values()) + task.memory > memory:
-            return False
-        if not lanes[number].tasks or 2**number < _UNNOTICED:  # those give it back at once
-            return True
-        larger = sum(each.memory for other, each in lanes.items() if other >= number + _FAR)
-        alike = sum(each.memory for other, each in lanes.items() if abs(other - number) < _FAR)
-        return alike + task.memory <= MOST_MEMORY * (memory - larger)
+        """Memory is set aside for a larger job only once it is such as this that keep it waiting."""
+        held = Counter({other: each.memory for other, each in lanes.items()})
+        above = Counter({other: size for other, size in held.items() if other > number})
+        for other, each in lanes.items():
+            if each.lacks and (other <= number or _has_room(above, other, each.lacks, memory)):
+                held[other] += each.lacks
+        return not task.memory or _has_room(held, number, task.memory, memory)
 
     admitted = []
 
@@ -153,7 +158,7 @@ def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
                 lane.add(task)
                 admitted.append(task.row)
             else:
-                lane.memory, lane.is_blocked = lane.memory + task.memory, True
+                lane.lacks = task.memory
 
     oldest = numbers[rows["began"].argmin()]
     fill(oldest, _oldest_width(cores), _OWED * memory)
@@ -162,4 +167,4 @@ def admit(rows: np.ndarray, cores: int, memory: int) -> Turns:
     for number, lane in lanes.items():
         fill(number, max(width, _oldest_width(cores) * (number == oldest)), math.inf)
         width -= lane.cores
-    return Turns(admitted, any(lane.is_blocked for lane in lanes.values()))
+    return Turns(admitted, any(lane.lacks for lane in lanes.values()))
