@@ -66,6 +66,11 @@ they alone need over a quarter of the box, and three of k = 1,000 that arrive to
 **A first real run looked worse.** On 4 cores and 8 GB only four tasks fit, so filtered jobs that stated 1.8 GB waited 2.3 s on average where they had waited 0.7: the old quick lane had half of the memory, and the smallest job now finds a quarter of what is left.
 That went with the filtered tasks' memory. A box that fits only a few tasks remains the worst case, since memory is never taken away.
 
+**Admission again.** With the classes apart, small jobs still waited 39 s for each other. A job of k = 1,000 was weighed as the 5 GB of the tree's leaves, though challengers send a tenth of that. So each coordinator ran one at a time, with its lone root.
+Weighed by its own route, no job waited for admission in three runs on 4 cores, and the median job of k = 10 took 13 to 17 s where it had taken 25 to 39.
+
+**Memory that is set aside** for the oldest job's task held up jobs of 0.1 s, while that task waited for tasks of middling jobs. It now binds a lane only once the task would fit but for that lane and smaller ones. This was found by reading, and has a test but no figure.
+
 ## CPU time outside the tasks
 
 `bench.waiting --points 64000 --dim 64 --partitions 16 --nodes 32 --per-hour 3600`, so with the target's rate and hardly any work in the tasks, on 4 cores of a busy box:
