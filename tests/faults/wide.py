@@ -13,7 +13,7 @@ from tests.faults import late
 THRESHOLDS = {
     "coordinator.data.writes.tail._FEW_TABLETS": 1,
     "coordinator.jobs.placement._MANY_BOXES": 4,
-    "coordinator.jobs.placement._LEAST_GAIN": 0,
+    "coordinator.jobs.placement.LEAST_GAIN": 0,
     "protocol.grid.WIDE": 4,
     "coordinator.jobs.bundling._BRIEF": 0.2,
     "coordinator.jobs.hops.FAN_IN": 4,
