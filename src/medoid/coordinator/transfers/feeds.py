@@ -6,6 +6,7 @@ import logging
 import secrets
 from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -152,14 +153,14 @@ class Feeds:
                 await asyncio.sleep(0)
             with patiently(len(self._names) >= WIDE):
                 parts.append(part := await call(replace(order, batch=batch)))
-            await committing.enter_async_context(self._commits)
             return part.taken, part.name
 
         write = Write(import_id=self._info.import_id, part=number)
         size = min(self._most_bytes, _size(self._files, order.shards))
         async with self._waves.part(), contextlib.AsyncExitStack() as committing:
             with self._run.fenced():
-                rows = ByNode(self._names.get(url, ""), ask, lambda: parts[-1].rows)
+                turn = partial(committing.enter_async_context, self._commits)
+                rows = ByNode(self._names.get(url, ""), ask, lambda: parts[-1].rows, turn)
                 await self._data.intake.write(self._stored, write, rows, size, "")
         return parts[-1]
 

@@ -135,6 +135,8 @@ class ByNode(NamedTuple):
     """Gives the batch, unless there are no rows, and a name for the rows."""
     rows_read: Callable[[], int] = lambda: 0
     """Those that it had when it was last asked, barred ones included."""
+    turn: Callable[[], Awaitable[object]] | None = None
+    """Awaited once the batch is ready to be committed. Before that, a wait could cost it its stamp."""
 
 
 class Intake:
@@ -370,6 +372,8 @@ class Intake:
             else:
                 file = await self._replicas.completed(file, stamp, targets, use_reserve=False)
             taken = msgspec.structs.replace(taken, holders=file.holders)
+        if rows.turn:
+            await rows.turn()
         return taken, NAMED + name, stamp
 
     def _mismatch(self, expected: Stored[Collection], found: Stored[Collection], stamp: int) -> str:
