@@ -124,7 +124,8 @@ class _Once(NamedTuple):
         """A write that is asked anew may have another key, as it has if its sender gives it no ID."""
         asked_as = self.key if self.seen == UNSAID else self.request_id
         name = f"{asked_as}/{body}/{xxh3_128_hexdigest(id_set)}"
-        return Mark(name, id_set, self.seen, self.table.prefix + self.key, self.size, self.upload)
+        stage = self.staging.running.key if self.staging and self.part is not None else ""
+        return Mark(name, id_set, self.seen, self.table.prefix + self.key, self.size, self.upload, stage)
 
 
 class ByNode(NamedTuple):

@@ -56,6 +56,8 @@ class Mark(msgspec.Struct, frozen=True, array_like=True):
     size: int = 0
     upload: float = 0.0
     """The seconds that its `size` bytes took to arrive."""
+    stage: str = ""
+    """Its import's key, if it is a part. Those of one import count by their numbers, not as they land."""
 
 
 class Commit(msgspec.Struct, frozen=True, tag=True):
@@ -107,7 +109,7 @@ class WriteLeader:
         return verdict if verdict.is_committed or not self.has_ended else None
 
     async def _commit(self, order: Commit) -> Verdict:
-        places = [self._lined_up.get(mark.name) or Place(mark.hashes) for mark in order.marks]
+        places = [self._lined_up.get(mark.name) or Place(mark.hashes, mark.stage) for mark in order.marks]
         own, hindered = object(), list[bool]()
         try:
             for mark, place in zip(order.marks, places, strict=True):
@@ -160,7 +162,7 @@ class WriteLeader:
 
     async def _wait(self, mark: Mark) -> Verdict:
         if is_first := mark.name not in self._lined_up:
-            self._lined_up[mark.name] = Place(mark.hashes)
+            self._lined_up[mark.name] = Place(mark.hashes, mark.stage)
             self._line.join(self._lined_up[mark.name], _SENDER)
         place = self._lined_up[mark.name]
         await place.is_called.wait()

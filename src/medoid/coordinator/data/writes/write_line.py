@@ -11,8 +11,9 @@ _FEW = 256  # IDs, up to which Python's sets are faster than numpy
 class Place:
     """Of one write. It stays in the line while anything holds it."""
 
-    def __init__(self, hashes: bytes) -> None:
-        """As from `id_set_of`. Without any, the write may have every ID."""
+    def __init__(self, hashes: bytes, stage: str = "") -> None:
+        """As in `Mark`. Without any hashes, the write may have every ID."""
+        self._stage = stage
         self._sorted = np.frombuffer(hashes, np.uint64)
         self._few = frozenset(self._sorted.tolist()) if len(self._sorted) <= _FEW else None
         self.holders: set[Hashable] = set()
@@ -22,7 +23,9 @@ class Place:
         """Once its turn has come, a revision later than its arrival and than all that it waited for."""
         self.is_called = asyncio.Event()
 
-    def shares_ids(self, other: "Place") -> bool:
+    def is_rival_of(self, other: "Place") -> bool:
+        if self._stage and self._stage == other._stage:
+            return False
         if self._few and other._few:
             return not self._few.isdisjoint(other._few)
         fewer, more = sorted((self._sorted, other._sorted), key=len)
@@ -37,7 +40,7 @@ class WriteLine:
         self._waiting: list[Place] = []
 
     def rivals(self, place: Place) -> Iterator[Place]:
-        return (other for other in self.places if other is not place and place.shares_ids(other))
+        return (other for other in self.places if other is not place and place.is_rival_of(other))
 
     def hold(self, place: Place, holder: Hashable) -> None:
         """Those that join from now on wait for it."""
