@@ -1,6 +1,6 @@
 # What held imports by clients at 150 MB/s
 
-*The changes in this entry are not in the product, apart from fixes of bugs. [shelved-work.md](shelved-work.md) says where they are.*
+*Earlier seals and the hashing off the event loop have since landed: [import-passes.md](import-passes.md#with-staged-imports) has their figures. The rest is still [shelved](shelved-work.md).*
 
 Eight clients imported through three coordinators into 10,000 partitions at 144 to 157 MB/s, on a quiet box and a tmpfs. The aim was 500, and it is still missed.
 

@@ -1,6 +1,6 @@
 # Keeping two cores busy at 768 dimensions
 
-*The changes in this entry are not in the product, apart from fixes of bugs. [shelved-work.md](shelved-work.md) says where they are.*
+*The first two changes in the table have since landed, and [the reading of few rows](reading-a-share.md) in another form. [shelved-work.md](shelved-work.md) says where the rest is.*
 
 ## The problem
 
@@ -43,3 +43,17 @@ The model now gives 1.37 to 1.38 times the CPU time for 1.6B x 768 on 496 machin
 
 In the traffic on 496 machines, they were the new homes of the paused machine's three tablets. Each one's disk grew by 749 MB, starting 75 s after the pause.
 The meter reads the busiest interface, which behind that tunnel counts what a machine receives. Two other machines "sent" 145 MB in those seconds, which is what the root and its twin pull.
+
+## Measured again
+
+On 50 machines of two cores and 8 GB, the two changes together took the main job from 205 to 189 s, in one run each. The machines' idle time in the leaves fell from 22% to 7%.
+
+Apart, on two cores of a busy box with `--memory 4G`: four leaves of k = 100, in four runs each, in turns. The box's noise was as large as the effects, so the last column says most.
+
+| | Seconds | CPU s | Cores in use |
+|---|---|---|---|
+| Before | 8.5, 8.1, 7.6, 7.0 | 11.1, 10.9, 10.4, 9.3 | 1.31 to 1.36 |
+| Less stated memory | 7.2, 6.5, 5.7, 8.0 | 11.7, 10.2, 9.4, 13.0 | 1.56 to 1.65 |
+| And kept pages | 4.5, 4.7, 7.8, 7.3 | 7.6, 7.6, 12.5, 11.6 | 1.59 to 1.68 |
+
+So these runs do not show what kept pages gain. Fresh ones for one copied share take 43 ms here.

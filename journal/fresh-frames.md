@@ -115,7 +115,7 @@ On three cores the old fit's threads did as well. With 4.3M rows, a named snapsh
 
 ## Not waiting after all
 
-*This change is [shelved](shelved-work.md).*
+*This was shelved, and has since landed without being timed again. It gains more now, since a small k by challengers never reads the frame.*
 
 On 496 machines a named snapshot of 2B rows took 2.7 to 3.2 s, and an automatic one 0.75 to 1.1. Nothing that a snapshot promises needs its frame, and a job with a narrow filter never reads it.
 So with over 50M rows the frame is now made in the background, one at a time for each collection and coordinator. Smaller snapshots still wait, as the frame would be a large part of their first job. That bound was not tuned.

@@ -1,6 +1,6 @@
 # An import's passes over its bytes, and its idle time
 
-*The changes in this entry are not in the product, apart from fixes of bugs. [shelved-work.md](shelved-work.md) says where they are.*
+*The overlap and the three kept changes to the passes were shelved, and have since landed. The last section has the new figures.*
 
 ## The problem
 
@@ -71,3 +71,20 @@ Our first comparison showed a gain of 1.5 between two copies of the same code: a
 On real machines a crossing costs about 13% of the import, most of it in the tunnel. So the next large gain is still parts that have one copy and are read again if it is lost, which saves two crossings and three synced writes.
 Such parts must stay out of the catalog until they are sealed, and then purges, abandoned imports and the count of replaced rows each need a second path. It was not built.
 On 50 to 100 nodes with large parts one hop is probably cheaper than two. That was not measured.
+
+## With staged imports
+
+Only a stage's epochs overlap now. A stage has no readers and no purge's delete, so one step keeps the lock for the whole chain, and no epoch is handed from step to step. Those who wait look at the head twice a second.
+No further epoch is begun while the collection has an unfinished purge, which needs that lock.
+
+On an idle 32-core AMD EPYC, three runs each in turns. The second column has the overlap, the passes and [earlier seals](clients-at-full-rate.md). Each line is moved mostly by one of them.
+
+| | Before | After |
+|---|---|---|
+| `bench.importing_wide`, 200M x 768 on 128 stand-ins at `--speed 2`, seconds (the overlap) | 66.5, 62.4, 61.2 | 52.9, 56.3, 55.8 |
+| `bench.importing`, 2 GB by four clients on 12 nodes, 16 partitions: the nodes' CPU s a GB (the passes) | 52.3, 32.5, 32.2 | 29.2, 30.8, 31.7 |
+| its seconds | 14.1, 11.9, 12.7 | 11.2, 11.4, 12.7 |
+| the same into 10,000 partitions, seconds (earlier seals) | 16.3, 13.8, 12.3 | 11.5, 12.0, 13.1 |
+
+The host withheld CPUs in the first run. Without it, only the overlap's gain and the 2 to 10% of CPU time lie outside the runs' range. Four clients still commit one by one.
+The searched histories never overlap epochs, since their imports have three parts at most. `tests/data/test_overlapping_epochs.py` kills a node or a coordinator, or purges, while they do.

@@ -1,6 +1,6 @@
 # Pools for small leaves
 
-*The changes in this entry are not in the product, apart from fixes of bugs. [shelved-work.md](shelved-work.md) says where they are.*
+*This was shelved, and has since landed. The last section has the new figures.*
 
 ## The problem
 
@@ -47,3 +47,15 @@ The table's other jobs were not run again.
 - k is at most 500, or 1,000 from 256 dimensions on. The one root already takes 11 s at k = 1,000 and 768 dimensions. A larger k would need pools and mergers, which is a round too many.
 - Only `cosine`, with no weights, given points, target, rows to avoid or least gain. Under a threshold or a large gamma a pool may be unable to judge, and would send every row to a root with no room.
   Should that happen all the same, the leaves run again and the job goes by region.
+
+## Measured again
+
+The route [by challengers](challengers.md) now comes first, so pools serve the jobs that it declines. k = 100 of 400,000 x 768 of the corpus, in process on a busy box, one run each, in CPU seconds up to the root:
+
+| | 1,000 partitions | Gain over random picks | 10,000 partitions |
+|---|---|---|---|
+| Leaves and mergers | 60.2 | 32,129 | not run |
+| Pools | 17.7 | 32,270 | 20.2 |
+| Challengers | 7.3 | 31,776 | 30.4 |
+
+Leaves and pools also need the frame, which took 2.5. With under about 50 rows a partition, pools are cheaper than challengers. The plan does not use that.

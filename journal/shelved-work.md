@@ -15,6 +15,16 @@ release was to fix bugs only. So its fixes were taken one by one, with their tes
 | The root's check starts from the edges | 0.84 CPU s for 2.55, at 768 dimensions | [needless-work.md](needless-work.md) |
 | A large snapshot returns before its frame | 0.2 s for 1.7, which its first job then waits | [fresh-frames.md](fresh-frames.md#not-waiting-after-all) |
 
+All of these have since been taken into the product, as their entries say. The patch stays for these parts, which nobody has measured again:
+
+| Left in it | What it gained then | Why it was left |
+|---|---|---|
+| Scoring's last tasks are cut in parts | 75 to 80 s became 72 to 74, in a model of 496 machines | The last tenth of the machines took under 3 s on 50 real ones |
+| Leaves start beside their trial | one leaf's time | It needs a second path through the bundler |
+| Reading a waiting task's rows ahead, and stages that read in opposite orders | 0.13 s of waiting for each partition | The real machines waited for their disks 1% of the time |
+| Faster CSV, the check for repeated IDs, and a command's start | 9.4 s became 5.7, and 0.75 CPU s became 0.60 ([clients-at-full-rate.md](clients-at-full-rate.md)) | The readers have changed since |
+| Large batches go to any triple of a small cluster; evener triples under racks; a large import's oldest segments are left out of merges | not timed apart | |
+
 [The run of 2B x 768](long-rows.md) and [the comparison with 0.4.0](quality-against-0.4.0.md) were made with that code.
 
 `experiments/shorter-manual.patch.xz` has [the rewritten manual](a-shorter-manual.md), which describes that code, so it was shelved too. The stale passages that it lists are corrected in today's pages.

@@ -1,6 +1,6 @@
 # A large k on thousands of small partitions
 
-*The changes in this entry are not in the product, apart from fixes of bugs. [shelved-work.md](shelved-work.md) says where they are.*
+*Longer bundles in scoring have since landed, and may span a node's tablets. Jobs with a target, groups, a least gain or a default parameter still scan each partition by itself.*
 
 k = 50,000 of 1.5M x 64 in 10,000 partitions had not ended within 120 s on a busy box. **It was no hang, but costs that go by the partition.** These are CPU seconds on four cores, from one run each.
 

@@ -1,6 +1,6 @@
 # A pooled job with a large merge capacity ended in an internal error
 
-*This bug was only ever in [shelved code](../shelved-work.md).*
+*This bug was fixed while pools were still [shelved](../shelved-work.md).*
 
 - **Showed** as `internal error: AssertionError()`, for k = 20 of 1,030,000 rows of 16 values in 700 partitions, with `merge_capacity` at 2,000,000. It was never released.
 - **Found by** a model testing under faults with lowered thresholds (`--rare`, seeds 22104 and 22107), and then reproduced with the real ones.

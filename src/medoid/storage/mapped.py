@@ -28,19 +28,17 @@ class Mapped:
         self.address: int = pa.py_buffer(self.data).address
         self._descriptor = descriptor
         if is_announced:
-            self._map.madvise(mmap.MADV_RANDOM)
-            os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+            self._advise(mmap.MADV_RANDOM, 0, size)
+            with contextlib.suppress(OSError):
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
 
     def will_read(self, start: int, stop: int) -> None:
         """Huge pages take a third of the CPU time of small ones, to read and to map."""
         if stop - start < _HUGE:
-            return self._advise(mmap.MADV_WILLNEED, start, stop)
-        is_huge = False
-        with contextlib.suppress(OSError):  # the system may have been built without them
-            if _READS_HUGE:
-                self._advise(mmap.MADV_HUGEPAGE, start, stop)
-                is_huge = True
-        self._advise(mmap.MADV_NORMAL, start, stop - _OVERSHOOT * is_huge)
+            self._advise(mmap.MADV_WILLNEED, start, stop)
+        else:
+            is_huge = _READS_HUGE and self._advise(mmap.MADV_HUGEPAGE, start, stop)
+            self._advise(mmap.MADV_NORMAL, start, stop - _OVERSHOOT * is_huge)
 
     def load(self, start: int, stop: int) -> bool:
         """Whether these bytes can now be touched. Otherwise an I/O error would end the process."""
@@ -60,9 +58,13 @@ class Mapped:
     def release(self) -> None:
         self._map.madvise(mmap.MADV_DONTNEED)
 
-    def _advise(self, advice: int, start: int, stop: int) -> None:
-        if stop > start:
-            self._map.madvise(advice, first := start - start % mmap.PAGESIZE, stop - first)
+    def _advise(self, advice: int, start: int, stop: int) -> bool:
+        """Whether the system took it. A refusal must not pass for damage."""
+        with contextlib.suppress(OSError):
+            if stop > start:
+                self._map.madvise(advice, first := start - start % mmap.PAGESIZE, stop - first)
+                return True
+        return False
 
     def _is_cached(self, at: int) -> bool:
         try:
