@@ -34,7 +34,35 @@ For a partition of 200,000 x 768 float16 (307 MB), in CPU ms on one core of a bu
 
 ## Figures
 
-FIGURES
+`python -m bench.reading` gives CPU ms for one partition in the page cache, with freed pages kept. These are medians of three runs in turns on a 32-core AMD EPYC, beside a cluster on other cores. Single runs differed by up to half.
+Each cell has: before; now, at a first read; now, by the index.
+
+| Rows that pass | One segment | And two of inserts | Six segments | Forty |
+|---|---|---|---|---|
+| 0.02% | 7.5; 10.8; 5.5 | 23; 16; 7.4 | 24; 25; 4.7 | 76; 74; 7.3 |
+| 1% | 24; 13; 6.3 | 46; 25; 12 | 46; 48; 13 | 94; 140; 18 |
+| 12% | 63; 37; 27 | 99; 60; 38 | 101; 85; 38 | 155; 148; 46 |
+| all | 89; 53 | 112; 113 | 157; 172 | 163; 184 |
+| Making the index | 20 | 32 | 37 | 141 |
+
+So the index gains two to ten times, and 1% meets its 7 ms only in one segment. **A first read of many segments gains nothing, and some got slower.** One pass saved what its calls for each block cost.
+On the Xeon, forty segments went from 118 to about 110 at 1%, and from 269 to 272 for all. What such a read does gain is disk traffic, and that a task no longer holds its share twice.
+
+A cluster of four nodes on that box had 1.6M x 768 in eight partitions, straight from their inserts. These are the tasks' CPU ms for each partition, in three runs, with equal values:
+
+| k = 100 | Before: leaf; scoring | Now |
+|---|---|---|
+| 38 rows of each pass, the first job | 51 to 63; 13 to 14 | 41 to 44; 10 to 11 |
+| the second, which makes the indexes | 40 to 41; 13 to 14 | 75 to 87; 7 to 9 |
+| later ones | 39 to 48; 12 to 13 | 9 to 14; 8 to 9 |
+| 1% pass, later | 59 to 76; 22 to 31 | 16 to 21; 14 to 21 |
+
+Eight partitions are too few to bundle, so each task paid about 6 ms for itself. With 32 partitions of 200,000 x 16 on three nodes of the Xeon, a bundled leaf took 15 ms at first and 5.6 by the index, and scoring 1 ms, against 15 and 15 before.
+
+**The target, 100 CPU s for k = 100 of 400,000 rows in 10,000 partitions, was not run.** Adding up the parts gives about 100 with indexes: 56 for reading, 10 for scoring, and 30 for the challengers and their root.
+A first job takes about 190 on merged partitions and 800 on forty segments each. **So the cold target is missed.**
+
+For bundles in scoring, k = 20,000 of 300,000 x 64 in 2,000 partitions took 6.1 to 6.3 CPU s to score, and now 3.7 to 4.0. The kernels changed too between those two commits.
 
 ## The disk
 
@@ -51,6 +79,9 @@ The system reads 8 MB around a touch of a mapping, and a partition's range of a 
 
 The last was chosen, with the system's own reading ahead for all but the last 16 MB of a longer range. It needs Linux 5.18; earlier ones read as before. Short ranges use `MADV_WILLNEED`.
 
+Two mistakes showed only in `bench.reading`'s column for the disk. Advice that came after the header's read was too late, since the system had begun to read ahead: forty segments read 58 MB for 40 rows, and now 14.
+And asking for each of 24,000 rows took 300 CPU ms, where the whole partition takes 60 to 130. From one page in twelve on, the range is now read whole.
+
 ## The index's choices
 
 | Question | Answer |
@@ -65,6 +96,6 @@ The last was chosen, with the system's own reading ahead for all but the last 16
 ## What stands in the way
 
 - **A first read still costs about a millisecond for each segment,** in some hundred small calls with a flat profile. Only fewer segments, or an index that is made with the snapshot, would bring a fresh import to the target.
-- **A share in several segments is still copied.** The kernels take one matrix in the order of the hashes. The copy runs at the memory's speed, so only kernels that take a list of rows could save it. A native copy with streaming stores might save 30 ms.
+- **A share in several segments is still copied.** The kernels take one matrix in the order of the hashes. The copy runs at the memory's speed, so only kernels that take a list of rows could save it. Going by blocks of the destination, also through a buffer in the cache, gained nothing: 121 to 144 ms against 127 to 137. A native copy with streaming stores might save 30 ms.
 - **One whole segment is hashed twice,** before and after its task. Without the first, a damaged vector could reach the kernels, which are not proof against NaN. Without the second, a page that is read again from a failing disk could change an answer. A copy that is verified once costs as much.
 - The route by challengers costs a leaf 2.5 ms however few its rows, which is a quarter of the target.

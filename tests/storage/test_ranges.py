@@ -136,6 +136,7 @@ def test_a_file_that_is_cut_short_under_its_mapping_does_not_end_the_process(tmp
 def test_few_rows_that_are_not_in_the_page_cache_ask_for_just_their_bytes(tmp_path, segments, monkeypatch):
     (disk := Disk(tmp_path)).write("file", 1, (file := segment.pack_segment(segments[0])).data)
     stored, asked = disk.rows("file", file.digest), []
+    monkeypatch.setattr("medoid.storage.mapped._WHOLE", 0)
     monkeypatch.setattr(Mapped, "_is_cached", lambda *_: False)
     monkeypatch.setattr(Mapped, "will_read", lambda *_: None)
     monkeypatch.setattr(Mapped, "_advise", lambda _, __, start, stop: asked.append(file.data[start:stop]))

@@ -22,7 +22,7 @@ import numpy as np
 from medoid.errors import BadRequest, Unavailable, is_shortage
 from medoid.storage.container import Container, Damaged
 from medoid.storage.drafts import UNFINISHED, Draft
-from medoid.storage.mapped import Mapped
+from medoid.storage.mapped import Mapped, read_exactly
 from medoid.storage.pages import READ_WHOLE
 from medoid.storage.reads import read_into
 from medoid.storage.sorted_rows import MappedRows, SortedRows
@@ -253,6 +253,7 @@ class Disk:
         """As `Mapped.take`, if the file has those bytes."""
         with contextlib.suppress(Unavailable), self._open(name, None) as (descriptor, size):
             if start + (int(rows[-1]) + 1) * into.strides[0] <= size:
+                read_exactly(descriptor)
                 Mapped(descriptor, size, True).take(start, rows, into)
                 return True
         return False
@@ -286,6 +287,7 @@ class Disk:
         with self._open(name, digest) as (descriptor, size):
             if size <= READ_WHOLE:
                 return SortedRows.of(_reader(descriptor, size, digest).sections(), size, is_batch)
+            read_exactly(descriptor)
             container = _reader(own := os.dup(descriptor), size, digest, closes=True)
             mapped, watched = Mapped(own, size, True), partial(_watched, name, self._copies.get(name), digest)
         return MappedRows(container, mapped, watched, is_batch)

@@ -12,10 +12,17 @@ import pyarrow as pa
 from medoid.storage.reads import populate
 
 _PROBES = 3
+_WHOLE = 12  # from one page in so many on, reading them all costs less
 _HUGE = 2 << 20
 _OVERSHOOT = 16 << 20  # how far the system may read ahead
 _LINUX = tuple(map(int, re.findall(r"\d+", platform.release())[:2])) if platform.system() == "Linux" else ()
 _READS_HUGE = _LINUX >= (5, 18) and mmap.PAGESIZE == 4096
+
+
+def read_exactly(descriptor: int) -> None:
+    """Call it before the first read, from which on the system would read ever further ahead."""
+    with contextlib.suppress(OSError):
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
 
 
 class Mapped:
@@ -29,8 +36,6 @@ class Mapped:
         self._descriptor = descriptor
         if is_announced:
             self._advise(mmap.MADV_RANDOM, 0, size)
-            with contextlib.suppress(OSError):
-                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
 
     def will_read(self, start: int, stop: int) -> None:
         """Huge pages take a third of the CPU time of small ones, to read and to map."""
@@ -50,8 +55,11 @@ class Mapped:
         width = into.strides[0]
         starts = (start + width * rows.astype(np.int64)).tolist()
         if len(starts) > 1 and not all(map(self._is_cached, starts[:: len(starts) // _PROBES + 1])):
-            for each in starts:  # or each would be waited for in turn
-                self._advise(mmap.MADV_WILLNEED, each, each + width)
+            if len(starts) * max(width, mmap.PAGESIZE) * _WHOLE > starts[-1] - starts[0]:
+                self.will_read(starts[0], starts[-1] + width)
+            else:
+                for each in starts:  # or each would be waited for in turn
+                    self._advise(mmap.MADV_WILLNEED, each, each + width)
         matrix = np.frombuffer(self.data[start : starts[-1] + width], into.dtype).reshape(-1, into.shape[1])
         into[:] = matrix[rows]
 
