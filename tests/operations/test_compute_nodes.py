@@ -161,3 +161,19 @@ def test_they_are_removed_with_no_drain_and_count_for_no_copies(cluster):
     assert cluster.run("nodes", "remove", "compute-0").stdout == "Removed compute-0\n"
     cluster.up(nodes=5, compute_nodes=2)
     assert sorted(nodes(cluster)) == ["compute-1", "compute-2", *(f"node-{number}" for number in range(5))]
+
+
+def test_they_are_passed_over_for_as_long_as_they_cannot_reach_the_holders(world, cluster, points):
+    def retries():
+        return sum(stage.retries for stage in points.select(K, recompute=True).trace)
+
+    cluster.kill("coordinator-1", "coordinator-2")  # each finds out for itself
+    time.sleep(10)
+    world.cut(cluster.layout.nodes(compute_only=True), cluster.layout.nodes(compute_only=False))
+    assert retries()
+    for rest in 0, 100:
+        time.sleep(rest)
+        assert not retries()
+    world.heal()
+    time.sleep(20)
+    assert not retries() and cached(cluster)

@@ -146,3 +146,31 @@ def test_a_later_failure_does_not_keep_a_node_whose_files_were_copied(start_clus
     time.sleep(85)
     cluster.kill(second)
     eventually(lambda: first not in nodes(cluster), 35, "its removal")
+
+
+@pytest.mark.parametrize("away_for", [20, AFTER + 30])
+def test_one_that_a_person_has_removed_stays_out_when_it_wakes(cluster, crowd, away_for):
+    """The person means to wipe it, so it must take no new copies."""
+    cluster.pause("node-4")
+    time.sleep(away_for)
+    assert cluster.transport().call("POST", "/v1/nodes/remove", message={"names": ["node-4"]}) == ["node-4"]
+    time.sleep(60)
+    cluster.resume("node-4")
+    time.sleep(60)
+    assert "node-4" not in nodes(cluster)
+    cluster.restart("node-4")
+    eventually(lambda: "node-4" in nodes(cluster), 20, "its return")
+    cluster.pause("node-4")
+    await_removal(cluster, "node-4")
+    cluster.resume("node-4")
+    eventually(lambda: "node-4" in nodes(cluster), 45, "its return")
+
+
+def test_a_drained_one_stays_out_though_the_coordinators_stop_after_its_removal(cluster):
+    cluster.run("nodes", "drain", "node-4")
+    cluster.transport().call("POST", "/v1/nodes/remove", message={"names": ["node-4"]})
+    cluster.kill("coordinator")
+    time.sleep(60)
+    cluster.start("coordinator")
+    time.sleep(60)
+    assert "node-4" not in nodes(cluster)

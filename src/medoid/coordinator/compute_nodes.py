@@ -8,7 +8,7 @@ import contextlib
 import logging
 import operator
 import time
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
 from itertools import compress
 
 from medoid.catalog import etcd
@@ -19,7 +19,7 @@ from medoid.errors import Conflict, Error
 from medoid.net.loops import all_of
 from medoid.protocol.compute import EVICT, FORGOTTEN_AFTER, ComputeInfo
 from medoid.protocol.crews import roll_call
-from medoid.protocol.nodes import WHO
+from medoid.protocol.nodes import WHO, NodeInfo
 
 log = logging.getLogger(__name__)
 
@@ -79,11 +79,11 @@ class ComputeNodes:
         if leaving:
             await self._members.refresh()
 
-    async def evict_all_but(self, files: Container[str]) -> list[str]:
-        """Have every node drop the rows of all other files. Returns those that may still have some."""
+    async def evict_all_but(self, files: Container[str], nodes: Sequence[NodeInfo]) -> list[str]:
+        """Have the nodes drop the rows of all other files. Returns those that may still have some."""
         peers, turns = self._context.peers, asyncio.Semaphore(_AT_ONCE)
 
-        async def has_evicted(node: ComputeInfo) -> bool:
+        async def has_evicted(node: NodeInfo) -> bool:
             async with turns:
                 with contextlib.suppress(Error):
                     if node.url and peers.is_up(node.url):
@@ -93,8 +93,6 @@ class ComputeNodes:
                         return True
             return False
 
-        await self._members.refresh()
-        nodes = list(self._members.compute.values())
         silent = [*compress(nodes, map(operator.not_, await all_of(map(has_evicted, nodes))))]
         if len(silent) <= _AT_ONCE:  # a cache ends with its process
             have_left = await all_of(peers.has_left(node.url) for node in silent)

@@ -60,6 +60,9 @@ class Departure(msgspec.Struct, frozen=True):
 
 
 DEPARTED = Table("departed-nodes/", Departure, InBackup.DROPPED)
+DISMISSED = Table("dismissed-nodes/", bool, InBackup.DROPPED)
+"""Those that a person has removed, and may be about to wipe. They join again only when they are started."""
+REMEMBERED_FOR = 7 * 86_400  # seconds, for both kinds
 
 
 def _twin_key(node: NodeInfo) -> str:
@@ -230,7 +233,7 @@ class Members:
             node = replace(node, draining=departed.record.node.draining)
         # Written even if it is the same, so that the join of an earlier process cannot follow it.
         writes = [NODES.put(node.name, node), *[etcd.put(CHANGED, b"")] * (node != known)]
-        writes += REFUSED.delete(_twin_key(join)), DEPARTED.delete(node.name)
+        writes += REFUSED.delete(_twin_key(join)), DEPARTED.delete(node.name), DISMISSED.delete(node.name)
         same = NODES.unchanged(stored) if stored else NODES.absent(node.name)
         when = [same, etcd.none_written_after(_REMOVED, join.as_of)]
         when.append(LEAST_RELEASE.unchanged(least) if least else LEAST_RELEASE.absent(""))
@@ -253,9 +256,11 @@ class Members:
 
         if seems_so() or node.was_away:  # every node asks, so only a yes is worth a read
             await self.refresh()
-        if node.name not in self.nodes:
-            return node.was_away or await DEPARTED.get(self._etcd, node.name) is not None
-        return seems_so()
+        if node.name in self.nodes:
+            return seems_so()
+        if node.was_away:
+            return await DISMISSED.get(self._etcd, node.name) is None
+        return await DEPARTED.get(self._etcd, node.name) is not None
 
     async def _refuse_twin(self, join: Join, known: NodeInfo) -> None:
         """A node may get a new disk or a new address. With both, or beside the old one, it is another."""

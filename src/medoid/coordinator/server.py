@@ -29,7 +29,7 @@ from medoid.net.loops import every, running
 from medoid.net.peers import Peers
 from medoid.net.server import make_app, run_until_signalled, serve
 from medoid.protocol.compute import IS_MEMBER, JOIN_COMPUTE
-from medoid.protocol.coordinators import NAME
+from medoid.protocol.coordinators import DRIVEN, NAME
 from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN
 from medoid.protocol.release import WHICH_RELEASE, tell_release
 
@@ -64,6 +64,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         serve(app, IS_DISPLACED, members.is_displaced)
         serve(app, JOIN_COMPUTE, steward.compute_nodes.join)
         serve(app, IS_MEMBER, steward.compute_nodes.is_member)
+        serve(app, DRIVEN, executor.driven)
         serve(app, PROGRESS, jobs.progress)
         serve(app, PICKS, jobs.early_picks.serve)
         routes = [

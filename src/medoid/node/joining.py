@@ -47,7 +47,7 @@ async def stay_joined(
             if unasked_for() > allowed:
                 break
         began = time.monotonic()
-        # One that a person removes while it is in touch gets an answer soon, and then stays out.
+        # One that was removed while it was in touch has had an answer, and stays out after a restore too.
         was_away = _AWAY_AFTER < unasked_for() <= began - answered
         if (is_displaced := await _is_displaced(config, peers, replace(message, was_away=was_away))) is None:
             allowed = (

@@ -1,4 +1,4 @@
-"""Telling a coordinator from another that has since got its address."""
+"""Asking a coordinator who it is, since another may have got its address, and what it is doing."""
 
 import contextlib
 
@@ -7,6 +7,8 @@ from medoid.net.peers import Peers
 from medoid.net.wire import Rpc
 
 NAME = Rpc("coordinator-name", type(None), str)
+DRIVEN = Rpc("jobs.driven", type(None), list[str])
+"""The IDs of the jobs and queries that it has on the nodes."""
 
 
 async def is_running(peers: Peers, name: str, url: str) -> bool:

@@ -74,6 +74,8 @@ PICKED = Rpc("tasks.picked", Slices, bool)
 KEEP = Rpc("tasks.keep", tuple[Shared, list[str]], Loan)
 """Fetch the table for this box, by way of these relays, and lend it."""
 PIECE = Rpc("tasks.piece", Piece, type(None), many_at_once=True)
+RELEASE_JOBS = Rpc("tasks.release", list[str], list[str])
+"""Drop what only these jobs need. The reply has the jobs for which it still keeps something."""
 
 
 async def pull_slices(peers: Peers, url: str, slices: Slices) -> dict[Slice, memoryview]:

@@ -12,7 +12,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.generations import unseat
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.looks import Check
-from medoid.coordinator.members import DEPARTED
+from medoid.coordinator.members import DEPARTED, DISMISSED, REMEMBERED_FOR
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.protocol.coordinators import is_running
 from medoid.protocol.crews import roll_call
@@ -111,8 +111,11 @@ class NodeRoutes:
         ]
         gone = [node.name for node in nodes] + [node.name for node in compute]
         gone += [each.key for each in departed] + dead
+        lease = await self._context.etcd.call("lease/grant", {"TTL": REMEMBERED_FOR}) if gone else {}
+        dismiss = partial(DISMISSED.put, record=True, lease=lease.get("ID", 0))
         for node in nodes:
-            if not await self._members.remove(node.name, as_of, call.concluding(gone) * (node is nodes[-1])):
+            also = [dismiss(node.name), *call.concluding(gone) * (node is nodes[-1])]
+            if not await self._members.remove(node.name, as_of, also):
                 raise Conflict(f"{node.name} has just been started or undrained, and is not yet drained")
             _carry_through(call)
         if nodes:  # if they had a file's last copies, its collection takes no writes from now on
@@ -120,7 +123,8 @@ class NodeRoutes:
                 await asyncio.wait_for(asyncio.ensure_future(self._data_health()), _LOOK_FOR)
         await ComputeNodes(self._context).forget(compute)
         await self._context.etcd.in_batches(
-            etcd.only_if([DEPARTED.unchanged(each)], [DEPARTED.delete(each.key)]) for each in departed
+            etcd.only_if([DEPARTED.unchanged(each)], [DEPARTED.delete(each.key), dismiss(each.key)])
+            for each in departed
         )
         for name in dead:
             await coordinators.forget(self._context.etcd, name)

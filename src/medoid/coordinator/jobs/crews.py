@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 from medoid.coordinator.context import Context
 from medoid.coordinator.jobs.offloading import Warmth
 from medoid.coordinator.jobs.placement import Fleet
+from medoid.coordinator.jobs.strays import Strays
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.loops import every
 from medoid.protocol.dispatch import Dispatcher, Slip
@@ -36,6 +37,7 @@ class Crews:
         self.paces: dict[str, float] = {}
         """The slowest boxes of the last job that showed any difference."""
         self.warmth = Warmth()
+        self.strays = Strays(context)
         self.cancel = self._dispatcher.cancel
         self.move = self._dispatcher.move
 
@@ -79,7 +81,7 @@ class Crews:
 
     def is_ailing(self, name: str) -> bool:
         node = self._members.workers.get(name)
-        return bool(node and self._peers.is_ailing(node.url))
+        return bool(node and (self._peers.is_ailing(node.url) or node.crew in self.strays.crews))
 
     def remember(self, paces: Mapping[str, float]) -> None:
         slowest = heapq.nlargest(MOST_PACES, paces, key=paces.__getitem__)

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Self
@@ -244,6 +244,7 @@ class Execution:
                         orders[command.stage, command.node.crew].append(command)
                     elif slip := self._slips.pop(command.attempt, None):
                         self._doubt(slip)  # it lost a race, and the next stage should know why
+                        self._doubt_reach(command.attempt)
                         if not command.attempt.spare:
                             self._peers.suspect(command.attempt.node.url)
                         self._crews.cancel(slip, is_needless=True)
@@ -271,6 +272,18 @@ class Execution:
     def _doubt(self, slip: Slip) -> None:
         if slip.link:
             self._peers.doubt(slip.link.url)
+
+    def _doubt_reach(self, attempt: Attempt, urls: Iterable[str] = ()) -> None:
+        """Whether its node reaches these others, or else the holders of its inputs."""
+        if self._members.compute:
+            fleet, partition = self._crews.fleet(), attempt.task.partition
+            pulled = map(
+                fleet.by_url.get, urls or (url for each in attempt.sources for url in each.holders[:4])
+            )
+            read = map(
+                fleet.nodes.get, () if urls or partition is None else self._partitions[partition].holders
+            )
+            self._crews.strays.doubt(attempt.node, [*filter(None, (*read, *pulled))])
 
     def _start(self, attempts: list[Attempt], packed: dict[int, bytes]) -> None:
         """They are of one stage, and on one crew. `packed` has the long lists that they may share."""
@@ -339,9 +352,11 @@ class Execution:
             if not isinstance(error, Busy | BadRequest):  # the latter may quote a row
                 where = f"{attempt.stage} task {attempt.task.index}"
                 log.info("%s failed: %s", where, error, extra={"job": self._work.id})
+                self._doubt_reach(attempt)
                 await self._peers.probe(attempt.node.url)
             return
         urls, give_up = {url for *_, url in news.outputs}, time.monotonic() + _SECOND_OPINION
+        self._doubt_reach(attempt, urls)
         probes = {for_callers(self._peers.probe(url)): url for url in filter(self._peers.answers, urls)}
         while time.monotonic() < give_up and (
             unsure := [

@@ -41,10 +41,14 @@ class Executor:
         self._admission = Admission()
         self._sizes = Sizes(lambda team: data.quota.settings(team).share)
         self._framing: dict[Execution, Snapshot] = {}
+        self._driven: dict[Execution, str] = {}
         self.queued: set[str] = set()
         """The IDs of the work that waits for admission."""
         self.crews = Crews(context)
         self.frame = Frames(data, partial(self._all, _SYSTEM, "frame")).of
+
+    async def driven(self, *_: object) -> list[str]:
+        return list(self._driven.values())
 
     @contextlib.asynccontextmanager
     async def execute(self, work: Work) -> AsyncIterator[Execution]:
@@ -58,9 +62,11 @@ class Executor:
             self._data.usage.add(work.team, wait_seconds=time.monotonic() - asked)
             if kind_named(work.job.kind).makes_frame:
                 self._framing[execution] = work.snapshot
+            self._driven[execution] = work.id
             try:
                 yield execution
             finally:
+                del self._driven[execution]
                 if self._framing.pop(execution, None):
                     stages = ", ".join(f"{each.name} {each.seconds:.2f}" for each in execution.driver.trace)
                     log.info(

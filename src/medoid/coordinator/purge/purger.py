@@ -23,7 +23,6 @@ from medoid.catalog.data import BLOBS, COLLECTIONS, Collection
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.rolls import ASK_AGAIN, MISSED
 from medoid.catalog.tables import Stored
-from medoid.coordinator.compute_nodes import ComputeNodes
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.imports.bars import check_purge
 from medoid.coordinator.data.plane import Data
@@ -31,6 +30,7 @@ from medoid.coordinator.purge.earlier_work import earlier_jobs, stopped_exports
 from medoid.coordinator.purge.entries import Entries
 from medoid.coordinator.purge.erasure import Erasure, Overtaken
 from medoid.coordinator.purge.held_imports import bar_in_backup, unbarred
+from medoid.coordinator.purge.memories import Memories
 from medoid.coordinator.purge.orphans import add_orphans
 from medoid.coordinator.purge.reach import Kept, Look, Reach, strangers
 from medoid.coordinator.purge.remnants import Remnants
@@ -95,7 +95,7 @@ class Purger:
         self._survey = survey
         self._held = held
         self._stocktaker = stocktaker
-        self._remnants = Remnants(data.context, survey, late, ComputeNodes(data.context))
+        self._remnants = Remnants(data.context, survey, late, Memories(data.context))
         self._turns, self._had_turn = itertools.count(), dict[str, int]()
         self._ids: Cache[pa.Table] = Cache(_CACHED_BYTES, lambda ids: ids.nbytes)
         self._clean: dict[str, set[str]] = {}

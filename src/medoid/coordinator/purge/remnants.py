@@ -32,9 +32,9 @@ from medoid.catalog.purges import (
 )
 from medoid.catalog.segment_names import is_anothers_segment
 from medoid.catalog.tables import Stored
-from medoid.coordinator.compute_nodes import ComputeNodes
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.lineage import Lineage
+from medoid.coordinator.purge.memories import Memories, Stay
 from medoid.coordinator.purge.reach import strangers
 from medoid.coordinator.upkeep.held import Held, uncleared
 from medoid.coordinator.upkeep.survey import Listing, Survey
@@ -59,6 +59,9 @@ class _Watch:
     lasting: set[str] = field(default_factory=set)
     """Suspects that outlasted a step. A backup may keep them, and then repair copies them to other nodes."""
     dropped: list[str] = field(default_factory=list)
+    away: set[str] = field(default_factory=set)
+    in_memory: set[Stay] | None = None
+    """The nodes that may still have the rows there. None until the files have gone."""
     last_steps: int = 0
     """Counted, so that a list which will not go cannot keep the steward from resting."""
 
@@ -69,10 +72,10 @@ class Remnants:
         context: Context,
         survey: Survey,
         late: Mapping[str, set[str]] = {},
-        compute_nodes: ComputeNodes | None = None,
+        memories: Memories | None = None,
     ) -> None:
         """`late` has, by node, the files that it is still copying for repair."""
-        self._compute_nodes = compute_nodes
+        self._memories = memories
         self._late = late
         self._context = context
         self._etcd = context.etcd
@@ -86,15 +89,14 @@ class Remnants:
         """The last listing's files, and its revision."""
         self._replaced: dict[str, int] = {}
         """For each file that has left the catalog since but not the disks, the last revision that had it."""
-        self._uncleared: list[str] | None = None
-        """The compute-only nodes that may have unlisted files' rows, if they were asked in this round."""
 
     def note(self, purges: Sequence[Stored[Purge]], listing: Listing | None) -> None:
         """Call it in each round. A file that is listed once the rows are erased does not have them.
 
         So a purge need not wait for what other writes replace meanwhile.
         """
-        self._uncleared = None
+        if self._memories:
+            self._memories.begin_round()
         if listing is None:
             self._erased_by, self._listed, self._replaced = {}, (set(), 0), {}
             return
@@ -149,8 +151,7 @@ class Remnants:
             ops = [BLOBS.delete(ids.key), *map(ERASED_BY.put, new, new.values())]
         elif ids:
             left.discard(ids_file)
-        # Only now that no node in reach gives the old files, or a task could fetch them again.
-        computing = [] if left or ops else await self._clear_caches()
+        computing = await self._clear_memory(self._watches[key], away, is_early=bool(left or ops))
         kept_by = [LOST_CATALOG + name for name in others] + sorted(backups)
         unread = {collection for name in left for collection in listing.may_have_missed(name)}
         must_wait = kept_by or away or computing or is_needed
@@ -173,10 +174,15 @@ class Remnants:
             await asyncio.gather(*(self._remove(node, ids_file) for node in self._survey.holdings))
         return is_ending and watch.last_steps <= _LAST_STEPS
 
-    async def _clear_caches(self) -> list[str]:
-        if self._uncleared is None and self._compute_nodes:
-            self._uncleared = await self._compute_nodes.evict_all_but(self._listed[0])
-        return self._uncleared or []
+    async def _clear_memory(self, watch: _Watch, away: list[str], is_early: bool) -> list[str]:
+        """Returns the compute-only nodes to wait for. It is early while a task could fetch the old files."""
+        back, watch.away = watch.away.intersection(self._survey.holdings).difference(away), set(away)
+        if is_early or back:
+            watch.in_memory = None
+        if is_early or not self._memories:
+            return []
+        watch.in_memory = await self._memories.clear(self._listed[0], watch.in_memory)
+        return [each.name for each in watch.in_memory if each.joined]
 
     async def _dropped(self, stored: Stored[Purge]) -> list[str]:
         """The uids of the dropped namesakes and annotations that it reaches. Their segments go as garbage."""

@@ -10,7 +10,7 @@ from medoid.catalog.placement import ABSENCES
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.generations import confirm
 from medoid.coordinator.data.fencing.location import own_folder
-from medoid.coordinator.members import DEPARTED, Departure
+from medoid.coordinator.members import DEPARTED, REMEMBERED_FOR, Departure
 from medoid.coordinator.safety import Domains
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.coordinator.upkeep.held import Held
@@ -20,7 +20,6 @@ from medoid.protocol.copies import COPIES
 
 log = logging.getLogger(__name__)
 
-_REMEMBERED_FOR = 7 * 86_400  # seconds
 _MOST_REMEMBERED = 2_000
 
 
@@ -78,5 +77,5 @@ def _leaves_enough(context: Context, survey: Survey, name: str) -> bool:
 async def forget_departures(context: Context, now: int) -> None:
     latest_first = sorted(await DEPARTED.scan(context.etcd), key=lambda each: -each.revision)
     for number, each in enumerate(latest_first):
-        if number >= _MOST_REMEMBERED or now - each.record.at > _REMEMBERED_FOR:
+        if number >= _MOST_REMEMBERED or now - each.record.at > REMEMBERED_FOR:
             await context.etcd.txn([DEPARTED.unchanged(each)], [DEPARTED.delete(each.key)])

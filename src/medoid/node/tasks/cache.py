@@ -121,6 +121,11 @@ class Cache:
             entry.jobs.discard(job)
         self._entries = {key: entry for key, entry in self._entries.items() if entry.jobs}
 
+    async def serve_release(self, jobs: list[str], _: object = None) -> list[str]:
+        for job in jobs:
+            self.release(job)
+        return list(self._expiry)
+
     def clear(self) -> None:
         self._entries, self._expiry = {}, {}
 

@@ -102,6 +102,7 @@ class Runner:
         serve(app, outputs.LEND, self._exchange.serve_loan)
         serve(app, outputs.KEEP, self._broadcast.serve_keep)
         serve(app, outputs.PIECE, self._broadcast.serve_piece)
+        serve(app, outputs.RELEASE_JOBS, self._cache.serve_release)
 
     async def background(self) -> None:
         await asyncio.gather(
