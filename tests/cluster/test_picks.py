@@ -80,6 +80,30 @@ def test_they_wait_if_scoring_may_change_or_refuse_them(rows, scoring, options):
         assert job.picks() == job.wait().ids
 
 
+@pytest.mark.parametrize(
+    "options",
+    [{"weight": "none"}, {"represent": "side = 1", "candidates": "side = -1", "k": 50}],
+    ids=" ".join,
+)
+def test_picks_that_will_score_nothing_are_not_given(client, name, scoring, options):
+    rows, sides = client.create_collection(name, 8), np.arange(100) % 2 * 2 - 1
+    vectors = np.random.default_rng(0).random((100, 8)) * sides[:, None]
+    rows.insert(range(100), vectors, side=sides, none=np.zeros(100))
+    job = rows.submit(**{"k": 5} | options)
+    with pytest.raises(medoid.Unavailable, match="still running"):
+        job.picks(timeout=5)
+    scoring.set()
+    with pytest.raises(medoid.BadRequest, match="the picks score 0"):
+        job.picks()
+
+
+def test_an_earlier_jobs_picks_do_not_wait_for_other_columns(rows, scoring):
+    scoring.set()
+    earlier = rows.select(20)
+    scoring.clear()
+    assert (job := rows.submit(20, columns=["group"])).picks(timeout=60) == earlier.ids and not job.done()
+
+
 def test_a_cancelled_job_and_another_teams_have_none(cluster, rows):
     (job := rows.submit(20)).picks(timeout=60)
     with pytest.raises(medoid.Forbidden):

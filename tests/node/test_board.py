@@ -191,6 +191,16 @@ async def test_what_an_idle_or_dead_node_held_makes_way_for_a_task(tmp_path, dea
         neighbour.join()
 
 
+def test_a_dead_nodes_indexes_leave_their_room_to_others(tmp_path):
+    def index():
+        Board(tmp_path, cores=2, memory=100 << 30).keep_indexes(5 << 30)
+
+    (dead := multiprocessing.get_context("fork").Process(target=index)).start()
+    dead.join()
+    mine = Board(tmp_path, cores=2, memory=100 << 30)
+    assert dead.exitcode == 0 and mine.may_index(5 << 30) and not mine.may_index(7 << 30)
+
+
 def hog(folder, started):
     async def hold():
         async with Board(folder, cores=1, memory=100).turn(Need(0, 1, "a", size=9)):

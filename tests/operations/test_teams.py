@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from medoid.api.teams import TeamInfo
-from medoid.errors import BadRequest, Busy, Forbidden, TooLarge, Unauthorized
+from medoid.errors import BadRequest, Busy, Conflict, Forbidden, TooLarge, Unauthorized
 from medoid.node.box import board
 from tests.support.backups import lose_catalog
 from tests.support.cluster import team_client
@@ -56,6 +56,16 @@ def test_a_flood_of_new_collections_is_slowed_and_other_teams_are_not(cluster):
         for number in range(9):
             flooder.create_collection(f"more{number}", 2)
     team_client(cluster).create_collection("other", 2)
+
+
+def test_asking_for_a_collection_that_exists_is_not_slowed(cluster):
+    worker = team_client(cluster)
+    worker.create_collection("shared", 2)
+    worker._transport.patience = 0
+    for _ in range(100):
+        with pytest.raises(Conflict, match="exists already"):
+            worker.create_collection("shared", 2)
+    worker.create_collection("another", 2)
 
 
 def test_the_share_and_the_priority_reach_the_boxes(world, cluster, client, monkeypatch):

@@ -134,7 +134,7 @@ class _Handlers:
 
     async def create_collection(self, call: Call) -> api.CollectionInfo:
         """Create a collection, which the caller's team then owns."""
-        if call.caller.role != "admin":
+        if call.caller.role != "admin" and not await COLLECTIONS.get(self._data.context.etcd, call.body.name):
             self._creating.count(call.caller.team)
         call.means(f"{DROPPED.prefix}{call.body.name}/")
         call.concludes_on(COLLECTIONS, call.body.name, lambda new: self._info(new, Head(schema=new.schema)))

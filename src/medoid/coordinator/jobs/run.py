@@ -314,6 +314,7 @@ class Run:
             return None
         try:
             table = decode_table(await self._data.blobs.read(blob := job_blob(earlier.info, "result")))
+            self._picks = table.select([0])
             if (request := outline_of(table).request).columns != job.request.columns:
                 request = resolve(replace(request, columns=job.request.columns), "score", job.schema)
                 job = replace(

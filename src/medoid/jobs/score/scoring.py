@@ -173,10 +173,11 @@ def _next_stage(
 
 
 def _is_final(job: Job, round: Round) -> bool:
-    """Whether `_finish` has no choice to make, and no ground to refuse the job."""
+    """Whether `_finish` has no choice to make, and neither it nor `result_table` can refuse the job."""
     may_change = round.finalists > 1 or job.request.min_gain
     may_refuse = _tries_default(job, round) or eligible.must_exclude(job) or rescaling.is_extreme(job)
-    return is_picking(job.request) and not (may_change or may_refuse)
+    may_score_nothing = job.request.weight or has_target(job.request)  # or else a pick serves itself
+    return is_picking(job.request) and not (may_change or may_refuse or may_score_nothing)
 
 
 def assign_stage(job: Job, round: int) -> Stage:

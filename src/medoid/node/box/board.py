@@ -241,6 +241,7 @@ class Board:
         self._nodes["indexed"][self._seat] = memory >> 10
 
     def may_index(self, memory: int) -> bool:
+        self._sweep()  # on a box that is never full, nothing else would free a dead node's room
         return bool((int(self._nodes["indexed"].sum()) << 10) + memory <= _INDEXED_SHARE * self._memory)
 
     async def notice(self, *_: object) -> None:
