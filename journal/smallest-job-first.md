@@ -67,7 +67,7 @@ they alone need over a quarter of the box, and three of k = 1,000 that arrive to
 That went with the filtered tasks' memory. A box that fits only a few tasks remains the worst case, since memory is never taken away.
 
 **Admission again.** With the classes apart, small jobs still waited 39 s for each other. A job of k = 1,000 was weighed as the 5 GB of the tree's leaves, though challengers send a tenth of that. So each coordinator ran one at a time, with its lone root.
-Weighed by its own route, no job waited for admission in three runs on 4 cores, and the median job of k = 10 took 13 to 17 s where it had taken 25 to 39.
+Weighed by its own route, the slowest small job did not wait for admission in three runs on 4 cores, and the median job of k = 10 took 13 to 17 s where it had taken 25 to 39.
 
 **Memory that is set aside** for the oldest job's task held up jobs of 0.1 s, while that task waited for tasks of middling jobs. It now binds a lane only once the task would fit but for that lane and smaller ones. This was found by reading, and has a test but no figure.
 
