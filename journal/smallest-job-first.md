@@ -71,6 +71,26 @@ Weighed by its own route, the slowest small job did not wait for admission in th
 
 **Memory that is set aside** for the oldest job's task held up jobs of 0.1 s, while that task waited for tasks of middling jobs. It now binds a lane only once the task would fit but for that lane and smaller ones. This was found by reading, and has a test but no figure.
 
+## On 32 idle cores
+
+`bench.waiting` on 3.2M x 768 and an AMD EPYC, at b2dd7a0f and at the same commit with the two lanes and the old admission, in turns. One run of each load, with 26 to 37 jobs.
+
+| Two lanes; smallest first | Jobs an hour | CPU s of tasks for each job | The slowest small job, s | The main jobs, s |
+|---|---|---|---|---|
+| 12 at once, for 25 s | 1,354; 1,380 | 67; 64 | 48; 36 | 55; 46 |
+| 2,200 an hour, for 60 s | 1,180; 1,159 | 73; 75 | 40; 33 | 68; 74 |
+| the same, with a coordinator's machine paused for 10 s of every 20 | 1,046; 1,181 | 70; 68 | 34; 31 | 68; 63 |
+
+**The target of 10 s is not shown.** We guessed the top rate too high: a job still cost 70 CPU s, so 2,200 an hour was an overload, and 70% would have been about 1,100. No run was made at that rate.
+
+- Small jobs no longer wait for admission or for turns. The slowest had waited 19 to 26 s for admission under the old rules, and now none of the three did. No small job's stages waited over 4.6 s in all.
+- They are slow because they share the cores with each other. k = 1,000 cost 93 to 105 CPU s, and k = 10 over 30. The median job of k = 10 was no quicker than before, and in the first row it was slower, 22 s against 16.
+- Two lone tasks, `first` and `root`, are 35 to 40 of k = 1,000's CPU s, and took about 19 of the slowest jobs' 31 to 36 s.
+- The cores were 17 to 22% idle without a pause. That includes the start and the end of such short runs, and was not told apart from time in which only lone tasks ran.
+- etcd, coordinators and clients took about 1.8 cores, which at this rate is 5 to 5.7 CPU s a job. That is a fifth more than on 4 cores below.
+
+Not built: a lone task gets all 32 threads even on a full box. On 4 cores a root took 12 to 17% more CPU time with 32 threads than with 4. Fewer threads on a full box might gain 4% of the rate, and needs a run on 32 cores.
+
 ## CPU time outside the tasks
 
 `bench.waiting --points 64000 --dim 64 --partitions 16 --nodes 32 --per-hour 3600`, so with the target's rate and hardly any work in the tasks, on 4 cores of a busy box:
