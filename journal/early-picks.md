@@ -10,6 +10,8 @@ On the corpus there was one finalist for every k from 10 to 10,000. A job with a
 Scoring can refuse a job for a default `gamma` or `threshold` that does not suit the rows, for an `exclude` list that names no row, and for an extreme gamma. Such jobs give no picks early:
 an `exclude` list that is misspelt would otherwise hand out just the rows that it was meant to keep out.
 
+We missed one ground, which a tester found: with weights or a target, a job is refused if its picks score 0. Those jobs now wait too.
+
 ## How they travel
 
 | Option | Verdict |
