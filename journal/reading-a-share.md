@@ -59,8 +59,16 @@ A cluster of four nodes on that box had 1.6M x 768 in eight partitions, straight
 
 Eight partitions are too few to bundle, so each task paid about 6 ms for itself. With 32 partitions of 200,000 x 16 on three nodes of the Xeon, a bundled leaf took 15 ms at first and 5.6 by the index, and scoring 1 ms, against 15 and 15 before.
 
-**The target, 100 CPU s for k = 100 of 400,000 rows in 10,000 partitions, was not run.** Adding up the parts gives about 100 with indexes: 56 for reading, 10 for scoring, and 30 for the challengers and their root.
-A first job takes about 190 on merged partitions and 800 on forty segments each. **So the cold target is missed.**
+**The target of 100 CPU s is missed.** At full size, on 992 nodes with 2B x 768 in 10,000 partitions, k = 100 of 400,000 rows ran three times in a row. That was before the last two mends to [reading the disk](#the-disk).
+
+| | Seconds | CPU s | Of which the leaves | And scoring |
+|---|---|---|---|---|
+| The first job, which is the cold figure | 11.6 | 914 | 816 | 76 |
+| The second, which makes the indexes | 12.2 | 1,772 | 1,518 | 235 |
+| The third | 9.5 | 199 | 160 | 18 |
+
+The shelved work had about 800, so the cold figure has not fallen. The second job's extra cost is repaid by the fourth.
+**Wrong guess:** adding up the local parts had given about 100 with indexes: 56 for reading, 10 for scoring, and 30 for the challengers and their root.
 
 For bundles in scoring, k = 20,000 of 300,000 x 64 in 2,000 partitions took 6.1 to 6.3 CPU s to score, and now 3.7 to 4.0. The kernels changed too between those two commits.
 
