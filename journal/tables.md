@@ -33,7 +33,7 @@ All open whatever the metadata names, and PyIceberg lets a table's properties ch
 - For Delta and Iceberg the library says which files, columns, constants and deleted rows there are, and our Parquet reader reads them through the confined filesystem. The tests compare the rows with the library's scan.
 - delta-rs gets a private copy of the log. So it needs no credentials of its own, and its sidecars and deletion vectors are checked before it can open them.
 - Only Lance reads Lance's files. Checking paths first would leave a race with a link. On a node's disk it gets a private folder of links to descriptors that are open and checked. A bucket has no links, so names are checked there.
-- Iceberg's folder does not say which metadata is committed. Refusing every folder would be safest, and would refuse ordinary use. The newest file is taken and named, unless the folder shows a rival.
+- Iceberg's folder does not say which metadata is committed. Refusing every folder would be safest, and would refuse ordinary use. At first the newest file was taken and named, unless the folder showed a rival. That gave [a wrong answer](bugs/iceberg-folder-reads-uncommitted-rows.md).
 
 **Wrong guess.** "The later file wins" seemed a fair rule for repeated IDs, as for files. A test of lists showed that a copy-on-write delete makes the oldest rows the latest, so a stale row would beat its correction. Such repeats are now refused.
 

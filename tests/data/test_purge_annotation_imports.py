@@ -172,6 +172,25 @@ def test_files_that_may_be_of_several_erased_answers_wait_for_their_link(
     assert client.collection(f"{name}-plain").info.linked_to is None
 
 
+@pytest.mark.parametrize("ids", [range(10, 14), ["a", "it's", "c", "d"]])
+def test_an_erased_answer_links_only_files_that_have_its_cosines(client, name, steward, rows, tmp_path, ids):
+    """The others are from a job that is no longer known."""
+    for at, label in enumerate(["old", "new"]):
+        other = client.create_collection(
+            f"{name}-{label}", 4, id_type="int64" if isinstance(ids, range) else "string"
+        )
+        other.insert(ids, np.random.default_rng(at).normal(size=(4, 4)))
+        (job := rows.submit_match(other.name, above=-1)).wait().write(tmp_path / f"{label}.csv")
+        if label == "old":
+            job.delete()
+    begin_purge(rows, [0])
+    steward.until()
+    with pytest.raises(BadRequest, match=f"collection link {name}-a"):
+        client.import_files(f"{name}-a", tmp_path / "old.csv", annotates=name)
+    client.import_files(f"{name}-b", tmp_path / "new.csv", annotates=name)
+    assert [client.collection(f"{name}-{each}").info.linked_to for each in "ab"] == [None, f"{name}-new"]
+
+
 def test_an_erased_answer_links_no_files_that_another_explains(client, name, steward, rows, others, tmp_path):
     rows.match(others.name, above=0.5)
     rows.match(np.eye(4), above=0.5).write(file := tmp_path / "leaks.csv")

@@ -146,6 +146,15 @@ def test_where_the_columns_left_out_are_unknown_a_list_must_name_the_ids(client,
         rows.select(2, exclude="list.parquet")
     parquet("list.parquet", doc_id=[2, 3])
     assert len(rows.select(12, exclude="list.parquet").ids) == 10
+    # What the docs of release 0.6.0 name as lists.
+    parquet("plain.parquet", id=[2, 3], note=["a", "b"])
+    Path("plain.csv").write_text("id\n2\n3\n")
+    Path("plain.txt").write_text("2\n3\n")
+    np.save("plain.npy", [2, 3])
+    for ending in "parquet", "csv", "jsonl", "txt":
+        rows.select(2, candidates_ids=[2, 3]).write(f"out.{ending}")
+    for path in [*Path().glob("plain.*"), *Path().glob("out.*")]:
+        assert sorted(rows.select(12, exclude=path).ids) == [0, 1, *range(4, 12)]
 
 
 @pytest.mark.parametrize(

@@ -87,6 +87,14 @@ def test_an_id_with_two_vectors_is_refused_since_a_rewritten_file_changes_their_
     assert len(read("t", as_given=True)) == 102
 
 
+@each_kind
+def test_so_is_an_id_with_one_vector_and_two_labels(kind):
+    kind("t", points(range(3), label=["cat"] * 3)).append(points([1], label=["dog"]))
+    with pytest.raises(BadRequest, match="a table's rows have no order"):
+        read("t")
+    assert len(read("t", attributes=["v"])) == 4
+
+
 @pytest.mark.parametrize(
     "make",
     [
@@ -221,12 +229,30 @@ def test_icebergs_files_of_deletes(tmp_path):
 
 
 def test_icebergs_metadata_must_be_named_if_its_folder_leaves_a_doubt():
-    (dropped := Iceberg("t", points(range(5)))).append(points([5]))
-    table = Iceberg("t", points(range(10, 15)))
-    with pytest.raises(BadRequest, match="only its catalog knows"):
-        read("t")
+    (dropped := Iceberg("t", points(range(5)), has_catalog=True)).append(points([5]))
+    table = Iceberg("t", points(range(10, 15)), has_catalog=True)
+    for as_given in False, True:
+        with pytest.raises(BadRequest, match="only its catalog knows"):
+            read("t", as_given=as_given)
     assert_same(table.open().metadata_location, table.read())
     assert_same(dropped.open().metadata_location, dropped.read())
+
+
+def test_icebergs_metadata_that_was_never_committed_is_not_taken_for_the_table(monkeypatch):
+    table = Iceberg("t", points(range(5)), has_catalog=True)
+
+    def write_and_die(*arguments, write=table.catalog._write_metadata, **named):
+        write(*arguments, **named)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(table.catalog, "_write_metadata", write_and_die)
+    with pytest.raises(KeyboardInterrupt):
+        table.delete("id > 0")
+    for attempt in lambda: read("t"), lambda: read("t", table_version="main"), lambda: read_ids("t", "int64"):
+        with pytest.raises(BadRequest, match=r"t/metadata/00002-.*json, was ever committed"):
+            attempt()
+    assert len(read("t", table_version=table.version)) == len(read(table.open().metadata_location)) == 5
+    assert len(read("t", as_given=True)) == 1
 
 
 def test_tags_and_branches():

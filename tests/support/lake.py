@@ -176,9 +176,12 @@ def delta_commit(path, *actions, mapping="none"):
 
 
 class Iceberg:
-    def __init__(self, path, rows, storage_options=None, **properties):
+    def __init__(self, path, rows, storage_options=None, has_catalog=False, **properties):
+        """Unless it `has_catalog`, its metadata is named as that of a table which is only a folder."""
         from pyiceberg.catalog.sql import SqlCatalog
 
+        if not has_catalog:
+            properties["write.py-location-provider.impl"] = "tests.support.iceberg_names.Numbered"
         self.path = str(path)
         self.catalog = SqlCatalog("test", uri="sqlite://", **storage_options or {})
         self.catalog.create_namespace("a")

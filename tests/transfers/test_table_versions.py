@@ -93,6 +93,39 @@ def test_the_rows_of_other_tables_stay_unless_they_are_to_be_replaced(shared, lo
         load([shared / "a", shared / "b"])
 
 
+@by_either
+@pytest.mark.parametrize("replace", [False, True])
+def test_a_stopped_import_does_not_decide_whose_rows_the_next_deletes(shared, load, rows, replace, read_by):
+    load(Delta(shared / "t", points([1])).path)
+    shutil.rmtree(shared / "t")
+    table = Delta(shared / "t", points([2]))
+    for _ in range(2):
+        with left_unfinished():
+            load(table.path, replace=not replace, read_by="client")
+    assert load(table.path, replace=replace, read_by=read_by).resumed == 0
+    assert sorted(rows()) == ([2] if replace else [1, 2])
+
+
+def test_a_slow_first_import_of_lance_yields_although_its_files_are_gone_from_the_table(tmp_path, load, rows):
+    table = Lance(tmp_path / "t", points([1, 2]))
+    with left_unfinished():
+        load(table.path)
+    table.overwrite(points([2], 1))
+    load(table.path)
+    assert (load(table.path, table_version=1).gave_way, rows()) == (2, {2: 1})
+
+
+def test_a_snapshot_names_the_tables_that_its_collection_follows(client, name, tmp_path, load):
+    load(Delta(tmp_path / "a", points([1])).path)
+    shutil.rmtree(tmp_path / "a")
+    load(Delta(tmp_path / "a", points([2])).path)
+    for _ in range(2):
+        followed = [each.table for each in client.collection(name).tables()]
+        assert len(followed) == 2 and list(client.collection(name).snapshot().tables) == followed
+        if (tmp_path / "a").exists():
+            load((tmp_path / "a").rename(tmp_path / "b"), replace=True)
+
+
 @pytest.mark.parametrize("kind", [Lance, Delta])
 @pytest.mark.parametrize(("answer", "left"), [("replace", [1]), ("as_given", [0, 1])])
 def test_a_table_in_another_place_may_be_a_copy(shared, load, rows, kind, answer, left):

@@ -2,11 +2,13 @@
 
 import contextlib
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any, cast
 
 from medoid.api.collections import CollectionInfo, Link
 from medoid.client.collection import Collection
+from medoid.client.cosines import has_cosines_to
 from medoid.client.file_import import FileImport
 from medoid.client.importer import Imported, Progress
 from medoid.client.nearest import links_of
@@ -52,7 +54,8 @@ def import_entries(
         found = annotation or _create_or_join(transport, name, parent, source.schema)
         if NEAREST in source.schema.attributes:
             links = links_of(transport, source, parent.name)
-            _link(found, links.sure or _by_erased(links.erased, source, found, bool(given["as_given"])))
+            fits, as_given = partial(has_cosines_to, transport, source, parent), bool(given["as_given"])
+            _link(found, links.sure or _by_erased(links.erased, source, found, fits, as_given))
         return found
 
     with (files := FileImport(transport, name, annotation, bool(options.get("replace")))).in_turn(
@@ -77,22 +80,26 @@ def _require_parent(annotation: Collection, parent: Collection) -> None:
 
 
 def _by_erased(
-    erased: list[frozenset[Link]], source: Source, annotation: Collection, as_given: bool
+    erased: list[frozenset[Link]],
+    source: Source,
+    annotation: Collection,
+    fits: Callable[[str], bool],
+    as_given: bool,
 ) -> set[Link]:
     """No answer shows whose the files are, but a purge has taken some. Unlinked, they would keep its IDs."""
     names = sorted({link.to for links in erased for link in links})
     if not names or as_given or annotation.refresh().linked_to:
         return set()
     is_answer = all(set(shard.columns) >= MATCHES for shard in source.files if shard.rows)
-    if not (is_answer and all(erased) and len(names) == 1):
+    if not (is_answer and all(erased) and len(names) == 1 and fits(names[0])):
         raise BadRequest(
             f"these files may be from a match against {listed(names)}, whose answer is gone. If `{NEAREST}` "
             f"holds IDs of a collection, run `medoid collection link {annotation.name} COLLECTION`, and "
             "import again. If it does not, add --as-given"
         )
     logging.getLogger(__name__).warning(
-        f"`{NEAREST}` is linked to {names[0]!r}, since the answer of a match against it is gone, and no "
-        "other fits these files"
+        f"`{NEAREST}` is linked to {names[0]!r}, since the answer of a match against it is gone, and "
+        "these files have its cosines"
     )
     return {link for links in erased for link in links}
 

@@ -75,7 +75,7 @@ class Layout:
         searches = list(each_of(partial(search_for, confinement=confinement), named := [*paths, *metadata]))
         by_path = list(pool.map(self._find, named, searches))
         found, given = (list(chain(*own)) for own in (by_path[: len(paths)], by_path[len(paths) :]))
-        self.tables = tables_among(found, options.table_version, confinement)
+        self.tables = tables_among(found, options.table_version, confinement, options.as_given)
         if self.tables or options.table_version is not None:
             self._take_pieces(options, metadata, [])
             return

@@ -73,7 +73,15 @@ def plan_import(
         raise BadRequest(
             "an import takes one table, so that it can follow its versions; give each its own command"
         )
-    name, may_pass = digest([*marks.values(), *(each.at for each in layout.tables)]), earlier.skip_known
+    table, notes = None, list[str]()
+    for own in layout.tables:
+        unfinished = [each.table.new for each in earlier.plans if each.table]
+        table, notes = import_of(
+            own, list(marks.values()), earlier.tables, unfinished, replace, options.as_given
+        )
+    # The key says whose rows it deletes, which a run that was given other options must not inherit.
+    name = digest([*marks.values(), *([table.new.table, table.new.key] if table else [])])
+    may_pass = earlier.skip_known
     begun = [each for each in earlier.plans if each.input == name and (may_pass or not each.passed)]
     plan = begun[-1] if begun else None
     source = checked_source(layout, options, plan.schema if plan else earlier.schema, pool)
@@ -86,12 +94,8 @@ def plan_import(
         had = {**known, **adopted}
         versions = [version_known(shard.files, marks[shard], had) for shard in shards]
         is_passed = _known(versions, overlaps)
-    table = None
-    if layout.tables and not plan:
-        table, notes = import_of(
-            layout.tables[0], list(marks.values()), earlier.tables, replace, options.as_given
-        )
-        source.notes += notes
+    source.notes += notes
+    if table and not plan:
         addition = is_passed.any() and as_addition(
             table, list(compress(marks.values(), is_passed)), earlier.tables
         )

@@ -32,10 +32,12 @@ class Sample(Question, frozen=True):
     recipe: Recipe
     step: int
     with_vectors: bool
+    with_values: bool = False
 
     def __call__(self, shard: Shard) -> bytes:
         rows = (batch.rows for batch in self.recipe.batches(shard))
-        return _sample(rows if self.with_vectors else self.recipe.ids_of(shard), self.step).tobytes()
+        tables = rows if self.with_vectors else self.recipe.ids_of(shard)
+        return _sample(tables, self.step, self.with_values).tobytes()
 
 
 def refuse_repeats(
@@ -49,7 +51,7 @@ def refuse_repeats(
             what, other_way = ("vectors", " or --id-from-path") if recipe.schema.dim else ("values", "")
             if not has_order:
                 raise BadRequest(
-                    f"{loss} to others with the same IDs and other {what}, and a table's rows have no order. "
+                    f"{loss} to others with the same IDs and other values, and a table's rows have no order. "
                     "Remove the repeats, or add --as-given to let the file that was written last win"
                 )
             raise BadRequest(
@@ -69,9 +71,12 @@ def _loss(
     pool: Executor,
     has_order: bool,
 ) -> str | None:
-    """A row is lost if a later one has its ID and another vector. Most inputs are cleared by IDs alone."""
+    """A row is lost if a later one has its ID and another vector. Most inputs are cleared by IDs alone.
+
+    Without an order, other attributes count too, since nothing shows which row corrects which.
+    """
     for with_vectors in False, True:
-        taken = pool.map(Sample(recipe, step, with_vectors), shards)
+        taken = pool.map(Sample(recipe, step, with_vectors, not has_order), shards)
         samples = [np.frombuffer(each, np.uint64).reshape(2, -1) for each in taken]
         sizes, (hashes, vectors) = np.array([each.shape[1] for each in samples]), np.hstack(samples)
         _, last, places = np.unique(hashes[::-1], return_index=True, return_inverse=True)
@@ -105,8 +110,8 @@ def _restarts(
     return marks
 
 
-def _sample(tables: Iterable[pa.Table], step: int) -> np.ndarray:
-    """The hashes of every `step`-th ID, and under them those of their vectors, or else of their values."""
+def _sample(tables: Iterable[pa.Table], step: int, with_values: bool) -> np.ndarray:
+    """The hashes of every `step`-th ID, and under them those of their vectors, their values, or both."""
     parts = [np.zeros((2, 0), np.uint64)]
     for table in tables:
         hashes = hash_ids(table[ID])
@@ -114,7 +119,9 @@ def _sample(tables: Iterable[pa.Table], step: int) -> np.ndarray:
         parts.append(np.stack([hashes[taken]] * 2))
         if VECTOR in table.column_names:
             parts[-1][1] = [xxhash.xxh3_64_intdigest(row) for row in to_matrix(table[VECTOR])[taken]]
-        elif table.num_columns > 1:
-            values = zip(*map(as_list, table.take(taken).columns[1:]), strict=True)
-            parts[-1][1] = [xxhash.xxh3_64_intdigest(ascii(row).encode()) for row in values]
+        names = [name for name in table.column_names if name not in (ID, VECTOR)]
+        if names and (with_values or VECTOR not in table.column_names):
+            values = zip(*map(as_list, table.select(names).take(taken).columns), strict=True)
+            marks = [xxhash.xxh3_64_intdigest(ascii(row).encode()) for row in values]
+            parts[-1][1] ^= np.array(marks, np.uint64)
     return np.hstack(parts)

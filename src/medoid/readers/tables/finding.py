@@ -14,9 +14,11 @@ _IN_METADATA = re.compile(r".*/metadata/[^/]*\.metadata\.json")  # some catalogs
 _Open = Callable[[str | None], Table]
 
 
-def tables_among(found: Sequence[Found], version: str | None, confinement: UrlToFs | None) -> list[Table]:
+def tables_among(
+    found: Sequence[Found], version: str | None, confinement: UrlToFs | None, as_given: bool = False
+) -> list[Table]:
     """All of them are, or none."""
-    ways = [_way_to_open(each, confinement) for each in found]
+    ways = [_way_to_open(each, confinement, as_given) for each in found]
     if any(ways) and not all(ways):
         table, other = (
             next(each for each, way in zip(found, ways, strict=True) if bool(way) == it) for it in (1, 0)
@@ -30,12 +32,12 @@ def tables_among(found: Sequence[Found], version: str | None, confinement: UrlTo
     return list({each.at: each for each in tables}.values())  # one that is given twice is read once
 
 
-def _way_to_open(found: Found, confinement: UrlToFs | None) -> tuple[str, _Open] | None:
+def _way_to_open(found: Found, confinement: UrlToFs | None, as_given: bool) -> tuple[str, _Open] | None:
     if not found.is_folder:
         (file,) = found.files
         is_metadata = iceberg.METADATA.fullmatch(file.place) or _IN_METADATA.fullmatch(file.place)
         return (
-            ("Iceberg", partial(iceberg.open_iceberg, Places(file.filesystem, confinement), [file]))
+            ("Iceberg", partial(iceberg.open_iceberg, Places(file.filesystem, confinement), [file], True))
             if is_metadata
             else None
         )
@@ -49,5 +51,5 @@ def _way_to_open(found: Found, confinement: UrlToFs | None) -> tuple[str, _Open]
         return "Lance", partial(lance.open_lance, found.filesystem, root, manifests)
     notes = [file for name, file in inside.items() if name.rpartition("/")[0] == "metadata"]
     if notes := [file for file in notes if iceberg.METADATA.fullmatch(file.place)]:
-        return "Iceberg", partial(iceberg.open_iceberg, places, notes)
+        return "Iceberg", partial(iceberg.open_iceberg, places, notes, as_given)
     return None

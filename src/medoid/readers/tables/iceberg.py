@@ -21,6 +21,8 @@ from medoid.readers.tables.table import Piece, Table, is_confined, library, loca
 
 METADATA = re.compile(r".*/((metadata/|v)[0-9]+|[0-9]+-[0-9a-f-]{36})(\.gz)?\.metadata\.json(\.gz)?")
 NO_SNAPSHOT = "none"
+# A table with no catalog commits by giving its metadata such a name. Any other is written before its commit.
+_COMMITTED = re.compile(r".*/v[0-9]+(\.gz)?\.metadata\.json(\.gz)?")
 
 
 class _Files:
@@ -114,8 +116,8 @@ class Iceberg(Table):
         return lambda of: by_file[of].to_vector() if of in by_file else pa.chunked_array([], pa.int64())
 
 
-def open_iceberg(places: Places, files: Sequence[File], version: str | None) -> Iceberg:
-    """From one file of metadata, or from all that a table's folder has."""
+def open_iceberg(places: Places, files: Sequence[File], is_vouched_for: bool, version: str | None) -> Iceberg:
+    """From one file of metadata, or from all that a table's folder has, of which it takes the newest."""
     serializers = library("Iceberg", "serializers", is_confined(places.filesystem))
 
     def read(file: File) -> Any:
@@ -134,9 +136,19 @@ def open_iceberg(places: Places, files: Sequence[File], version: str | None) -> 
                 f"only its catalog knows whether {newest.name} or another is this Iceberg table's metadata: "
                 "give the path of that file, or in Python the table itself"
             )
+    is_known = all(_COMMITTED.fullmatch(file.place) for file in files)
+    is_pinned = version in {str(each.snapshot_id) for each in metadata.snapshots}
+    if not (is_vouched_for or is_known or is_pinned):
+        raise BadRequest(
+            f"only its catalog knows whether this Iceberg table's newest metadata, {newest.name}, was ever "
+            "committed. Give the path of the file that the catalog has, or in Python the table itself. "
+            "To read the rows of the newest, give its path or add --as-given"
+        )
     location = location_of(places.filesystem, posixpath.dirname(newest.folder))
     table = Iceberg(metadata, version, places, location)
-    table.notes = [f"no catalog was asked: its newest metadata is {newest.name}"] * (len(files) > 1)
+    table.notes = [f"no catalog was asked: its newest metadata is {newest.name}"] * (
+        len(files) > 1 and not is_known
+    )
     return table
 
 

@@ -14,6 +14,7 @@ def import_of(
     table: Table,
     marks: Sequence[Mapping[str, str]],
     earlier: Sequence[TableInfo],
+    unfinished: Sequence[TableInfo],
     is_same: bool,
     as_given: bool,
 ) -> tuple[TableImport, list[str]]:
@@ -41,11 +42,21 @@ def import_of(
         )
     elif not same and others:
         notes.append(f"the rows of another table that was at {at.location} stay; --replace would delete them")
-    key = same[-1].key if same else digest([at.location, table.signs[0]])
-    while not same and any(each.key == key for each in earlier):
-        key = digest(key)
+    key = same[-1].key if same else _new_key(table, {each.key for each in earlier}, unfinished)
     own = TableInfo(table=at, key=key, signs=table.signs, pieces=digest_of_pieces(marks))
     return TableImport(own, [each.key for each in same[:-1]]), notes
+
+
+def _new_key(table: Table, taken: set[str], unfinished: Sequence[TableInfo]) -> str:
+    """A Lance table's signs change, and a first import that is still running must yield to this one."""
+    for each in (each for each in unfinished if each.key not in taken):
+        is_here = (each.table.kind, each.table.location) == (table.at.kind, table.at.location)
+        if is_here and table.continues(each.table.version, each.signs):
+            return each.key
+    key = digest([table.at.location, table.signs[0]])
+    while key in taken:
+        key = digest(key)
+    return key
 
 
 def as_addition(

@@ -37,7 +37,7 @@ from medoid.coordinator.data.imports import claims, stages
 from medoid.coordinator.data.imports.erasing import StageEraser
 from medoid.coordinator.data.imports.grafting import Graft, Grafter, Sealed
 from medoid.coordinator.data.imports.stages import Open
-from medoid.coordinator.data.imports.tables import succession_of, with_version
+from medoid.coordinator.data.imports.tables import Succession, succession_of
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas.files import Replicas
@@ -153,7 +153,7 @@ class Commits:
             )
             for _ in range(_ATTEMPTS):  # repair and other imports need not make it compare again
                 step = await self._step(
-                    collection, open_one, own.head.epoch, staged.head.epoch, graft, erased, stamp
+                    collection, open_one, own.head.epoch, staged.head.epoch, graft, follows, erased, stamp
                 )
                 if step is None or not (await self._etcd.txn(no_more, ())).succeeded:
                     return None
@@ -195,6 +195,7 @@ class Commits:
         epoch: int,
         staged_epoch: int,
         graft: Graft | None,
+        follows: Succession,
         erased: set[str],
         stamp: int,
     ) -> tuple[list[Compare], list[Op]] | None:
@@ -220,7 +221,7 @@ class Commits:
             if grafted is None:
                 return None
             splits = grafted.layout.partitions.bit_length() - own.partitions.bit_length()
-            tables = with_version(grafted.head.tables, running.record)
+            tables = follows.versions_after(grafted.head.tables)
             new = replace(grafted.head, schema=own.schema, splits=splits, tables=tables), grafted.layout
             fallback = await FALLBACKS.get(self._etcd, uid + "/")
             _, in_place, listing = await self._layouts.replacing(own, old, fallback, before, new, stamp)

@@ -255,4 +255,6 @@ def _is_same(record: Import, request: BeginImport) -> bool:
     """A sender with no plan would not follow another's way of cutting parts."""
     if not request.plan:
         return record.fingerprint == request.fingerprint
-    return record.plan == request.plan or files_in(record.fingerprint) == files_in(request.fingerprint)
+    own, asked = (plan and plan.table and plan.table.new.key for plan in (record.plan or None, request.plan))
+    are_same_files = files_in(record.fingerprint) == files_in(request.fingerprint)
+    return record.plan == request.plan or (are_same_files and own == asked)

@@ -22,6 +22,16 @@ class Succession(NamedTuple):
     """It has read only what was new, and another import has since changed the rest."""
     when: tuple[Compare, ...] = ()
     ops: tuple[Op, ...] = ()
+    old: tuple[TableVersion, ...] = ()
+    new: TableVersion | None = None
+
+    def versions_after(self, versions: tuple[TableVersion, ...]) -> tuple[TableVersion, ...]:
+        """For the head, from which snapshots take them: those of the tables that were imported last."""
+        kept = list(reversed(versions))
+        for each in self.old:
+            if each in kept:  # only once, as two tables may have had the same place and number
+                kept.remove(each)
+        return (*reversed(kept), self.new)[-_IN_A_SNAPSHOT:] if self.new else versions
 
 
 async def tables_of(store: Etcd, collection: Collection) -> list[TableInfo]:
@@ -46,12 +56,5 @@ async def succession_of(store: Etcd, collection: Collection, running: Import) ->
     kept = turns if planned.adds_to else turns[-MOST_TURNS // 2 :]
     record = ImportedTable(**asdict(replace(planned.new, turns=[*kept, running.number])))
     ops = IMPORTED_TABLES.put(keys[0], record), *map(IMPORTED_TABLES.delete, keys[1:])
-    return Succession(() if planned.adds_to else tuple(turns), when=when, ops=ops)
-
-
-def with_version(versions: tuple[TableVersion, ...], running: Import) -> tuple[TableVersion, ...]:
-    """For the head, from which snapshots take them: those of the tables that were imported last."""
-    if not (planned := running.plan and running.plan.table):
-        return versions
-    own = planned.new.table
-    return (*(each for each in versions if each.location != own.location), own)[-_IN_A_SNAPSHOT:]
+    old = tuple(each.record.table for each in found.values())
+    return Succession(() if planned.adds_to else tuple(turns), when=when, ops=ops, old=old, new=record.table)
