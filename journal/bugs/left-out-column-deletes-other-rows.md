@@ -9,3 +9,5 @@
 - **The rest of its kind.** A cluster did not know the columns that were left out, so `--exclude`, `--given` and an annotation's import still took one for IDs. Refusing every other name would strike ordinary lists such as `image_id`.
   Each import now records the names of those that could hold IDs, and they count as attributes do, which is the rule in process. Where they are unknown (an import by 0.6.0 or earlier, or over 2 KB of names), every list is held to the rule for deletes.
   `test_nor_does_any_other_list_take_it_for_the_ids` and the next test show both.
+- **A fault of that fix.** Counting those names as attributes did two things too many. A list with a column `id`, which 0.6.0's docs allow, was refused if the files had had another `id`. And a column that was left out no longer counted as a second one that may hold the IDs.
+  They are now kept apart, and only cast doubt on a list's own column, unless that is `id` or one that gave the IDs. Two tests of `tests/client/test_whole_calls.py` had caught it, and are unchanged.

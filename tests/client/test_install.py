@@ -89,6 +89,9 @@ def test_every_requirement_is_pinned_and_no_older_version_is_accepted():
     extras = project["project"]["optional-dependencies"].values()
     for text in itertools.chain(needed, *extras, project["dependency-groups"]["build"]):
         name, specifier = canonicalize_name(Requirement(text).name), Requirement(text).specifier
+        if name == "medoid":  # its other extras, which have their own turn
+            assert Requirement(text).extras <= project["project"]["optional-dependencies"].keys()
+            continue
         assert pins[name], f"{name} has no pin: run `make lock`"
         floors = [Version(each.version) for each in specifier if each.operator == ">="]
         if floors or text in needed:

@@ -118,8 +118,8 @@ def _link(annotation: Collection, links: set[Link]) -> None:
 def _refuse_other_ids(source: Source, parent: CollectionInfo) -> None:
     """As for a list of IDs, but a column is not doubted just because the rows lack it."""
     name, imported, schema = source.id_column or "", parent.id_columns or [], parent.schema
-    others = {*schema.attributes, *(parent.left_out_columns or ())}
+    unstored = parent.left_out_columns or ()
     for reader in (shard.vectors for shard in source.files if shard.rows and imported != [name]):
         with reading(reader.file.name):
             advice = "name the column with the rows' IDs, with --id-column"
-            refuse_rivals(reader, name, schema.id_type, others, imported, advice)
+            refuse_rivals(reader, name, schema.id_type, schema.attributes, imported, unstored, advice)

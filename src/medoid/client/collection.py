@@ -319,8 +319,8 @@ class Collection:
     def _read_ids(self, path: str, is_strict: bool = False) -> pa.ChunkedArray:
         info = self.refresh()  # an import may have brought other columns since
         is_strict = (is_strict and bool(info.id_columns)) or info.left_out_columns is None
-        others = {*info.schema.attributes, *(info.left_out_columns or ())}
-        return read_ids(path, info.schema.id_type, None, others, info.id_columns, is_strict)
+        schema, unstored = info.schema, info.left_out_columns or ()
+        return read_ids(path, schema.id_type, None, schema.attributes, info.id_columns, is_strict, unstored)
 
     def _await_purge(self, info: PurgeInfo, progress: Callable[[PurgeInfo], None] | None) -> PurgeInfo:
         while info.state in ("erasing", "collecting"):

@@ -66,6 +66,7 @@ def read_ids(
     attributes: Collection[str] = (),
     imported: Sequence[str] | None = (),
     is_strict: bool = False,
+    unstored: Collection[str] = (),
 ) -> pa.ChunkedArray:
     """The IDs in a file, folder or pattern, in order: a table's ID column, a 1-D array, or lines of text.
 
@@ -75,6 +76,7 @@ def read_ids(
     `attributes` are their other columns, which a list that was cut from the same table has too.
     `imported` are the columns from which a collection's imports took theirs, or None if any may have been.
     If it `is_strict`, no column with another name is taken, since those imports may have left it out.
+    `unstored` are the columns that they are known to have left out.
     """
     if is_pipe(path):
         with reading(os.fspath(path)), open(path, encoding="utf-8-sig", newline="") as piped:
@@ -82,7 +84,7 @@ def read_ids(
     files, others = _lists_at(path)
     if others:
         log.warning(f"left out: {listed(others)}")
-    read = {file: _from_file(file, id_type, id_column, attributes, imported) for file in files}
+    read = {file: _from_file(file, id_type, id_column, attributes, imported, unstored) for file in files}
     _refuse_verdicts(shown(path), list(read.values()))
     for file, each in read.items():
         if each.is_logged and file.name != shown(path):
@@ -121,6 +123,7 @@ def refuse_rivals(
     id_type: IdType,
     attributes: Collection[str],
     imported: Sequence[str] | None,
+    unstored: Collection[str],
     advice: str,
 ) -> None:
     """Refuse a table if `name` may not be the column with the rows' IDs. The rest is as for `read_ids`."""
@@ -128,7 +131,8 @@ def refuse_rivals(
         return
     # A column that is cut out of a struct loses its prefix, and SQL changes a name's case.
     is_own = name.lower() in _PLAIN or name in (imported or ())
-    if name in attributes or (not is_own and name.lower() in {_leaf(each) for each in attributes}):
+    others = {form for each in (*attributes, *unstored) for form in (each.lower(), _leaf(each))}
+    if name in attributes or (not is_own and name.lower() in others):
         raise BadRequest(
             f"{name!r} is also an attribute of the rows or their files, and may be no ID; {advice}"
         )
@@ -250,6 +254,7 @@ def _from_file(
     id_column: str | None,
     attributes: Collection[str],
     imported: Sequence[str] | None,
+    unstored: Collection[str],
 ) -> _List:
     kind = format_of(file)
     with reading(file.name):
@@ -276,7 +281,7 @@ def _from_file(
             raise BadRequest(f"it needs a column named 'id', and has {listed(reader.names)}")
         name = name or names[0]
         if name != id_column and not reader.is_list:  # which has no name of its own
-            refuse_rivals(reader, name, id_type, attributes, imported, _advice(attributes))
+            refuse_rivals(reader, name, id_type, attributes, imported, unstored, _advice(attributes))
         if name not in ("id", ID, BARE, id_column):
             log.info(f"{file.name}: the IDs are taken from its column {name!r}")
         reader.id_type(name)  # refuses IDs that were rounded
