@@ -2,9 +2,14 @@
 
 import shutil
 import time
+from types import SimpleNamespace
 
 import pytest
 
+from medoid.coordinator.safety import Domains
+from medoid.coordinator.upkeep.removals import _leaves_enough
+from medoid.coordinator.upkeep.survey import Holdings
+from medoid.protocol.nodes import NodeInfo
 from tests.support.backups import back_up
 from tests.support.cluster import eventually
 from tests.support.purging import Crowd, nodes
@@ -174,3 +179,17 @@ def test_a_drained_one_stays_out_though_the_coordinators_stop_after_its_removal(
     cluster.start("coordinator")
     time.sleep(60)
     assert "node-4" not in nodes(cluster)
+
+
+@pytest.mark.parametrize(
+    ("racks", "may_go"), [("aabbcc", True), ("aabbc", False), ("abcdd", True), ("aaab", True)]
+)
+def test_the_last_machine_of_a_third_rack_stays(racks, may_go):
+    place = {"box": "", "cores": 1, "memory": 0}
+    known = {
+        f"n{number}": NodeInfo(name=f"n{number}", machine=f"m{number}", rack=rack, url=f"u{number}", **place)
+        for number, rack in enumerate(racks)
+    }
+    context = SimpleNamespace(members=SimpleNamespace(nodes=known, domains=Domains(known)))
+    survey = SimpleNamespace(holdings={name: Holdings(answers=name != max(known)) for name in known})
+    assert _leaves_enough(context, survey, max(known)) == may_go
