@@ -64,11 +64,39 @@ So the route is itself the search. A hub is the row nearest to the mean of its r
 It can fail in three ways, and the route declines in each: the rows are too unlike (a mean score under 0.2), too few of them are sampled, or they are too heavy to be in the sampled partitions.
 Rows may also lie nearer to their topic than to each other. So where half of greedy is not safe, k-means runs once more on what the first means leave of each row.
 
-HUBS
+`python -m bench.hidden_stars 0 72` draws such instances. The route took 56, and its worst was 0.91 of what the hubs add. It declined 16, on which the usual leaves' worst was 0.64.
+Of 33 instances made by hand, on 400,000 rows or more, its worst was 0.73, with k = 1,000 beside 1,000 given points. One that it declined gave the usual leaves 0.52: k = 100 at 384 dimensions, half of the rows at
+cosine 0.42 to a hub, all at 0.55 to one of 100 topics, and 1,000 given points. That is their weakest known case.
+
+## Quality on other data
+
+Of 42 jobs on nine held-out generators and real phrases (k = 1 to 2,000; given points, weights, `rbf`; 8 to 1,000 partitions), 40 took the route. Their median gain was 1.007, and the worst were 0.980 and 0.984.
+The rule of 480 rows a pick came after that run, and from it.
+On the panel, against the best release: `manytopics-k300` 0.987 (0.986 before), `norms-rbf` 1.009 (0.996), `domains-weights` 1.006 (0.983), `taxonomy256-k30` 1.002 (0.991), `activations-rbf` 0.994 (0.980).
+On 20M x 64 in 2,500 partitions, where the sample is a far smaller share, k = 100 and 1,000 had 0.993 and 1.038 of the usual leaves' gain.
 
 ## Cost
 
-COST
+CPU seconds for 3.2M x 768 in 16 partitions, in process on five cores of a busy Xeon, one run each, without the frame. Scoring became cheaper in the same days.
+
+| | 00aea274 | now | first | challenge | root | scoring |
+|---|---|---|---|---|---|---|
+| k = 10, VNNI | | 17 | 0.8 | 8.6 | 2.4 | 5.7 |
+| k = 100, VNNI | 66 | 25 | 1.5 | 10.9 | 3.2 | 8.9 |
+| AMX | | 25 | 1.5 | 10.3 | 3.3 | 9.5 |
+| AVX2 | 128 | 40 | 2.4 | 16.7 | 6.1 | 14.4 |
+| k = 1,000, VNNI | 121 | 64 | 4.9 | 17.8 | 13.9 | 26.9 |
+| AMX | | 65 | 4.6 | 16.6 | 15.1 | 28.5 |
+| AVX2 | | 128 | 9.0 | 33.7 | 27.9 | 57.7 |
+| k = 1,000 and 2,000 given points, VNNI | 317 | 143 | 26.7 | 35.6 | 18.5 | 62.0 |
+
+What stands in the way:
+
+- **Encoding.** On a quiet core a row costs 1.0 µs to encode, 0.15 to narrow, 0.3 to rank, and 0.36 or 2.65 to find its centres at k = 100 or 1,000 (VNNI; with AVX2 1.45, and 0.82 or 6.1).
+  Reading its 1,536 bytes would take about 0.15 (*calc*). Only 128 numbers of most rows are needed, so a kernel that makes just those could halve the pass at k = 100. With 64 numbers the corpus loses 0.018, for a tenth less time.
+- **Two passes.** Where the rows do not fit in memory, challenging and scoring each read them from disk.
+- **The lone tasks.** At 2B x 768 on 496 machines of two cores, k = 1,000 took 53.8 s, of which `sample`, `first` and the root were 12.7. The sample travels as stored, 149 MB, where codes would be half or less.
+- **Given points** double the centres, and k-means for hubs runs on whole codes. Such a job gains least.
 
 ## How far up it pays
 
