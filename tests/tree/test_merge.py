@@ -6,9 +6,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from medoid.kernels import coarse
 from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Cosine
-from medoid.tree import merge
+from medoid.tree import merge, wire
 from medoid.tree.coreset import NO_TWIN, ROW, Candidates, Role, Sample
 from medoid.tree.problem import Problem
 
@@ -25,3 +26,14 @@ def test_visitors_judge_too_however_many_rows_the_region_has_for_each_pick(monke
     wanted = merge.Wanted(1, np.inf, 0, False, places, 200, 200)
     merge.offers(Problem(Cosine(), 200, 0, None, 1), candidates, np.full(1000, NO_TWIN), sample, wanted)
     assert len(listing.call_args.args[1]) == 4000
+
+
+@pytest.mark.parametrize(("bits", "passed_on"), [(2, 2), (4, 8)])
+def test_judges_go_on_to_the_root_unchanged_and_in_two_bits_if_they_came_so(bits, passed_on):
+    vectors = np.random.default_rng(0).standard_normal((300, 256), np.float32)
+    space, none = Space.around(vectors, True), Candidates(pa.array([]), vectors[:0])
+    judges = Sample(coarse.rounded(space.encode(vectors), bits), space, np.zeros(300, ROW))
+    assert wire.lossless_bits(judges) == passed_on
+    sent = wire.Packer(none, None, judges, passed_on).bucket(None, has_sample=True)
+    for arrived, left in zip(wire.sample_in(sent, space, 256).codes.arrays, judges.codes.arrays, strict=True):
+        np.testing.assert_array_equal(arrived, left)

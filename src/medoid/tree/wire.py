@@ -122,6 +122,14 @@ class Packer:
         )
 
 
+def lossless_bits(sample: Sample) -> int:
+    """Rows that came in two bits a number can go on so."""
+    values = sample.codes.values
+    return (
+        2 if values.dtype == np.int8 and np.array_equal(coarse.rounded(sample.codes, 2).values, values) else 8
+    )
+
+
 def weighted(rows: pa.Table, weight: np.ndarray) -> pa.Table:
     """A bucket with the table's IDs and vectors, as `Packer` makes it, at far less fixed cost."""
     counts, (names, others) = np.array([len(rows)]), _empty_bucket()

@@ -82,11 +82,8 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
                 table = table.append_column(name, column)
             counts = edge_wire.Edges.of(table).counts
             # The root always takes the first offer.
-            packed = bytes(
-                encode_table(
-                    wire.Packer(candidates, None, judges, 8).bucket(offers.index[:0], has_sample=self.is_home)
-                )
-            )
+            packer = wire.Packer(candidates, None, judges, wire.lossless_bits(judges))
+            packed = bytes(encode_table(packer.bucket(offers.index[:0], has_sample=self.is_home)))
             table = table.append_column(
                 "judges", pa.array([packed] + [b""] * (len(table) - 1), pa.large_binary())
             )
