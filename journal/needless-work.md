@@ -1,6 +1,6 @@
 # Work that nobody needed
 
-*The changes in this entry are not in the product, apart from fixes of bugs. [shelved-work.md](shelved-work.md) says where they are.*
+*These changes were [shelved](shelved-work.md) at first. The check, the gauge and the axes came in with [tighter screens](tighter-screens.md).*
 
 The main job on one box stood at 0.97 of 0.4.0's time at 64 dimensions, where 0.65 was wanted, and its root took 11 CPU s at 768. We saved real tasks' inputs and profiled each by call, with every search's shape.
 **That found four pieces of needless work, and nothing for the narrow job, which still misses its target.** Times are CPU seconds on a very busy Xeon, one run each. *Gain* is over a random subset, as a share of the unchanged job's.
