@@ -78,7 +78,8 @@ Fewer offers lost 0.006 on a long tail of 64 numbers, and either half of that ch
 | 125 candidates a pick, not 250 (k = 2,500 of 10M x 64, 250 leaves) | half of the picks' bytes | -0.007 |
 | A third of the effort for the root's rough picks | a sixth | 0 to -0.011 |
 
-BANDS
+**Wrong guess:** that the search waits for memory, since each row comes from there for each of its 40 visits. `experiments/pairs-in-bands.patch` keeps a range of rows in the cache while it meets many cells.
+The two searches took 0.99 s for 0.90, and 1.53 for 1.67 with a tenth fewer pairs. At 64 dimensions both took a tenth longer. That Xeon has 300 MB of cache, and the patch was not timed on a CPU with less.
 
 ## What stands in the way
 

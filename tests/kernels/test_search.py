@@ -165,7 +165,7 @@ def test_pairs_fit_their_room_exactly_or_not_at_all(name, threads):
 
 
 @pytest.mark.parametrize("threads", [1, 3])
-def test_pairs_come_in_order_of_point_when_the_points_outgrow_the_cache(threads):
+def test_pairs_of_many_points_in_cells_come_in_order_of_point(threads):
     rng = np.random.default_rng(0)
     codes = Space(False, np.zeros(256, np.float32)).encode(rng.normal(size=(7500, 256)))
     points, sites, cell = codes[:7000], codes[7000:], rng.integers(20, size=500)

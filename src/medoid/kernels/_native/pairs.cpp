@@ -7,7 +7,6 @@ MEDOID_BEGIN
 
 constexpr int kAhead = 64;  // visits between a prefetch and its use
 constexpr int kSiftedAtOnce = 4096;
-constexpr int64_t kCached = 1 << 19, kBands = 6;  // bytes of points; for each thread
 
 // Who meets whom. Sites are sorted by cell, and in visit i the point `visitor[i]` meets the cell `visited[i]`.
 struct Meetings {
@@ -123,7 +122,7 @@ void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, co
   for (int lane = run.count; lane % kBlock; lane++) panel.hide(lane);
   Sheet sheet;
   int32_t last[kStrip + kAhead];  // the last visitors, of which the very last repeats
-  int64_t sifted = found.count;
+  int64_t sifted = found.count = 0;
   for (int64_t at = 0; at < count && sifted <= room; at += kStrip) {
     const int32_t* next = visitors + at;
     if (at + kStrip + kAhead > count) {
@@ -164,17 +163,20 @@ void search(const Meetings::Run& run, Panel<Code>& panel, Strip<Code>& strip, co
 // Measures the pairs from the `first` on again on other codes, and keeps those within the limit.
 void measure_again(const Codes<int8_t>& points, const Codes<int8_t>& sites, const int32_t* site_rows, const float* limit,
                    Found& found, int64_t first) {
-  constexpr int64_t kPairsAhead = 6;
   Found::Pair* const pairs = found.pairs.data();
   uint8_t* const lanes = found.lanes.data();
   int64_t kept = first;
-  // One flat loop. A loop over each point's pairs would end at a branch that cannot be foreseen.
-  for (int64_t i = first, count = found.count; i < count; i++) {
-    const int32_t point = pairs[i].point, later = pairs[std::min(i + kPairsAhead, count - 1)].point;
-    points.prefetch(later), __builtin_prefetch(limit + later);
-    const float distance = pair_distance(points, point, sites, site_rows[lanes[i]]);
-    pairs[kept] = {point, distance}, lanes[kept] = lanes[i];
-    kept += distance < limit[point];
+  for (int64_t i = first, ahead = first, count = found.count; i < count;) {
+    for (int rows = 0; rows < (i > first ? 1 : 8) && ahead < count; rows++) {
+      const int32_t later = pairs[ahead].point;
+      points.prefetch(later), __builtin_prefetch(limit + later);
+      while (++ahead < count && pairs[ahead].point == later) {}
+    }
+    for (const int32_t point = pairs[i].point; i < count && pairs[i].point == point; i++) {
+      const float distance = pair_distance(points, point, sites, site_rows[lanes[i]]);
+      pairs[kept] = {point, distance}, lanes[kept] = lanes[i];
+      kept += distance < limit[point];
+    }
   }
   found.count = kept;
 }
@@ -207,56 +209,43 @@ int64_t pairs(In<Code, 2> point_values, In<float> point_scale, In<float> point_n
   Aligned<Facts> facts(points.rows);
   for (int64_t i = 0; i < points.rows; i++) facts[i] = {2 * points.scale[i], points.norm[i], limit(i) > 0 ? limit(i) : -kInfinity};
 
-  const auto put = [&](const Meetings::Run& run, const Found& found, int64_t at) {
-    const uint8_t* lane = found.lanes.data();
-    const Found::Pair* pair = found.pairs.data();
-    int32_t* point_to = point_out.data();
-    float* distance_to = distance_out.data();
-    const int64_t total = found.count;
-    int64_t next[kPanel] = {};
-    for (int64_t i = 0; i < total; i++) next[lane[i]]++;
-    for (int i = 0; i < run.count; i++) {
-      const int64_t size = next[i];
-      next[i] = begin(run.first + i) = at;
-      end(run.first + i) = at += size;
-    }
-    for (int64_t i = 0; i < total; i++) {
-      const int64_t to = next[lane[i]]++;
-      // The sites' lists are too many for the CPU to prefetch.
-      __builtin_prefetch(point_to + to + 32, 1), __builtin_prefetch(distance_to + to + 32, 1);
-      point_to[to] = pair[i].point, distance_to[to] = pair[i].distance;
-    }
-    for (int64_t site = run.first; site < run.first + run.count; site++) {
-      int64_t place = begin(site), size = own(site) < 0 ? 0 : end(site) - place;
-      for (; size > 1; size -= size / 2) place += (point_to[place + size / 2] <= own(site)) * (size / 2);
-      own(site) = size && point_to[place] == own(site) ? place : -1;
-    }
-  };
-
-  // A point that visits many cells should come from memory only a few times. So a range of points, which stays in the
-  // cache, goes through a whole band of runs. Each band holds its pairs until it ends.
-  const int64_t runs = meetings.runs.size(), cells = meetings.start.size() - 1, visits = meetings.start.back();
-  const int64_t range = std::max<int64_t>(kCached / (points.width * sizeof(Code)), kPanel * cells * points.rows / (visits + 1)) + 1;
-  const int64_t bands = range < points.rows ? std::min<int64_t>(runs, kBands * std::max(threads, 1)) : runs;
-  std::atomic<int64_t> used{0}, placed{0};
-  parallel(bands, threads, [&](Tasks& tasks) {
+  std::atomic<int64_t> used{0};
+  parallel(meetings.runs.size(), threads, [&](Tasks& tasks) {
     Panel<Code> panel(sites);
     Strip<Code> strip(points);
-    std::vector<Found> found(divide_up(runs, std::max<int64_t>(bands, 1)));
+    Found found;
     for (int64_t task; tasks.next(task);) {
-      const Meetings::Run* const band = meetings.runs.data() + runs * task / bands;
-      const int64_t size = runs * (task + 1) / bands - runs * task / bands;
-      for (int64_t first = 0; first < points.rows; first += range)
-        for (int64_t i = 0; i < size; i++) {
-          const Meetings::Run& run = band[i];
-          const int32_t* const from = std::lower_bound(meetings.begin(run), meetings.end(run), first);
-          const int64_t count = std::lower_bound(from, meetings.end(run), first + range) - from, before = found[i].count;
-          search(run, panel, strip, from, count, facts.data(), room - used + before, found[i], [&](int64_t first) {
-            if (is_screen) measure_again(full, full_sites, full_rows.data() + run.first, full_limit.data(), found[i], first);
-          });
-          if ((used += found[i].count - before) > room) return tasks.cancel();
-        }
-      for (int64_t i = 0; i < size; i++) put(band[i], found[i], placed.fetch_add(found[i].count)), found[i].count = 0;
+      const Meetings::Run run = meetings.runs[task];
+      const int32_t* visitors = meetings.begin(run);
+      search(run, panel, strip, visitors, meetings.end(run) - visitors, facts.data(), room - used, found, [&](int64_t first) {
+        if (is_screen) measure_again(full, full_sites, full_rows.data() + run.first, full_limit.data(), found, first);
+      });
+      int64_t at = used.fetch_add(found.count);
+      if (at + found.count > room) return tasks.cancel();
+
+      const uint8_t* lane = found.lanes.data();
+      const Found::Pair* pair = found.pairs.data();
+      int32_t* point_to = point_out.data();
+      float* distance_to = distance_out.data();
+      const int64_t total = found.count;
+      int64_t next[kPanel] = {};
+      for (int64_t i = 0; i < total; i++) next[lane[i]]++;
+      for (int i = 0; i < run.count; i++) {
+        const int64_t size = next[i];
+        next[i] = begin(run.first + i) = at;
+        end(run.first + i) = at += size;
+      }
+      for (int64_t i = 0; i < total; i++) {
+        const int64_t to = next[lane[i]]++;
+        // The sites' lists are too many for the CPU to prefetch.
+        __builtin_prefetch(point_to + to + 32, 1), __builtin_prefetch(distance_to + to + 32, 1);
+        point_to[to] = pair[i].point, distance_to[to] = pair[i].distance;
+      }
+      for (int64_t site = run.first; site < run.first + run.count; site++) {
+        int64_t place = begin(site), size = own(site) < 0 ? 0 : end(site) - place;
+        for (; size > 1; size -= size / 2) place += (point_to[place + size / 2] <= own(site)) * (size / 2);
+        own(site) = size && point_to[place] == own(site) ? place : -1;
+      }
     }
   });
   return used > room ? -1 : used.load();
