@@ -8,7 +8,7 @@ from functools import cached_property
 import numpy as np
 
 from medoid.errors import BadRequest
-from medoid.tree.costs import Costs, judge_rows, pick_memory
+from medoid.tree.costs import USUAL_MEMORY, judge_rows, pick_memory
 from medoid.tree.frame import cell_count
 from medoid.tree.leaf import LeafBudget
 from medoid.tree.tuning import TUNING
@@ -100,7 +100,8 @@ class Sizes:
             return _HASH_BUCKETS * min(self.most_mergers, TUNING.regions[1])
         picks = self.sent(budget.picks)
         # Regions are fixed before the leaves run, and must do even if these send every row.
-        for_all_rows = min(self.total // Costs(self.dim, 0, bits=8).most_picks, TUNING.regions[1])
+        # Those may fill half of a merger's memory.
+        for_all_rows = min(2 * self.total * pick_memory(self.dim) // USUAL_MEMORY, TUNING.regions[1])
         wanted = max(self._mergers(picks), for_all_rows)
         return min(max(wanted, 2 * picks // self.capacity), cell_count(self.total, self.dim))
 
