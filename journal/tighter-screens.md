@@ -3,7 +3,7 @@
 ## The problem
 
 For k = 50,000 of 3.2M x 768 in 16 partitions, the mergers cost more than exact scoring, and the leaves nearly half as much. The aim was to bring the mergers to under a quarter and the leaves to half.
-**Both aims are missed.** FINAL
+**Both aims are missed.** The mergers and the root take about half of their time, and the leaves three quarters, for 0.004 of the gain.
 
 We saved one real leaf, merger and root, and profiled each by call with every search's shape. A merger took 33,000 picks and 473,000 rows, of which a seventh were its own. On one core of a busy Xeon with VNNI:
 
@@ -26,7 +26,7 @@ and *long tail* k = 10,000 of 400,000 x 768. `Subspaces` (384) and `Modalities` 
 | change | cost | gain |
 |---|---|---|
 | **A tight screen on 128 axes.** It passes 0.6 of the pairs at a row's very limit, where it passed 0.95. Tried at 0.4 | mergers' work: corpus 21.7 to 13.8, text 7.9 to 6.1, long tail 8.9 to 8.1 | -0.002, 0, -0.001 |
-| **Fewer offers of long vectors,** and a shorter shortlist: 0.7 times as many picks have their edges listed | corpus 27.1 to 21.7, long tail 9.6 to 9.1 | -0.001, +0.001; text +0.004 |
+| **Fewer offers of long vectors,** and a shorter shortlist: 0.7 times as many picks have their edges listed. Tried with a pool of 3.75 k | corpus 27.1 to 21.7, long tail 9.6 to 9.1 | -0.001, +0.001; text +0.004 |
 | **A sketch in the leaves** | leaves' work: corpus 10.3 to 7.3, `Modalities` 12.5 to 7.5 | -0.002, -0.001 |
 | One of 10,000 leaves makes that sketch from the full codes, and places only the rows that it sends | 2.1 to 2.4 CPU s, now 1.65 to 1.85 | what four leaves add to 12,500 random picks: 1.003. No whole job |
 | **Long rows visit 0.73 times as many regions,** but at least 4.5 | the main job's mergers: 294 to 241 CPU s, and 6.7 to 5.6 GB | -0.002. At 64 dimensions with 250 regions: -0.002 and +0.005 |
@@ -50,6 +50,29 @@ At 0.15 the corpus lost 0.002 more, for a twentieth less work.
 | long tail | 8.5; 5.1 | 0.989 |
 
 A loose screen there won back up to 0.005, and gave up half of the saving.
+
+## Where it ended
+
+The tree's tasks alone, in CPU seconds on five cores of that busy Xeon. The first job ran twice after the changes, and once between those as it was before. The others ran once each.
+
+| before; after | leaves | mergers | root | pulled by mergers; the root, MB | gain |
+|---|---|---|---|---|---|
+| k = 50,000 of 3.2M x 768, VNNI | 120; 90 and 93 | 323; 160 and 156 | 7.0; 3.8 and 3.8 | 7,543 to 5,555; 451 to 410 | 0.996 |
+| k = 12,500 of 800,000 x 768, AVX2 | 61; 43 | 110; 62 | 7.8; 3.7 | 1,404; 176 to 145 | 0.995 |
+| the same, AMX | 29; 22 | 64; 37 | 4.6; 2.6 | | |
+
+The second job's root got 10.1M edges for 8.3M, probably because ceilings that are found on a sketch lie higher.
+
+On an idle AMD EPYC of 32 cores, before the fewer visits, the first job's leaves took 96 to 145 CPU s for 134 to 146, its mergers 287 to 294 for 404 to 487, and its root 2.9 to 3.2 for 7.5 to 8.3.
+We did not record whether it had VNNI.
+
+Of the panel, these jobs ran beside 00aea274. All but the last two are held out. The rest of the panel was not compared.
+
+| gain | job |
+|---|---|
+| 1.000 | `boilerplate-k10000`, `clips-k25000`, `folded-filter`, `subspaces-k30000`, `taxonomy256-k15000`. They have up to 256 dimensions, and are no quicker |
+| 0.995; 0.992 | `activations-k8000`; `modalities-k20000` |
+| 0.995; 1.002 | `tail384-k25000`; `tail384-k4000` |
 
 ## A cliff, and its guard
 
