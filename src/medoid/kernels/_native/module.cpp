@@ -56,6 +56,10 @@ medoid::Binding::Binding(const char* instruction_set, void (*bind)(nb::module_&)
 NB_MODULE(_loops, module) {
   module.def("supported", supported, "The instruction sets that this CPU runs, fastest first.");
   module.def("use_amx", [](bool is_wanted) { medoid::uses_amx = is_wanted && may_use_amx(); });
+#ifdef MEDOID_X86
+  medoid::pairs_words = __builtin_cpu_is("amd");
+#endif
+  module.def("pair_words", [](bool is_wanted) { return medoid::pairs_words.exchange(is_wanted); }, "Returns what it was.");
   for (auto [instruction_set, bind] : bindings()) {
     nb::module_ submodule = module.def_submodule(instruction_set);
     bind(submodule);

@@ -134,6 +134,9 @@ void parallel(int64_t count, int threads, Worker worker) {
 // Whether the VNNI loops multiply with AMX. It may change at any time, as it changes no result.
 inline std::atomic<bool> uses_amx{false};
 
+// Whether they take Winograd's product: see simd.h. Only tests change it, between calls, to run another maker's loops.
+inline std::atomic<bool> pairs_words{false};
+
 // Declaring one of these adds functions to the submodule of an instruction set: see MEDOID_BIND.
 struct Binding {
   Binding(const char* instruction_set, void (*bind)(nb::module_&));

@@ -239,12 +239,6 @@ MEDOID_INLINE Parts in_parts(std::make_unsigned_t<Part> value) { return value + 
 MEDOID_INLINE Ints multiply_add_pair(Ints sum, Ints a0, Ints a1, Ints b0, Ints b1) {
   return multiply_add(sum, (Ints)((Parts)a0 + (Parts)b1), (Ints)((Parts)a1 + (Parts)b0));
 }
-inline bool pairing_pays() {
-#if defined(MEDOID_VNNI)
-  return __builtin_cpu_is("amd");
-#else
-  return false;
-#endif
-}
+inline bool pairing_pays() { return kLanes == 16 && pairs_words.load(std::memory_order_relaxed); }
 
 MEDOID_END
