@@ -6,8 +6,9 @@ import pytest
 from medoid.jobs.request import Request, objective_of
 from medoid.kernels._native import KERNELS
 from medoid.kernels.exact import add_sums, cover, gains_above
-from tests.kernels.test_exact import COSINE, SHAPES, assert_exact, draw
+from tests.support.strains import SHAPES, assert_exact, draw
 
+COSINE = Request()
 OBJECTIVES = [COSINE, Request(objective="rbf", gamma=1e-3), Request(objective="coverage", threshold=0.2)]
 TOO_FEW = 100  # points for that loop
 
