@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from functools import cache
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -222,8 +223,11 @@ def _quantise(vectors: np.ndarray, unit: bool, centre: np.ndarray, signs: np.nda
     return codes
 
 
+@cache
 def _signs(width: int) -> np.ndarray:
     """Sign flips for one Hadamard transform or, if the width is no power of two, for two that overlap."""
     size = 1 << (width.bit_length() - 1)
     bits = scramble(np.arange(size if size == width else 2 * size)) >> 63
-    return (1 - 2 * bits.astype(np.float32)).reshape(-1, size)
+    signs = (1 - 2 * bits.astype(np.float32)).reshape(-1, size)
+    signs.flags.writeable = False
+    return signs

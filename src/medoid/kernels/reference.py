@@ -42,10 +42,15 @@ def _read(vectors: ndarray, unit: bool) -> ndarray:
 
 
 def rotated(rows: ndarray, signs: ndarray) -> ndarray:
-    rows = rows * (signs * (1 / np.sqrt(np.float32(len(signs)))))
-    for _ in range(len(signs).bit_length() - 1):
-        even, odd = rows[:, ::2], rows[:, 1::2]
-        rows = np.hstack([even + odd, even - odd])
+    """`Space.decode` uses this too, so it works on columns, in blocks that stay in cache."""
+    rows, half = rows * (signs * (1 / np.sqrt(np.float32(len(signs))))), len(signs) // 2
+    for block in np.array_split(rows, rows.size // 65_536 + 1):
+        columns, spare = block.T.copy(), np.empty(block.T.shape, rows.dtype)
+        for _ in range(half.bit_length()):
+            np.add(columns[::2], columns[1::2], out=spare[:half])
+            np.subtract(columns[::2], columns[1::2], out=spare[half:])
+            columns, spare = spare, columns
+        block[:] = columns.T
     return rows
 
 

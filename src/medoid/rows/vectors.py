@@ -11,7 +11,7 @@ from medoid.rows.schema import Schema, VectorType
 
 MAX_DIM = 4096
 
-_BLOCK_VALUES = 1 << 18
+_CHECKED_VALUES = 1 << 21  # at once. With fewer, many threads mostly wait for the interpreter's lock
 LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType, pa.ListViewType, pa.LargeListViewType)
 
 
@@ -104,13 +104,15 @@ def _value_faults(matrix: np.ndarray) -> np.ndarray:
     magnitude = word.type(np.iinfo(word).max >> 1)
     infinity = np.array(np.inf, matrix.dtype).view(word)
     largest = np.empty(len(matrix), word)
-    step = _BLOCK_VALUES // matrix.shape[1]
+    step = _CHECKED_VALUES // matrix.shape[1]
     for start in range(0, len(matrix), step):
-        block = bits[start : start + step] & magnitude
-        if block[:, 0].all() and block.max() < infinity:  # three times as fast for short rows
+        block = bits[start : start + step]
+        # The largest without a sign bit, and the largest with one. That needs no copy, and suits short rows.
+        is_finite = block.view(f"i{word.itemsize}").max() < infinity and block.max() <= infinity + magnitude
+        if is_finite and (block[:, 0] & magnitude).all():
             largest[start : start + step] = 1
         else:
-            block.max(axis=1, out=largest[start : start + step])
+            (block & magnitude).max(axis=1, out=largest[start : start + step])
     faults = np.zeros(len(matrix), np.uint8)
     faults[largest == 0] = Fault.ZEROS
     faults[largest >= infinity] = Fault.NOT_FINITE

@@ -23,7 +23,7 @@ from medoid.tree.leaf import fewest_bits
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
 
-_BLOCK_NUMBERS = 1 << 20  # its codes stay in the cache
+_BLOCK_NUMBERS = 1 << 23  # with smaller blocks, many threads mostly wait for the interpreter's lock
 _NARROW = 128  # numbers of a rotated row. They find its centre as well as all do, unless it has no near one
 _RIVALS, _SPARE_RIVALS, _RIVAL_PAIRS = 2, 64, 500
 _DRAWN = 0.3  # of the rivals' centres start from rows drawn by loss, as greedy on a sample favours piles

@@ -174,7 +174,7 @@ MEDOID_INLINE unsigned below(Floats a, Floats b) {
 #if defined(MEDOID_VNNI)
 MEDOID_INLINE Ints to_nearest(Floats a) { return (Ints)_mm512_cvtps_epi32(a); }
 MEDOID_INLINE Ints to_bytes(const Ints* four) {
-  const __m512i* v = reinterpret_cast<const __m512i*>(four);
+  const __m512i v[4] = {(__m512i)four[0], (__m512i)four[1], (__m512i)four[2], (__m512i)four[3]};
   const __m512i bytes = _mm512_packs_epi16(_mm512_packs_epi32(v[0], v[1]), _mm512_packs_epi32(v[2], v[3]));
   return (Ints)_mm512_permutexvar_epi32((__m512i)Ints{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15}, bytes);
 }
@@ -185,7 +185,7 @@ MEDOID_INLINE Ints add_squares(Ints sum, Ints bytes) {
 #elif defined(MEDOID_AVX2)
 MEDOID_INLINE Ints to_nearest(Floats a) { return (Ints)_mm256_cvtps_epi32(a); }
 MEDOID_INLINE Ints to_bytes(const Ints* four) {
-  const __m256i* v = reinterpret_cast<const __m256i*>(four);
+  const __m256i v[4] = {(__m256i)four[0], (__m256i)four[1], (__m256i)four[2], (__m256i)four[3]};
   const __m256i bytes = _mm256_packs_epi16(_mm256_packs_epi32(v[0], v[1]), _mm256_packs_epi32(v[2], v[3]));
   return (Ints)_mm256_permutevar8x32_epi32(bytes, (__m256i)Ints{0, 4, 1, 5, 2, 6, 3, 7});
 }
