@@ -191,7 +191,7 @@ def _stretched(means: Codes) -> Codes:
 
 
 def _less(codes: Codes, means: Codes, cell: np.ndarray, threads: int) -> Codes:
-    step, floats = max(_BLOCK_NUMBERS // codes.values.shape[1], 1), means.floats()
+    step, floats = max(_BLOCK_NUMBERS // 8 // codes.values.shape[1], 1), means.floats()
 
     def of_block(start: int) -> Codes:
         return codes.like(codes[start : start + step].floats() - floats[cell[start : start + step]])

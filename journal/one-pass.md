@@ -1,0 +1,102 @@
+# One pass for the first picks, and cheaper misses for the rest
+
+At 2B x 768, exact scoring is 82% of the main job's CPU time, and the machines that we could borrow often had only AVX2. Small jobs score every row too.
+The aims were a pass near its roofline at k = 100 and 1,000, and 10 CPU s with VNNI for a partition's leaf and scoring at k = 50,000. No bit was to change, and none did.
+
+RESULTS
+
+## Rooflines
+
+| multiply-adds a second, of a loop with nothing else | VNNI | AVX2 |
+|---|---|---|
+| the Xeon, with its neighbours quiet; busy | 315; 265 | 113; 95 |
+| the same with a tile's loads, 4 picks by 2 registers; 6 by 2 | | 0.85 to 0.96 of that; no better |
+
+We simulated the best width for each point, with real picks and the reaches at each rank. C is the cost of a pair that passes the first level, in dimensions.
+
+| dimensions for each pair, misses included; 7-bit codes (8-bit) | C = 400 | 1,000 | 2,700 | 6,000 |
+|---|---|---|---|---|
+| at rank 1,024 | 217 (206) | 272 (249) | 321 (290) | 356 (326) |
+| 4,096 | 154 (146) | 179 (168) | 207 (191) | 230 (212) |
+| 24,000 | 117 (112) | 134 (127) | 153 (144) | 169 (158) |
+
+So a miss that is 15 times cheaper saves only 30%. With C = 850, which AVX2 now reaches, the bound needs about 146 dimensions for each of 1e10 pairs. **That is 13 to 15 s of AVX2 on this Xeon, with all else free.**
+VNNI has C = 2,100 and needs about 160, or 5 to 6 s.
+
+## The first picks: `opening.h`
+
+Five of a row's six records at k = 100 were found in separate rounds, and each widened the row and the pick again. The squares, the codes and the screen were three more passes over memory.
+Now a panel of 128 rows is read once. It is encoded at a scale for each row, multiplied by greedy's tile, and measured from one float64 copy.
+
+The hard part is the bar, which moves at almost every one of the first picks.
+
+| how the bar follows the records | |
+|---|---|
+| float64 after each candidate, as the prototype did | A chain of some 200 cycles a record, and the picks must lie in the lanes. Not built |
+| the codes' proven upper bound | Doubles the slack. We estimated 12 pairs in float64 for 8. Not built |
+| **a hope: the code's distance plus 4 / root(width) of its bound** | Built. Float64 checks each hope before anything is decided, and a row with a wrong one goes to the old stages untouched |
+
+The first build gained a fifth. These took it to about 0.7, and were timed only together:
+
+- one transform of 16 registers at a stride, for two overlapping ones of 512 numbers (encoding: 0.14 to 0.11 s);
+- a shift of 128 in the tile with VNNI, so that these codes may use all 8 bits;
+- the next row's square computed during this row's encoding.
+
+| a pass at k = 100 with VNNI, 0.45 s on a busy core | square | encode and transpose | products | widen | float64 | decide |
+|---|---|---|---|---|---|---|
+| seconds | 0.03 | 0.11 | 0.08 | 0.03 | 0.12 | 0.04 |
+
+Float64 takes about 190 cycles a pair, where its instructions need 100. We think that it waits for the second cache, as a pick is 48 lines. Picks in float16 would halve those and double the instructions.
+At k = 1,000 the products are two thirds of the pass, and run at 0.8 of the bare loop.
+
+**It does not pay for short rows.** At 64 dimensions it took 1.0 to 1.1 of the time at k = 100, and 1.7 to 1.9 at 1,000, since the tile's floats outweigh its products.
+At 128 dimensions the figures were 0.87 and 1.08, and at 256 they were 0.84 and 0.99. So it runs from 128 dimensions on, for up to four picks a dimension.
+
+## Cheaper misses
+
+A pair that passed the first level used to start again on the whole narrow code, which is 14 cache lines. Now the tile stores its sums, and the pair goes on from there, two lines at a time.
+A tenth get past the first two lines. The table counts dimensions for each pair, with C measured by the cycle counter against the products of the same run.
+
+| 20,000 x 50,000 of the corpus | first level | pairs listed | C | in all |
+|---|---|---|---|---|
+| AVX2, starting again | 142 | 1.8% | 1,840 | 176 |
+| **going on** | 130 | 3.1% | 830 | 156 |
+| VNNI, starting again | 151 | 0.8% | 4,190 | 185 |
+| going on, from pieces of 2,048; 4,096; 16,384 pairs, so that the sums stay in the first cache | 139 | 1.4% | 3,980; 3,030; 2,290 | 195; 182; 171 |
+| **going on, from whole runs** | 139 | 1.4% | 2,070 | 168 |
+
+**Wrong guess:** C = 300 to 400 for AVX2 and 1,200 for VNNI, from counting instructions. Short lists pay for their loops' ends and for mispredictions, which is why the small pieces lost.
+With AMX the extra stores made the products two to three times as slow, so AMX still starts again.
+
+| smaller changes | gain by itself |
+|---|---|
+| narrow screens from pick 256, not 1,024 | 2% at k = 50,000, and 4 to 7% at 10,000 |
+| the trial takes its reaches after a sixth of the picks, not half, and the first rung is at least a ninth of the last | counted cost on a long tail 204 to 171, as its ladder grew from 256 to 576; within 1% on the corpus and on text |
+| AVX2 sums a short narrow code in one span | 2.5% by arithmetic; lost in the noise |
+| AVX2's inner loop as one piece of assembly | 0.9 of greedy's `nearest` at 768 dimensions, 0.98 at 128, 1.0 at 64 |
+| a grid's centre by medians of three, and no grid for up to 512 pairs | GROUPS |
+| a grid for each narrow cone, from the shelved work | CONES |
+
+## What failed
+
+| tried | result |
+|---|---|
+| unrolling the tile's span in C++ | With a barrier on memory GCC kept the sums there, for twice the time. Without it there were copies and addresses between the products |
+| sorting a batch by reach less the point's own length on the first axes | under 1% |
+| rungs 16 dimensions apart; batches of 4,000 points; clipping at 2.0 or 2.8 deviations; a trial of 192 points | within 2% of the counted cost, or worse |
+| letting farther points into the narrow screen | up to 10% worse on the long tail |
+
+These were worked out on paper for AVX2, and not built:
+
+| design | why not |
+|---|---|
+| Tables read by `vpshufb`, with 2 or 4 of the later dimensions in 4 bits, and Cauchy and Schwarz on what is left | They remove up to 1.7 times the slack for each instruction, but only on dimensions that hold little: 10% in all. Rounding a hundred tables to bytes loses more |
+| Lengths of blocks of the remainder, as more dimensions | Each is worth half an average dimension of the remainder. The next axis is worth a whole large one |
+| Centring a tile's remainders on its cell | 22 dimensions less 5, of the pass's 250. Far points cost most and have no cell |
+| Projecting in 8 bits, from the full codes | saves 11 dimensions, and its error costs 13 to 23 |
+| Strassen's scheme, one level | saves 16, and its sums and the lost bit cost 20 |
+| Two products in a lane, by `vpmaddwd`, `vpmullw` or a float | none passes 16 products an instruction at 4 bits or more |
+
+Greedy's `encode` takes 0.18 s for a partition with VNNI, a tenth of a leaf. A third is the two transforms and a third is scaling in float64, and both are fixed by its bits. Holding the transform in registers gained 2 to 7%.
+
+INPROCESS
