@@ -3,7 +3,16 @@
 At 2B x 768, exact scoring is 82% of the main job's CPU time, and the machines that we could borrow often had only AVX2. Small jobs score every row too.
 The aims were a pass near its roofline at k = 100 and 1,000, and 10 CPU s with VNNI for a partition's leaf and scoring at k = 50,000. No bit was to change, and none did.
 
-RESULTS
+**Small k gained a third. At k = 50,000 the gain is 3 to 11%, and we see no exact design for a half.**
+
+| CPU s for 200,000 x 768 of the corpus, before and after | k = 100 | 1,000 | 10,000 | 50,000 |
+|---|---|---|---|---|
+| an idle AMD EPYC with only AVX2: medians of six, in turns; the worst after | 0.68, 0.44; 0.61 | 1.94, 1.81; 2.23 | 7.9, 7.5; 8.9 | 20.7, 20.0; 20.7 |
+| the Xeon, AVX2 | 1.07, 0.78 | 3.42, 3.12 | 14.2, 12.8 | 36.5, 32.5 |
+| VNNI | 0.67, 0.47 | 1.60, 1.44 | 5.5, 5.1 | 14.6, 13.9 |
+| AMX | 0.67, 0.50 | 1.40, 1.51 | 4.1, 4.0 | 8.6, 8.3 |
+
+The Xeon (Emerald Rapids) was overloaded, and its speed drifted by a third. So both builds ran at once on one core, and only a pair compares. All other figures here are from it.
 
 ## Rooflines
 
@@ -49,6 +58,8 @@ The first build gained a fifth. These took it to about 0.7, and were timed only 
 Float64 takes about 190 cycles a pair, where its instructions need 100. We think that it waits for the second cache, as a pick is 48 lines. Picks in float16 would halve those and double the instructions.
 At k = 1,000 the products are two thirds of the pass, and run at 0.8 of the bare loop.
 
+Near copies of 10 vectors with 5,000 picks take 1.3 to 1.4 times as long, and with 1,000 picks no longer. We think that they meet their finer grids later, after 256 picks.
+
 **It does not pay for short rows.** At 64 dimensions it took 1.0 to 1.1 of the time at k = 100, and 1.7 to 1.9 at 1,000, since the tile's floats outweigh its products.
 At 128 dimensions the figures were 0.87 and 1.08, and at 256 they were 0.84 and 0.99. So it runs from 128 dimensions on, for up to four picks a dimension.
 
@@ -74,8 +85,8 @@ With AMX the extra stores made the products two to three times as slow, so AMX s
 | the trial takes its reaches after a sixth of the picks, not half, and the first rung is at least a ninth of the last | counted cost on a long tail 204 to 171, as its ladder grew from 256 to 576; within 1% on the corpus and on text |
 | AVX2 sums a short narrow code in one span | 2.5% by arithmetic; lost in the noise |
 | AVX2's inner loop as one piece of assembly | 0.9 of greedy's `nearest` at 768 dimensions, 0.98 at 128, 1.0 at 64 |
-| a grid's centre by medians of three, and no grid for up to 512 pairs | GROUPS |
-| a grid for each narrow cone, from the shelved work | CONES |
+| a grid's centre by medians of three, and no grid for up to 512 pairs | 409 groups of 10 x 10 x 768, as in the last task of k = 10: 0.24 s to 0.02; 40 of 100 x 100: 0.06 to 0.04 |
+| a grid for each narrow cone, from the shelved work | 50,000 x 10,000 x 256 in two cones: 10.4 s to 2.6 with AVX2, and 1.75 to 1.03 with VNNI (with all else here) |
 
 ## What failed
 
@@ -99,4 +110,23 @@ These were worked out on paper for AVX2, and not built:
 
 Greedy's `encode` takes 0.18 s for a partition with VNNI, a tenth of a leaf. A third is the two transforms and a third is scaling in float64, and both are fixed by its bits. Holding the transform in registers gained 2 to 7%.
 
-INPROCESS
+## In process on 32 cores
+
+`experiments/idle_cores.py` samples where the threads are, and how many cores run. With k = 1,000 of 1.6M x 768, on that idle AMD, SuperKMeans took 9.5 and 9.6 s (once 38, on a busy host), and we 14.0 to 15.4.
+With [challengers](challengers.md) we took 10.8 to 12.8, for 80 CPU s:
+
+| | seconds | busy cores | why |
+|---|---|---|---|
+| the pass for challengers | 4.5 | 3 | Each block of 1,365 rows made dozens of small NumPy calls, and each call passes the interpreter's lock among 32 threads. A quarter was making the rotation's signs again |
+| checking the rows | 0.7 | 2 | the same, in blocks of 341 rows |
+| the first answer and the root | 3.9 | 11 | about 1.3 s is NumPy on one thread, in a dozen places |
+| scoring | 0.9 | 24 | |
+
+**Wrong guess:** that one thread read or partitioned the rows. That is 0.1 s. The signs are now kept, and both loops take blocks eight times as large.
+**That was not timed on 32 idle cores.** If the lock then costs nothing, the job takes about 6 s, and half of SuperKMeans is 4.8. The rest lies in greedy.
+
+## What stands in the way
+
+The products of the first level are 55 to 60% of a long pass, and their inner loop runs at the bare rate. Projecting is 8 to 10%, and going on 10 to 12%.
+AMD gained less than the Xeon, and we have no profile from it. Its second cache is smaller, so other batches and runs may suit it.
+`experiments/amd-knobs.patch` has a sweep of those, and loops that time other tiles and Winograd's product with AVX2. It was never run.
