@@ -3,7 +3,7 @@
 At 2B x 768, exact scoring is 82% of the main job's CPU time, and the machines that we could borrow often had only AVX2. Small jobs score every row too.
 The aims were a pass near its roofline at k = 100 and 1,000, and 10 CPU s with VNNI for a partition's leaf and scoring at k = 50,000. No bit was to change, and none did.
 
-**Small k gained a third. At k = 50,000 the gain is 3 to 11%, and we see no exact design for a half.**
+**k = 100 gained about a third. At k = 50,000 the gain is 2 to 14%, and none on AMD with VNNI. We see no exact design for a half.**
 
 | CPU s for 200,000 x 768 of the corpus, before and after | k = 100 | 1,000 | 10,000 | 50,000 |
 |---|---|---|---|---|
@@ -11,8 +11,14 @@ The aims were a pass near its roofline at k = 100 and 1,000, and 10 CPU s with V
 | the Xeon, AVX2 | 1.07, 0.78 | 3.42, 3.12 | 14.2, 12.8 | 36.5, 32.5 |
 | VNNI | 0.67, 0.47 | 1.60, 1.44 | 5.5, 5.1 | 14.6, 13.9 |
 | AMX | 0.67, 0.50 | 1.40, 1.51 | 4.1, 4.0 | 8.6, 8.3 |
+| the Xeon again, at the end: AVX2 | 1.38, 0.96 | 4.14, 3.70 | | 44.8, 38.6 |
+| VNNI | 0.76, 0.52 | 1.88, 1.70 | | 16.7, 15.8 |
+| AMX | 0.77, 0.57 | 1.60, **1.78** | | 12.8, 12.5 |
 
-The Xeon (Emerald Rapids) was overloaded, and its speed drifted by a third. So both builds ran at once on one core, and only a pair compares. All other figures here are from it.
+At k = 50,000, with AVX2 and VNNI, a long tail took 0.86 and 0.93 of its time, text of 384 numbers 0.94 and 0.98, and the corpus at 64 dimensions the same time.
+**In the runs at full size, on AMD with VNNI, a partition's scoring cost 8.9 CPU s before and 9.1 after.** Those cores take Winograd's product, whose bits we checked and whose time we could not profile.
+
+The Xeon (Emerald Rapids) was overloaded, and its speed drifted by a third. So both builds ran at once on one core, and only a pair compares. Figures below are from it, unless they name AMD.
 
 ## Rooflines
 
@@ -56,7 +62,7 @@ The first build gained a fifth. These took it to about 0.7, and were timed only 
 | seconds | 0.03 | 0.11 | 0.08 | 0.03 | 0.12 | 0.04 |
 
 Float64 takes about 190 cycles a pair, where its instructions need 100. We think that it waits for the second cache, as a pick is 48 lines. Picks in float16 would halve those and double the instructions.
-At k = 1,000 the products are two thirds of the pass, and run at 0.8 of the bare loop.
+With AMX, k = 1,000 became a tenth slower, we think because greedy's tile fills only half of its rows. At k = 1,000 the products are two thirds of the pass, and run at 0.8 of the bare loop.
 
 Near copies of 10 vectors with 5,000 picks take 1.3 to 1.4 times as long, and with 1,000 picks no longer. We think that they meet their finer grids later, after 256 picks.
 
@@ -123,10 +129,19 @@ With [challengers](challengers.md) we took 10.8 to 12.8, for 80 CPU s:
 | scoring | 0.9 | 24 | |
 
 **Wrong guess:** that one thread read or partitioned the rows. That is 0.1 s. The signs are now kept, and both loops take blocks eight times as large.
-**That was not timed on 32 idle cores.** If the lock then costs nothing, the job takes about 6 s, and half of SuperKMeans is 4.8. The rest lies in greedy.
+With those, and a cheaper first answer, **the job takes 5.8 to 6.2 s (six runs; 6.1 to 7.1 while sampled), which is 0.63 of SuperKMeans, where the aim was 0.5.** The pass for challengers fell to 0.7 s.
+Left are the root (2.1 s on 11 cores), the first answer (1.1 on 7), scoring (0.9), and 1.1 s outside the stages, in which checking and hashing the rows still keep only two cores busy.
 
 ## What stands in the way
 
 The products of the first level are 55 to 60% of a long pass, and their inner loop runs at the bare rate. Projecting is 8 to 10%, and going on 10 to 12%.
-AMD gained less than the Xeon, and we have no profile from it. Its second cache is smaller, so other batches and runs may suit it.
-`experiments/amd-knobs.patch` has a sweep of those, and loops that time other tiles and Winograd's product with AVX2. It was never run.
+
+On a Zen 3 with AVX2 a pass of 18.4 s had 11.0 of products, 3.1 of listing and going on, 1.4 of projecting, 0.7 of sifting, 0.7 in the opening and 0.5 of float64. The old pass took 19.5 beside it.
+
+| multiply-adds a second on that Zen 3 | multiplies alone | with their adds | the tile, 4 by 2 | 6 by 2 | 2 by 4 | Winograd's product |
+|---|---|---|---|---|---|---|
+| a quiet core | 205 | 166 | 149 | 158 | 162 | 175 |
+| all cores busy | 204 | 139 to 146 | 107 to 122 | 107 to 123 | 94 to 116 | 83 to 122 |
+
+So 146 dimensions take it 10 s when quiet and 12 to 13 when busy, and no other tile gains when it is busy. Smaller or larger batches and runs, and dearer misses, were no better in three runs each.
+Fetching the next run's picks during this one took 0.96 of the time twice and about the same once, and is worth a longer trial. `experiments/amd-knobs.patch` has that, the sweep and those loops.
