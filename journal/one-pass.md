@@ -67,7 +67,7 @@ With AMX, k = 1,000 became a tenth slower, we think because greedy's tile fills 
 Near copies of 10 vectors with 5,000 picks take 1.3 to 1.4 times as long, and with 1,000 picks no longer. We think that they meet their finer grids later, after 256 picks.
 
 **It does not pay for short rows.** At 64 dimensions it took 1.0 to 1.1 of the time at k = 100, and 1.7 to 1.9 at 1,000, since the tile's floats outweigh its products.
-At 128 dimensions the figures were 0.87 and 1.08, and at 256 they were 0.84 and 0.99. So it runs from 128 dimensions on, for up to four picks a dimension.
+At 128 dimensions the figures were 0.87 and 1.08, and at 256 they were 0.84 and 0.99. So it runs from 128 dimensions on, for up to four picks a dimension. The loss with AMX then made that one pick there, so its k = 1,000 takes the old stages again.
 
 ## Cheaper misses
 

@@ -101,8 +101,10 @@ class Hopes {
   Hope hopes_[kPoints][kMost + 1];
 };
 
-// With short rows the work after each product outweighs what is saved on float64.
-inline bool opening_pays(int64_t points, int64_t picks, int64_t dim) { return points >= Hopes::kPoints && dim >= 128 && picks <= 4 * dim; }
+// With short rows the work after each product outweighs what is saved on float64. The stages use AMX better.
+inline bool opening_pays(int64_t points, int64_t picks, int64_t dim) {
+  return points >= Hopes::kPoints && dim >= 128 && picks <= (has_amx() ? 1 : 4) * dim;
+}
 
 // Takes the points through all these picks, and marks those that it has finished. Each thread has its own `make_judge()`:
 //   reach(place)                              the distance within which a pick matters; negative if none does
