@@ -103,6 +103,8 @@ With AMX the extra stores made the products two to three times as slow, so AMX s
 | rungs 16 dimensions apart; batches of 4,000 points; clipping at 2.0 or 2.8 deviations; a trial of 192 points | within 2% of the counted cost, or worse |
 | letting farther points into the narrow screen | up to 10% worse on the long tail |
 
+The sanitizers found two faults that every other test had passed. Both read or wrote an array of our loosely aligned registers as aligned ones, once by a cast and once through `std::fill_n`, whose template drops the attribute.
+
 These were worked out on paper for AVX2, and not built:
 
 | design | why not |

@@ -137,7 +137,7 @@ struct Vectors {
   // others. A vector's cosine with itself is exactly 1.
   template <class Pair>
   MEDOID_INLINE Doubles closeness(const Vectors& others, Pair pair) const {
-    Doubles sums[kDoubleLanes];
+    alignas(64) Doubles sums[kDoubleLanes];
     std::pair<int64_t, int64_t> pairs[kDoubleLanes];
     MEDOID_UNROLL for (int i = 0; i < kDoubleLanes; i++) {
       const auto [own, other] = pairs[i] = pair(i);

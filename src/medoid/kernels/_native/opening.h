@@ -139,7 +139,8 @@ void open_with(const Grid& grid, const Vectors<Stored>& points, const Rows& poin
       const Hopes::Hope* const hoped = hopes->of(lane);
       const int32_t point = point_rows[place];
       int32_t places[Hopes::kMost + kDoubleLanes];
-      Doubles sums[Hopes::kMost + kDoubleLanes], measured[Hopes::kMost / kDoubleLanes];
+      // A template forgets that these registers may lie anywhere.
+      alignas(64) Doubles sums[Hopes::kMost + kDoubleLanes], measured[Hopes::kMost / kDoubleLanes];
       for (int i = 0; i < listed; i++) places[i] = hoped[i].pick;
       std::fill_n(places + listed, kDoubleLanes, places[listed - 1]), std::fill_n(sums + listed, kDoubleLanes, Doubles{});
       to_doubles(points.row(point), points.dim, wide.data());

@@ -144,7 +144,7 @@ class Screen {
     store(listed_ + listed, Ints{});
     int kept = 0;
     for (int next = 0; next < listed; next += kLanes) {
-      Ints sums[kLanes];
+      alignas(64) Ints sums[kLanes];
       MEDOID_UNROLL for (int i = 0; i < kLanes; i++) {
         const uint64_t pair = uint32_t(listed_[next + i]);
         sums[i] = gaps<Registers>(tile.codes[pair % kTilePoints] + start, picks + pair / kTilePoints * stride, counted);
