@@ -93,8 +93,19 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [simulated-cluster.md](simulated-cluster.md), [searching-histories.md](searching-histories.md) | whole clusters in one process; seeded histories on them, and the bugs that they find |
 | [test-edits-checked-0.7.md](test-edits-checked-0.7.md), [bug-scripts-at-0.7.md](bug-scripts-at-0.7.md) | an independent reading of the changed tests; which bugs' scripts hold |
 
+| The speed and features of 0.7.0 | |
+|---|---|
+| [where-the-time-goes.md](where-the-time-goes.md) | the main job at full size, stage by stage, beside its limit; an import that failed there |
+| [challengers.md](challengers.md), [tighter-screens.md](tighter-screens.md) | a small k in one cheap pass; the tree for a large k on long vectors |
+| [one-pass.md](one-pass.md), [reading-a-share.md](reading-a-share.md) | scoring against its rooflines; exact reads, and the index for filters |
+| [smallest-job-first.md](smallest-job-first.md), [a-paused-coordinator.md](a-paused-coordinator.md) | one size for each job in place of two lanes; adopting a silent machine's jobs |
+| [early-picks.md](early-picks.md), [teams-and-floods.md](teams-and-floods.md) | the IDs before they are scored; shares, priorities, and a pace for new collections |
+| [compute-only-nodes.md](compute-only-nodes.md), [removing-dead-machines.md](removing-dead-machines.md) | nodes with no copies; machines that come and go with no person |
+| [lance-delta-iceberg.md](lance-delta-iceberg.md) | tables by their own libraries, and following their versions |
+
 | Shelved | |
 |---|---|
+| [gpu.md](gpu.md) | scoring and searching on a GPU, kept as a patch because it has never run on one |
 | [shelved-work.md](shelved-work.md) | speed work that is kept as a patch, with an entry for each part |
 | [a-shorter-manual.md](a-shorter-manual.md), [readers-size.md](readers-size.md) | a rewritten manual; what the readers' lines pay for |
 

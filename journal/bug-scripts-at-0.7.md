@@ -54,3 +54,9 @@ One was stopped after 11 minutes, with no result:
 `large-backup-cannot-be-restored`.
 
 The rest were not run, among them most of those on imports, purges, readers and the quality of answers.
+
+## The rest of the fixed bugs' scripts, on 00aea274
+
+233 more ran, and 224 hold. The other nine could not set their scene, and none showed its bug. Three need the programs of old releases: `old-float32-column-filters-wrongly`, `old-release-ruins-backups` and `upgraded-empty-disks-undo-purge`.
+The rest are `purge-revives-overwritten-entry`, `save-as-drops-imported-entries`, `replace-deletes-again-after-failover`, `failed-save-blocks-job-of-same-id`, `drain-outruns-seal` and `delete-wedges-collection`. Nobody has looked into why the last two could not.
+`large-backup-cannot-be-restored` gave no result in 11 minutes.

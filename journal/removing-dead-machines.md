@@ -44,7 +44,7 @@ Times are simulated, and computing takes none. An hour with 1,000 collections ta
 |---|---|---|---|---|
 | 20 collections | 10 | 16 | 0.16 s | healthy after 89 s; every row as written |
 | 1,000 collections | 20, then stopped | 19, 16 | 0.15 s | not checked |
-| 1,000 collections, `--rest 10` | 50 when this was written | 16, 16, 16, 21, 22 | 0.15 s | not reached yet |
+| 1,000 collections, `--rest 10` | 50 of 120 | 16, 16, 16, 21, 22 | 0.15 s | its process was gone before the check, so the whole hour has not been shown |
 | 60 collections and a kept backup, `--rest 10`, before the fix below | 20 | 16, 17 | 12.6 s | healthy after 104 s; every row as written |
 | the same, after it | 20 | 16, 16 | 12.3 s | healthy after 103 s; every row as written |
 

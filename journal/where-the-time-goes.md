@@ -47,3 +47,66 @@ The last task takes 0.33 CPU s, and pulls 1.5 MB of rows. At k = 100 it takes 0.
 
 What grows with the number of machines and partitions is not in that table: the hops, the mergers' and the root's pulls from 10,000 leaves, the picks' way to every machine, and the slowest of 500.
 How long is that tail, before and after the round's first changes, and what is then the largest part? The rows need 496 such disks. Both builds run on one import, which is most of the cost.
+
+## At full size: 2B x 768 in 196 s, and then in 162
+
+496 machines of the same kind, in 16 racks, held all 10,000 partitions. No more than 500 machines have ever been lent to us, so this is the brief's data on 992 cores, where the brief has 6,400.
+They were held for 51 minutes, which cost 850 core-hours. Each build ran once: *before* is d2d3eba5, and *after* is ba21dfb5. The shares are counted as above.
+
+| Stage | | Half done, s | 90% | The last | CPU s | Computing | Sending | On disk | Waiting | For what |
+|---|---|---|---|---|---|---|---|---|---|---|
+| One leaf's trial | before | | | 2.5 | 3 | 1% | 6% | 0% | 90% | that one task |
+| | after | | | 3.8 | 4 | 1% | 1% | 0% | 97% | |
+| Leaves | before | 42.5 | 44.5 | 48.7 | 24,829 | 57% | 8% | 2% | 28% | memory for a second task |
+| | after | 27.3 | 28.3 | 30.5 | 22,474 | 80% | 4% | 2% | 10% | the stage's start, and its end |
+| Their hop | before | 2.1 | 2.7 | 5.0 | 604 | 29% | 17% | 0% | 47% | pulls of 38 GB |
+| | after | 1.3 | 1.8 | 3.6 | 384 | 23% | 15% | 0% | 57% | 33 GB |
+| Mergers | before | 2.6 | 3.3 | 5.5 | 1,374 | 40% | 15% | 0% | 38% | the same bytes again |
+| | after | 1.7 | 2.2 | 4.0 | 875 | 33% | 14% | 0% | 49% | |
+| The root, with its hop | before | | | 6.3 | 8 | 1% | 6% | 0% | 88% | one machine, which pulls 550 MB for 2.6 s and runs for 3.2 |
+| | after | | | 6.7 | 7 | 1% | 3% | 0% | 94% | 3.0 s and 3.3 |
+| Scoring | before | 112.4 | 115.7 | 121.9 | 89,119 | 78% | 8% | 1% | 11% | memory; the picks, for up to 3.6 s |
+| | after | 100.6 | 103.8 | 109.4 | 91,358 | 89% | 4% | 0% | 5% | the picks, for up to 3.4 s |
+| Sums, and the last task | before | | | 5.7 | 81 | | | | | five short stages, and the random estimate |
+| | after | | | 2.0 | 62 | | | | | five short stages |
+| **The job** | before | | | **196.3** | 116,019 | | | | | |
+| | after | | | **161.5** | 115,165 | | | | | |
+
+The limit is 63 s, as above, so the job takes 2.6 times that, from 3.1. The values were 1,339,354,879 and 1,339,078,159. The builds search differently, so their picks differ.
+
+**The last ones** were slower machines again. In scoring, the last three took 8.3, 11.5 and 11.8 CPU s a partition, and the one at the median 8.1. The two slow ones had 13 and 17 partitions, for its 23.
+A scoring task runs for 9 s, and up to 20, so the tail of 5.6 s is less than one task. In the hop and the mergers half of the time is tail: a few pulls take 2.4 to 3 s, where the median takes 0.9.
+
+**What changed.** The machines no longer wait for memory, read half as much (5.5 GB a pass for 12.3; the rest was in their cache), and the end is shorter. **The CPU time did not fall.**
+Scoring costs 9.1 CPU s a partition, as before, which is 1.8 times its limit of 5.2. So [the cheaper misses](one-pass.md) gained nothing on these cores, or a second task on the same core's caches took it back. We did not tell those apart.
+
+**What stands in the way**
+
+- Scoring is 79% of the CPU time, and the machines compute for 89% of it. Only fewer products help: a tighter exact bound, a refresh, or a GPU.
+- 20 s do not shrink with more machines: the trial 3.8, the hop and the mergers 7.6, the root 6.7 and the sums 2.0. On 6,400 cores the job would take about 20 + 22 s, by arithmetic. The aim for that part is 6.
+  The root's pull is bound by one machine's network, and the picks' 77 MB travel as stored vectors, twice.
+
+### Other jobs, after
+
+| Job | Seconds | CPU s | |
+|---|---|---|---|
+| k = 1,000 | 53.8 | 26,486 | The two passes take 17.9 and 21.6 s. Three lone tasks take 12.7 |
+| k = 100 of 384,204 rows, three times in a row | 11.6, 12.2, 9.5 | 914, 1,772, 199 | The second builds the indexes. Pools, the root and their pulls take 4 to 5 s |
+| Twelve of those at once | a median of 14.0, and at most 16.0 | 168 to 276 each | |
+| The teams' mix, 600 an hour for 60 s | not ended after 150 s | | A main job alone takes longer than that, so the limit was our mistake, and it printed nothing |
+
+The filtered jobs all gave the same IDs. **No value was checked independently.** We gave the check of k = 1,000 only 200 s, beside the mix's unfinished jobs, and 176 of the 496 workers ended in that time.
+
+### The import failed, and then took 19 minutes
+
+It had been fine on 50 machines. On 496 it crawled, and after 255 s it gave up with "file ... is not here". Nothing was lost, and a second run resumed it. We mended it while the machines waited.
+
+1. **A part's wait for its turn to commit counted as a slow read.** After 10 s a slow read gives up its stamp, and its batch is verified again under a new one, which it did while it held one of the 16 turns.
+   So a queue made every commit slow, and the queue longer, until waiting batches were collected as garbage. A part now takes its turn only once its batch is ready. That gave 2.8M rows a second, for a while.
+2. **The write leader compared each part's 87,000 IDs with those of the other 15.** That was two thirds of its core, and the rate fell to 1.5M. Parts of one import count by their numbers, so they are no longer compared.
+   On the machines we went further, and sent no IDs at all, which is safe only while nobody else writes. That gave 5M rows a second at first. The product's fix has not run at this size.
+3. The coordinators grew to 8.5, 4.4 and 3.6 GB while the IDs passed through them, and to 2.7, 0.4 and 0.4 without. They also timed out on etcd while they were that busy. **That is still open.**
+4. Then the seals bound it, at 133 GB in 25 to 40 s. [Overlapping epochs](import-passes.md) had not landed in that build.
+
+Examining the 1,984 files takes a minute before the first row, and the last hundredth took 100 s. A machine sent about 60 GB for its 6.2 GB of rows.
+**Wrong guess:** that a rehearsal with the full share on each machine would show the import's faults. All three grow with the number of parts that are ready at once.

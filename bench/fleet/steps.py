@@ -1,7 +1,9 @@
 """What the client times. Each step adds its figures to figures.jsonl."""
 
 import json
+import os
 import secrets
+import signal
 import subprocess
 import sys
 import time
@@ -65,11 +67,12 @@ def steps(plan: Plan, seconds: float, per_hour: int) -> dict[str, list]:
 def run_step(name: str, words: list, logs: Path, limit: float) -> bool:
     began = time.time()
     with (logs / "figures.jsonl").open("a") as figures:
-        process = subprocess.Popen([sys.executable, "-Pm", *map(str, words)], stdout=subprocess.PIPE)
+        command = [sys.executable, "-Pm", *map(str, words)]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True)
         try:
             printed = process.communicate(timeout=limit)[0]
         except subprocess.TimeoutExpired:
-            process.kill()
+            os.killpg(process.pid, signal.SIGKILL)  # its children hold the pipe too
             printed = process.communicate()[0]
         lines = printed.decode().splitlines()
         step = {"step": name, "began": began, "seconds": time.time() - began, "code": process.returncode}
