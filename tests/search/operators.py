@@ -59,12 +59,14 @@ class Operator:
         """An empty one takes its place. It was drained first, or else died."""
         self.heal()
         self._cluster.wait_healthy(600)
-        name = self._draw.choice(nodes := self._storing()).name
+        name = self._draw.choice(storing := self._storing()).name
+        # A long fault may have had it removed, and the cluster is healthy before it has joined again.
+        eventually(lambda: name in patiently(lambda: nodes(self._cluster)), 60, "its return")
         if self._draw.random() < 0.5:
             self._cluster.run("nodes", "drain", name, "--timeout", 600)
         self._cluster.wipe(name)
         self._cluster.run("nodes", "remove", name)
-        self._cluster.up(nodes=len(nodes))
+        self._cluster.up(nodes=len(storing))
 
     def add_compute_node(self):
         if (count := len(compute_nodes(self._cluster))) < _MOST_COMPUTE_NODES:
