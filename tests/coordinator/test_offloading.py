@@ -104,3 +104,8 @@ def test_idle_storage_machines_take_only_long_tasks():
     assert len(set(site.run(0.2))) == 3
     assert set(Counter(site.run(20)).values()) == {4}
     assert len(set(Site(3, 0, 3, idle=3).run(20))) == 3
+
+
+def test_tasks_that_state_no_time_stay_with_their_holders(monkeypatch):
+    monkeypatch.setattr("medoid.coordinator.jobs.placement.LEAST_GAIN", 0)
+    assert moved(Site(4, 4, 24).run(0)) == {}

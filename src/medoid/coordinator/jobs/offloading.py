@@ -124,7 +124,7 @@ class _Loads:
         self.ends = dict.fromkeys(self._slowness, 0.0)
         for task, node in placed:
             self.ends[node.box] += task.seconds * self._slowness[node.box]
-        self._usual = sum(task.seconds for task, _ in placed) / len(placed)
+        self._usual = max(sum(task.seconds for task, _ in placed) / len(placed), 1e-9)  # some state none
         self._given = Counter[str]()
         self.moved: dict[int, NodeInfo] = {}
 
