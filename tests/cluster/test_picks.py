@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import medoid
+from medoid.jobs.select.groups import census
 from medoid.node.tasks import runner
 from tests.support.cluster import eventually, team_client
 
@@ -53,6 +54,15 @@ def test_every_coordinator_gives_them_early(cluster, rows, scoring, options):
     assert not job.done()
     scoring.set()
     assert early == [job.wait().ids] * 3 == [job.picks()] * 3
+
+
+def test_those_of_several_roots_are_in_the_results_order(rows, scoring, world, monkeypatch):
+    with world.everywhere():
+        monkeypatch.setattr(census, "_TASK_SECONDS", 1e-6)
+    early = (job := rows.submit(20, balance="group")).picks(timeout=60)
+    scoring.set()
+    assert early == (result := job.wait()).ids
+    assert [stage.tasks for stage in result.trace if stage.name == "root"] == [5]
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
