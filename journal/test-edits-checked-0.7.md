@@ -59,11 +59,12 @@ An earlier client reports the same refusal as a conflict, so `load.py` runs its 
 
 Another tester (a model), who wrote none of that code, read every removed or rewritten line of `git diff 00aea274 -- tests` in `tests/faults`, `tests/node`, `tests/storage`, `tests/rows`,
 `tests/search`, `tests/simulator`, `tests/jobs/test_bundles.py` and `tests/data/test_backlog.py`. No limit, time-out, seed, pace, schedule or workload of a fault test has changed.
-In `tests/faults` only `wide.py` differs. The fixed seeds of `tests/search` make the same draws, since the new steps begin at seed 1,000.
+In `tests/faults` only `wide.py` and `shrunk.py` differ. The fixed seeds of `tests/search` make the same draws, since the new steps begin at seed 1,000.
 
 | Test | Change | Verdict |
 |---|---|---|
 | `faults/wide.py` | Two thresholds went with the two lanes, and two of `sizes` are patched in their place. A third was renamed | As strict. The old ones put jobs in both lanes. In one wide run with the new ones, 2,767 orders fell in seven lanes, 160 of them at a size of 1 s or more. `_BURST` is the same |
+| `faults/shrunk.py` | Five numbers are added, so that a plain job with k up to 10 may go by challengers | The requests and the checks are the same. Such jobs now meet faults on the new route, and larger ones keep theirs. Read, and not run |
 | `node/test_board.py` | The tests of two lanes now state the rules of sizes | Each old rule has a successor with exact values. The oldest job is owed a quarter of the cores in place of half, which is the new design. The test of endless streams keeps its seeds, its bound of 100 steps and its bound on memory, and draws from six sizes in place of two lanes |
 | `node/test_lanes.py`, `test_abandoned.py`, `test_short_of_descriptors.py` | Sizes in place of `quick`. The thread is handed its niceness | The same assertions. Which niceness a size gets is now tested in `test_board.py` |
 | `node/test_reading_long_ids.py`, `test_remote_reads.py`, `jobs/test_bundles.py`, `simulator/machine.py` | Stubs and orders follow new fields | No assertion changed |
@@ -72,5 +73,5 @@ In `tests/faults` only `wide.py` differs. The fixed seeds of `tests/search` make
 | `storage/test_piecewise.py` | The stalled sender sends five slices in place of one, on the server's own kind of stream | The same assertions and the same deadline |
 | `rows/test_ipc.py` | Other calls of Arrow are stubbed | The same table and assertion |
 
-The fault runs do not reach all of the new code. Their imports are too small for epochs to overlap, `--shrunk` lowers no number of the pools or the challengers, and no user asks for early picks.
+The fault runs do not reach all of the new code. Their imports are too small for epochs to overlap, `--shrunk` lowers no number of the pools, and no user asks for early picks.
 [checking-teams-and-indexes.md](checking-teams-and-indexes.md) has runs that did.

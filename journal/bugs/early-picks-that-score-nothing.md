@@ -1,6 +1,6 @@
 # A job gave its picks early, and was then refused because they were arbitrary (fixed)
 
-- **Found by** a tester (a model) who compared `job.picks()` with `job.wait()` over 37 kinds of request, with the last task held back.
+- **Found by** a tester (a model) who compared `job.picks()` with `job.wait()` over 35 kinds of request, with the last task held back.
 - **Showed** as 20 IDs from `picks()`, and "the picks score 0" from `wait()`, when all weights were 0 or no candidate was near the target.
 - **Cause.** The rule for early picks listed the refusals of the last task. This one is made later, by the coordinator.
 - **Fix.** A job with weights or a target gives its picks only with its result. In any other job a pick serves itself, so the value is not 0.
