@@ -36,6 +36,7 @@ def select(vectors, attributes=None, partitions=20, best=range(K), **options):
     points = medoid.Points(vectors, attributes=attributes or {}, partitions=partitions, threads=2)
     result = points.select(len(best), **options)
     assert result.rounds <= 3 and len(set(result.ids) - set(options.get("given", ()))) == len(best)
+    assert not {"challenge", "leaf"} <= {stage.name for stage in result.trace}, "more rounds than it reports"
     names = [stage.name for stage in result.trace if stage.reason and stage.name != "frame"]
     return " ".join(names), sum(result.gains) / sum(points.score(best, **options).gains)
 
@@ -81,7 +82,7 @@ def test_weight_that_the_sample_cannot_see_is_left_to_the_leaves():
     vectors[rows] = 0.6 * hubs[:, None] + 0.8 * unit(normal(5, 20 * K, 256)).reshape(K, 20, 256)
     vectors[rows[:, 0]], weight[rows[:, 1:]] = hubs, 1e5
     stages, share = select(vectors, {"w": weight}, best=rows[:, 0], weight="w")
-    assert stages.startswith("sample first challenge leaf") and share > 0.99
+    assert stages.startswith("sample first leaf") and share > 0.99
 
 
 def test_one_heavy_row_is_picked():

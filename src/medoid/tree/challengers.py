@@ -11,7 +11,6 @@ from functools import cached_property
 import numpy as np
 
 from medoid.greedy.demand import Demand
-from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned, greedy
 from medoid.greedy.shortlist import shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
@@ -112,6 +111,10 @@ class FirstAnswer:
     """For each number of a sampled row."""
     heaviest: float
     """A hub of heavier rows may have too few of them in the sample."""
+    earned: float
+    """By the picks, as a share of what is left to gain."""
+    loss: float
+    """What is left to gain, as a share of the weight."""
 
 
 def first_answer(
@@ -132,9 +135,10 @@ def first_answer(
         picks = order[np.argsort(turn, kind="stable")[:k]]
     left = rough.served(rough.codes[picks], threads)
     evidence = problem.evidence(earned(rows.codes[picks], trial, threads), opening.mean_score)
+    at_stake = opening.left * opening.unit
     heaviest = evidence.hub * opening.left * opening.unit / TUNING.evidence
-    unseen = total(weight[weight > heaviest]) / (opening.left * opening.unit)
-    if not will_do(evidence, unseen) or left.effective_rows < _LEAST_EVEN * len(rows):
+    is_seen = sees_enough(evidence.earned, total(weight[weight > heaviest]) / at_stake)
+    if not is_seen or evidence.score < _LEAST_SCORE or left.effective_rows < _LEAST_EVEN * len(rows):
         return None
 
     count = _RIVALS * k + _SPARE_RIVALS
@@ -147,12 +151,13 @@ def first_answer(
         others += _of_hubs(space, rows, count, problem)
     centres = Centres(space, Codes.concatenate([own, *others]), len(own), np.empty(0))
     bits = 8 if space.centre is None else fewest_bits(trial.codes[:512], rows.codes[picks], np.inf)
-    return FirstAnswer(rest[picks], rest[rivals], _with_bars(centres, rows.codes, threads), bits, heaviest)
+    centres, loss = _with_bars(centres, rows.codes, threads), at_stake / total(weight)
+    return FirstAnswer(rest[picks], rest[rivals], centres, bits, heaviest, evidence.earned, loss)
 
 
-def will_do(evidence: Evidence, unseen: float) -> bool:
-    """Whether no hub can hide from the centres. That share of the demand lies in rows too heavy to sample."""
-    return unseen <= _MOST_UNSEEN * evidence.earned and evidence.score >= _LEAST_SCORE
+def sees_enough(earned: float, unseen: float) -> bool:
+    """Whether few hubs can hide from the sample. That share of the demand lies in rows too heavy for it."""
+    return unseen <= _MOST_UNSEEN * earned
 
 
 def _moved(space: Space, rows: Demand, centres: Codes, threads: int) -> Codes:

@@ -1,11 +1,13 @@
 """The route for a small k, on which a share costs about as much as scoring it.
 
 sample       the first partitions send some rows ("sample.more": the next ones, if a filter leaves few)
+weigh        if there are weights, every partition reports how much weight lies in rows of each size
 first        greedy on those gives a first answer, and the centres near which picks may pay
 challenge    every partition sends greedy's picks for those centres, and a sample of its demand
 root         greedy on the challengers and the first answer, for that sample
 
-The first three may show that the route does not suit. The job then goes on with the usual leaves.
+The stages up to first may show that the route does not suit. The job then goes on with the usual leaves.
+Once the first answer is broadcast it may not, as that would take more than three rounds.
 """
 
 import math
@@ -16,7 +18,6 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from medoid.greedy.greedy import earned
 from medoid.greedy.urn import Urn
 from medoid.jobs.parts import pack, unpack
 from medoid.jobs.request import objective_of
@@ -24,7 +25,6 @@ from medoid.jobs.score.estimates import is_plain
 from medoid.jobs.select.common import (
     Scan,
     costs_of,
-    evidence_of,
     for_scoring,
     on_partitions,
     problem_of,
@@ -45,10 +45,10 @@ from medoid.tree.costs import USUAL_MEMORY
 from medoid.tree.finalists import finalists
 from medoid.tree.tuning import TUNING
 
-SAMPLE, MORE, FIRST, CHALLENGE = "sample", "sample.more", "first", "challenge"
+SAMPLE, MORE, WEIGH, FIRST, CHALLENGE = "sample", "sample.more", "weigh", "first", "challenge"
 _ANSWER = Pull(FIRST, (0, 1), name="first")
 _FOR_WEIGHTS = 4  # times the rows, to draw from
-_TRIAL_ROWS = 8192  # of all leaves
+_SIZE_SHIFT = 50  # of a weight's bits. What is left tells four sizes to a doubling
 _HEAVY_PER_PICK = 2
 _POOLED = 64  # rows of a partition, under which a task for each costs more than its rows do
 _SIFTED = 0.5  # of the rows. If more pass a filter, a leaf spares the copy of them
@@ -90,18 +90,20 @@ class _First(msgspec.Struct, frozen=True, array_like=True):
     centres: int
     bits: int
     heaviest: float
+    earned: float
+    loss: float
+    """As in a `FirstAnswer`."""
+
+
+class _Weighed(Scan, frozen=True, gc=False):
+    sizes: list[tuple[float, float]]
+    """For rows of about the same weight: the heaviest, and their sum."""
 
 
 class _Challenged(Scan, frozen=True, gc=False):
     candidates: int
     picks: int
     sampled: int
-    unseen: float
-    """The weight in rows that are too heavy for the first answer's sample."""
-    left: float
-    earned: float
-    given: float
-    """As in a `LeafReport`, for the first answer."""
 
 
 class _LeafOrder(msgspec.Struct, frozen=True, array_like=True):
@@ -173,11 +175,15 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
         pulls.append(Pull(MORE, (0, len(more)), (0, 1), name="sample"))
     if 2 * sampled < sizes.first:  # only a list made from the placement leaves its rows so unevenly
         return None
+    if job.request.weight and WEIGH not in reports:
+        return _weighing(job)
     if FIRST not in reports:
         task = task_of(job, 0, pulls, sampled / points, _first_cost(job, sampled), is_framed=False)
         reason = "greedy on a sample gives a first answer"
         return Stage(name=FIRST, round=1, tasks=(task,), picks=sampled, demand=sampled, reason=reason)
     if not (first := msgspec.msgpack.decode(reports[FIRST][0], type=_First | None)):
+        return None
+    if job.request.weight and not _has_seen_enough(first, scans(job, reports[WEIGH], _Weighed)):
         return None
     if CHALLENGE not in reports:
         return _challenging(job, first, passing, len(seen(SAMPLE) + seen(MORE)))
@@ -236,6 +242,19 @@ def _sampling(job: Job, name: str, partitions: range, share: float, least: int |
     return Stage(name=name, round=0, tasks=tuple(tasks), reason=reason, joins=True)
 
 
+def _weighing(job: Job) -> Stage:
+    costs = ((_reading(job, rows), rows * 5e-8 + 0.001) for rows in job.rows)
+    return Stage(name=WEIGH, round=0, tasks=on_partitions(job, costs, filtered=True), joins=True)
+
+
+def _has_seen_enough(first: _First, leaves: list[_Weighed]) -> bool:
+    """Heavy rows may lie outside the sampled partitions."""
+    sizes = [size for leaf in leaves for size in leaf.sizes]
+    unseen = math.fsum(weight for heaviest, weight in sizes if heaviest > first.heaviest)
+    left = first.loss * math.fsum(weight for _, weight in sizes)
+    return challengers.sees_enough(first.earned, unseen / left)
+
+
 def _challenging(job: Job, first: _First, passing: float, sampled: int) -> Stage:
     leaves, dim = len(job.rows), job.schema.dim
     order = _LeafOrder(_each_sends(job), -(-_Sizes.of(job).rows // leaves), sampled, first)
@@ -257,10 +276,7 @@ def _challenging(job: Job, first: _First, passing: float, sampled: int) -> Stage
     return Stage(name=CHALLENGE, round=2, tasks=tasks, demand=first.centres, reason=reason, joins=True)
 
 
-def _root(job: Job, first: _First, leaves: list[_Challenged]) -> Stage | None:
-    evidence, left = evidence_of(job, leaves), math.fsum(leaf.left for leaf in leaves)
-    if not (left and challengers.will_do(evidence, math.fsum(leaf.unseen for leaf in leaves) / left)):
-        return None
+def _root(job: Job, first: _First, leaves: list[_Challenged]) -> Stage:
     picks, rows = sum(leaf.picks for leaf in leaves), sum(leaf.sampled for leaf in leaves)
     candidates, sent = (
         sum(leaf.candidates for leaf in leaves),
@@ -269,7 +285,7 @@ def _root(job: Job, first: _First, leaves: list[_Challenged]) -> Stage | None:
     cost = _root_cost(job, picks, rows, first.bits)
     task = task_of(job, 0, [sent, _ANSWER], RootOrder((picks, rows), candidates), cost, is_framed=False)
     reason = (
-        f"the first answer earns {evidence.earned:.2g} of what is left to gain; one task can take its "
+        f"the first answer earns {first.earned:.2g} of what is left to gain; one task can take its "
         f"challengers from all {candidates:,} rows"
     )
     return Stage(name="root", round=3, tasks=(task,), picks=picks, demand=rows, reason=reason)
@@ -309,6 +325,15 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
     return Output(table, msgspec.msgpack.encode(_Sampled(urn.count, len(drawn))), np.arange(2))
 
 
+def _weigh(job: Job, task: Task, inputs: Inputs) -> Output:
+    assert task.partition is not None
+    weight = np.sort(_eligible(job, inputs)[1])
+    parts = np.split(weight, np.flatnonzero(np.diff(weight.view(np.int64) >> _SIZE_SHIFT)) + 1)
+    sizes = [(float(part[-1]), total(part)) for part in parts if len(part)]
+    report = msgspec.msgpack.encode(_Weighed(task.partition, inputs.scanned, sizes))
+    return Output(pa.table({"weight": weight[:0]}), report, np.zeros(2, np.int64))
+
+
 def _first(job: Job, task: Task, inputs: Inputs) -> Output:
     received, share = inputs.joined("sample"), msgspec.msgpack.decode(task.params, type=float)
     rows = wire.candidates_in(received, job.schema)
@@ -325,7 +350,8 @@ def _first(job: Job, task: Task, inputs: Inputs) -> Output:
         "values": pa.table({"values": values.ravel()}),
         "centres": pa.table({"scale": scale, "norm": norm, "bar": centres.bar, "own": is_own}),
     }
-    return Output(pack(parts), msgspec.msgpack.encode(_First(len(scale), answer.bits, answer.heaviest)))
+    report = _First(len(scale), answer.bits, answer.heaviest, answer.earned, answer.loss)
+    return Output(pack(parts), msgspec.msgpack.encode(report))
 
 
 def _answer(job: Job, inputs: Inputs) -> tuple[Candidates, pa.ChunkedArray, Centres]:
@@ -343,11 +369,10 @@ def _challenge(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None and task.partition is not None
     order, problem = msgspec.msgpack.decode(task.params, type=_LeafOrder), problem_of(job, inputs)
 
-    def shared() -> tuple[Codes, pa.ChunkedArray, Centres]:
-        picks, rivals, centres = _answer(job, inputs)
-        return centres.space.encode(picks.vectors), rivals, centres
-
-    (first, rivals, centres), share = inputs.once(FIRST, shared), Candidates.of(inputs.share)
+    (_, rivals, centres), share = (
+        inputs.once(FIRST, lambda: _answer(job, inputs)),
+        Candidates.of(inputs.share),
+    )
     (rows, weight), leaves, threads = _eligible(job, inputs), len(job.rows), problem.threads
     picks = centres.challengers(share.vectors, rows, order.picks, threads)
     if task.partition < order.sampled:
@@ -364,12 +389,7 @@ def _challenge(job: Job, task: Task, inputs: Inputs) -> Output:
     packer = wire.Packer(share, twins, Sample(demand.codes, centres.space, facts), order.first.bits, threads)
     table = packer.bucket(picks, weight[rows.searchsorted(picks)], has_sample=True)
 
-    trial, left = demand.drawn(_TRIAL_ROWS // leaves + 1, problem.salt(4)), demand.left * demand.unit
-    report = _Challenged(
-        *(task.partition, inputs.scanned, len(rows), len(picks), len(drawn)),
-        total(weight[weight > order.first.heaviest]),
-        *(left, left * earned(first, trial, threads), left * demand.mean_score),
-    )
+    report = _Challenged(task.partition, inputs.scanned, len(rows), len(picks), len(drawn))
     return Output(table, msgspec.msgpack.encode(report), np.arange(2))
 
 
@@ -379,4 +399,4 @@ def _heaviest(weight: np.ndarray, count: int) -> np.ndarray:
     return np.append(np.flatnonzero(weight > least), np.flatnonzero(weight == least))[:count]
 
 
-TASKS = {SAMPLE: _sample, MORE: _sample, FIRST: _first, CHALLENGE: _challenge}
+TASKS = {SAMPLE: _sample, MORE: _sample, WEIGH: _weigh, FIRST: _first, CHALLENGE: _challenge}

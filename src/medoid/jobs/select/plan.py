@@ -1,7 +1,7 @@
 """The kind "select", whose stages are:
 
-    [find ... find.end,] [avoid ... avoid.end,] [sample, first, challenge,] [trial,] [leaf,] [merge,] root,
-    score ... scoring.end [, complete, rescore ... rescore.end]
+    [find ... find.end,] [avoid ... avoid.end,] [sample, weigh, first, challenge,] [trial,] [leaf,] [merge,]
+    root, score ... scoring.end [, complete, rescore ... rescore.end]
 
 With a target or groups, the stages up to root are those of `for_target` or `by_group`. `rescaling` may add
 range ... range.end at the start, and [draw,] frame before the leaves. A least gain may add sift after the
