@@ -39,6 +39,7 @@ JOBS = {
     "hash": ("select", {"k": 10, "merge_capacity": 600, "routing": "hash", "where": "id > 'é/2'"}, {}),
     "lists": ("select", {"k": 10, "where": "label = 'label 1'", "objective": "rbf", "gamma": 0.1}, LISTS),
     "challengers": ("select", {"k": 3, "where": "row > 900"}, {"exclude": range(950), "given": [2999]}),
+    "weighed challengers": ("select", {"k": 3, "where": "row > 900", "weight": "row"}, {}),
     "default": ("select", {"k": 20, "objective": "rbf", "where": "row > 9"}, {}),
     "least gain": ("select", {"k": 40, "min_gain": 3.0, "merge_capacity": 600}, {}),
     "pieces": ("select", {"k": 9, "objective": "coverage", "threshold": 0.9, "merge_capacity": 1500}, {}),
@@ -120,7 +121,7 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
         monkeypatch.setattr(cache, "_FOR_BUCKETS", 0)
     if name == "pieces":
         with_little_room(monkeypatch.setattr, 1500, is_routed=False)
-    if name == "challengers":
+    if name.endswith("challengers"):
         for field, size in {
             "whole_rows": 1000,
             "challenged_share": 1,
@@ -156,6 +157,8 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
         assert sorted(reads) == list(range(PARTITIONS))
     if name == "challengers":
         assert {"sample.more", "challenge.1"} <= {stage.name for stage in trace}
+    if name == "weighed challengers":
+        assert {"weigh", "challenge"} <= {stage.name for stage in trace}
     if name in ("direct", "region"):
         assert {"leaf.1", "score.1"} <= {stage.name for stage in trace}
 

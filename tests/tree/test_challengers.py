@@ -8,7 +8,9 @@ from bench.generators.stream import unit
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.select import by_challengers
 from medoid.kernels.codes import Space
-from medoid.tree.challengers import Centres
+from medoid.kernels.objectives import Cosine, Rbf
+from medoid.tree.challengers import Centres, first_answer
+from medoid.tree.problem import Problem
 from tests.support.shapes import normal
 from tests.support.snapshot import job_of
 from tests.support.tuning import tuned, with_small_challenges
@@ -72,6 +74,14 @@ def test_a_narrow_filter_goes_to_one_root():
 def test_hubs_too_faint_for_k_means_are_left_to_the_leaves():
     stages, share = select(stars(0.25))
     assert stages.startswith("sample first leaf") and share > 0.9
+
+
+@pytest.mark.parametrize(("common", "objective"), [(0.75, Cosine()), (0, Rbf(0.3))], ids=["mean", "gamma"])
+@pytest.mark.parametrize("hub", [0.2, 0.5])
+def test_faint_hubs_are_left_to_the_leaves_although_every_pair_scores_well(common, objective, hub):
+    vectors = stars(hub, dim=512)[-4096:] + np.float32(common) * unit(normal(7, 1, 512)).astype(np.float32)
+    answer = first_answer(Problem(objective, K, 0, None, 1), vectors, np.ones(len(vectors)), 0.1)
+    assert (answer is None) == (hub < 0.3)
 
 
 def test_weight_that_the_sample_cannot_see_is_left_to_the_leaves():

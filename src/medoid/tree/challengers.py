@@ -30,6 +30,9 @@ _STEPS, _HUB_STEPS = 2, 5  # of k-means
 _BAR = 3  # the rank of the sampled row that sets it. The first may be the centre's own seed
 _HELD_OUT = 2048
 _LEAST_SCORE = 0.2  # with less, the rows of a hub that is twice as good are too unlike for k-means
+_LEAST_NEARER = (
+    0.17  # likewise, if what all rows share is left out. At 0.145 the route loses 0.04 of the gain
+)
 _LEAST_EVEN = 0.35  # of the sample. With fewer rows that count, as beside a huge pile, it is too small
 _MOST_UNSEEN = 0.25  # of what the first answer earns
 
@@ -138,7 +141,8 @@ def first_answer(
     at_stake = opening.left * opening.unit
     heaviest = evidence.hub * opening.left * opening.unit / TUNING.evidence
     is_seen = sees_enough(evidence.earned, total(weight[weight > heaviest]) / at_stake)
-    if not is_seen or evidence.score < _LEAST_SCORE or left.effective_rows < _LEAST_EVEN * len(rows):
+    is_even = left.effective_rows >= _LEAST_EVEN * len(rows)
+    if not (is_seen and is_even and _are_alike(evidence.score, trial, rows, threads)):
         return None
 
     count = _RIVALS * k + _SPARE_RIVALS
@@ -158,6 +162,18 @@ def first_answer(
 def sees_enough(earned: float, unseen: float) -> bool:
     """Whether few hubs can hide from the sample. That share of the demand lies in rows too heavy for it."""
     return unseen <= _MOST_UNSEEN * earned
+
+
+def _are_alike(score: float, trial: Demand, rows: Demand, threads: int) -> bool:
+    """Whether rows that picks give this mean score are alike enough for k-means to find their hubs.
+
+    A common mean, or a small gamma, gives any pair a good score. So picks must also be nearer than strangers.
+    """
+    if score < _LEAST_SCORE:
+        return False
+    strangers = search.listed_distances(trial.codes, rows.codes, np.arange(len(trial))[:, None], threads)
+    near = float(rows.objective.distance_at(np.array([max(1 - score, 0)]))[0])
+    return near <= (1 - _LEAST_NEARER) * total(strangers[:, 0]) / len(trial)
 
 
 def _moved(space: Space, rows: Demand, centres: Codes, threads: int) -> Codes:

@@ -1,0 +1,56 @@
+# Judging the new routes
+
+A tester who wrote none of them tried the route [by challengers](challengers.md), [pools](pools.md) and the [tighter screens](tighter-screens.md) against 00aea274.
+Each figure is one run in process. *Gain* is over a random subset.
+
+## A late decline took more than three rounds
+
+The leaves of `challenge` could still decline, for heavy rows outside the sampled partitions. The usual rounds then followed, and `rounds` did not count the first two.
+
+| option | verdict |
+|---|---|
+| Report the true number | It breaks the promise openly |
+| Decline every job with weights | Such jobs lose the route's speed |
+| **Every partition reports the sizes of its weights first** (`weigh`) | Built. It depends on no other stage, so it is preparation. It costs a job with weights one more reading of its shares, which was not timed |
+
+Sizes come in four steps to a doubling, and a step counts as unseen if its heaviest row is. Without weights the sample is a random share, and its held-out rows decide alone. So the leaves' second trial is gone.
+
+## Faint hubs behind a good score
+
+The route declined under a mean score of 0.2. But a common mean, or a small gamma, gives every pair more than that. Hubs that are too faint for k-means then passed.
+
+```python
+v = unit(normal(200_000, 768)) * sqrt(1 - hub**2) + hub * hubs[star]; v[:k] = hubs
+v = 0.8 * v + 0.6 * unit(normal(1, 768))    # or, in its place, rbf with a small gamma
+```
+
+| k, hub's cosine | 00aea274 | challengers | share of the hubs' gain, or of their value |
+|---|---|---|---|
+| 100, 0.25 | 0.78 | 0.69 | gain |
+| 100, 0.3 | 0.90 | 0.86 | gain |
+| 100, 0.35 | not run | 0.985 | gain |
+| 10, 0.15 | 1.00 | 0.93 | gain |
+| 100, 0.25, gamma 0.3 | 0.992 | 0.970 | value |
+| 100, 0.3, on 360,000 x 384 | 0.824 | 0.828 | gain |
+
+Now picks must also leave the rows at most 0.83 of the squared distance between strangers. That declines the four that lost. The corpus has 0.81 at k = 10 and 0.71 at k = 100, and keeps the route.
+The number comes from these few instances. **Open:** faint hubs within several far domains would pass this rule too, as strangers then lie far apart. That was not tried.
+
+## What held
+
+- On 200,000 corpus rows with k = 100 the gain was 1.016 of the old with a filter by topic, 1.001 with many copies, 0.997 with 1,000 given points, and 1.027 under `rbf` (k = 300). With Pareto weights the route declined.
+- The route reached 0.998 of the hubs or more on eight other planted instances at 768 dimensions, with rare hubs, given points, a pile or `rbf`. It declined four more, one of them with a few heavy rows.
+- Challengers with and without weights, pools and a sketched root gave the same bits on three threads with the best kernel as on two with AVX2. No pick broke `exclude`, `candidates` or `avoid`. The last two never take the new routes.
+- The older hard cases `few_weighted_rows`, its `rbf` twin, `little_left_after_given`, `target_with_popular_rows` and `same_subset` gave 1.0, and `long_tail_wide` 0.994 of 0.1.0's gain. None of them ends by challengers or pools.
+- Not run: `long_tail`, `usual_threshold`, the cases of input, and these jobs on a real cluster.
+
+## The changed tests
+
+| file | verdict |
+|---|---|
+| `tests/faults/shrunk.py` | No limit, timing, request or seed changed. Five more numbers are lowered, so jobs with k up to 10 may now go by challengers, and meet the usual leaves less often |
+| `tests/faults/wide.py` | It follows renamed and replaced thresholds of the scheduler. Whether the new values put as many stages in each lane was not checked |
+| `test_tree_plan.py` | The same assertions, on the plan that follows a decline. They do not cover the sizes of the new route's own stages |
+| `test_needs.py` | As strict. The first stage, which it names, is now `sample` |
+| `test_coreset.py` | Stricter: one more case and one more assertion |
+| `test_sketches.py` | As strict: it patches a renamed constant, and has a new test |
