@@ -20,8 +20,9 @@ Sizes come in four steps to a doubling, and a step counts as unseen if its heavi
 The route declined under a mean score of 0.2. But a common mean, or a small gamma, gives every pair more than that. Hubs that are too faint for k-means then passed.
 
 ```python
-v = unit(normal(200_000, 768)) * sqrt(1 - hub**2) + hub * hubs[star]; v[:k] = hubs
-v = 0.8 * v + 0.6 * unit(normal(1, 768))    # or, in its place, rbf with a small gamma
+v = unit(normal(200_000, 768)) * sqrt(1 - hub**2) + hub * hubs[star]
+v[:k] = hubs
+v = 0.8 * v + 0.6 * unit(normal(1, 768))  # or, in its place, rbf with a small gamma
 ```
 
 | k, hub's cosine | 00aea274 | challengers | share of the hubs' gain, or of their value |
@@ -39,7 +40,7 @@ The number comes from these few instances. **Open:** faint hubs within several f
 ## What held
 
 - On 200,000 corpus rows with k = 100 the gain was 1.016 of the old with a filter by topic, 1.001 with many copies, 0.997 with 1,000 given points, and 1.027 under `rbf` (k = 300). With Pareto weights the route declined.
-- The route reached 0.998 of the hubs or more on eight other planted instances at 768 dimensions, with rare hubs, given points, a pile or `rbf`. It declined four more, one of them with a few heavy rows.
+- Before that rule, the route reached 0.998 of the hubs or more on eight other planted instances at 768 dimensions, with rare hubs, given points, a pile or `rbf`. It declined four more, one of them with a few heavy rows.
 - Challengers with and without weights, pools and a sketched root gave the same bits on three threads with the best kernel as on two with AVX2. No pick broke `exclude`, `candidates` or `avoid`. The last two never take the new routes.
 - The older hard cases `few_weighted_rows`, its `rbf` twin, `little_left_after_given`, `target_with_popular_rows` and `same_subset` gave 1.0, and `long_tail_wide` 0.994 of 0.1.0's gain. None of them ends by challengers or pools.
 - Not run: `long_tail`, `usual_threshold`, the cases of input, and these jobs on a real cluster.
