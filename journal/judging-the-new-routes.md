@@ -35,7 +35,28 @@ v = 0.8 * v + 0.6 * unit(normal(1, 768))  # or, in its place, rbf with a small g
 | 100, 0.3, on 360,000 x 384 | 0.824 | 0.828 | gain |
 
 Now picks must also leave the rows at most 0.83 of the squared distance between strangers. That declines the four that lost. The corpus has 0.81 at k = 10 and 0.71 at k = 100, and keeps the route.
-The number comes from these few instances. **Open:** faint hubs within several far domains would pass this rule too, as strangers then lie far apart. That was not tried.
+The number comes from these few instances.
+
+## Open: faint hubs within domains
+
+Between domains strangers lie far apart, so such data passes both rules. Below, the route has **0.82 of 00aea274's gain** (10,401 for 12,735), and 0.71 of the hubs'. At a cosine of 0.25 it has 1.09 of the old gain.
+Comparing each pick with other rows of its own domain, and not with strangers, might tell these apart. That was not tried.
+
+```python
+import numpy as np
+
+import medoid
+from bench.generators.stream import unit
+
+rng, rows, k, hub = np.random.default_rng(1), 200_000, 100, 0.2
+v, hubs = (unit(rng.standard_normal((n, 768), "f4")) for n in (rows, k))
+star, _ = rng.integers(k, size=rows), rng.random(rows)
+v = (1 - hub**2) ** 0.5 * v + hub * hubs[star]
+v[:k], star[:k] = hubs, range(k)
+v = 0.8 * v + 0.6 * unit(rng.standard_normal((4, 768), "f4"))[star % 4]
+points = medoid.Points(v.astype("f2"), partitions=16)
+print(points.select(k).value - points.score(range(5000, 5000 + k)).value)
+```
 
 ## What held
 
@@ -43,7 +64,9 @@ The number comes from these few instances. **Open:** faint hubs within several f
 - Before that rule, the route reached 0.998 of the hubs or more on eight other planted instances at 768 dimensions, with rare hubs, given points, a pile or `rbf`. It declined four more, one of them with a few heavy rows.
 - Challengers with and without weights, pools and a sketched root gave the same bits on three threads with the best kernel as on two with AVX2. No pick broke `exclude`, `candidates` or `avoid`. The last two never take the new routes.
 - The older hard cases `few_weighted_rows`, its `rbf` twin, `little_left_after_given`, `target_with_popular_rows` and `same_subset` gave 1.0, and `long_tail_wide` 0.994 of 0.1.0's gain. None of them ends by challengers or pools.
-- Not run: `long_tail`, `usual_threshold`, the cases of input, and these jobs on a real cluster.
+- A job with weights went by challengers on three nodes, and gave the same IDs and value as in process.
+- Seven families of `bench.planted` (k = 10 or 50) reached 0.999 of the optimum or more. Only `axes` goes by challengers, as the others use `coverage`.
+- Not run: `long_tail`, `usual_threshold`, `two_domains`, the cases of input, pools beside 00aea274, and the new stage under faults.
 
 ## The changed tests
 
