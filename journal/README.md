@@ -97,6 +97,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 |---|---|
 | [where-the-time-goes.md](where-the-time-goes.md) | the main job at full size, stage by stage, beside its limit; an import that failed there |
 | [challengers.md](challengers.md), [tighter-screens.md](tighter-screens.md) | a small k in one cheap pass; the tree for a large k on long vectors |
+| [judging-the-new-routes.md](judging-the-new-routes.md) | an outside check of their quality, and one loss that is still open |
 | [one-pass.md](one-pass.md), [reading-a-share.md](reading-a-share.md) | scoring against its rooflines; exact reads, and the index for filters |
 | [smallest-job-first.md](smallest-job-first.md), [a-paused-coordinator.md](a-paused-coordinator.md) | one size for each job in place of two lanes; adopting a silent machine's jobs |
 | [early-picks.md](early-picks.md), [teams-and-floods.md](teams-and-floods.md) | the IDs before they are scored; shares, priorities, and a pace for new collections |
