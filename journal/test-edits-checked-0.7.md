@@ -75,3 +75,17 @@ In `tests/faults` only `wide.py` and `shrunk.py` differ. The fixed seeds of `tes
 
 The fault runs do not reach all of the new code. Their imports are too small for epochs to overlap, `--shrunk` lowers no number of the pools, and no user asks for early picks.
 [checking-teams-and-indexes.md](checking-teams-and-indexes.md) has runs that did.
+
+## The last edits, and two changes to an import's parts
+
+A third tester (a model), who wrote none of them, read these and did not run them. No fault test's limit, timing, workload or seed has changed. `search/operators.py` now waits up to 60 s for a removed node
+to join again before it drains it (seed 9005). The wait draws nothing, ends at once if the node is listed, and fails if it never returns. `faults/wide.py` follows a rename and still sets the same
+comparison in `placement.py` to 0. `test_install.py` passes over only medoid's own extras, which must exist and are checked in their turn. `support/lake.py` now names Iceberg's metadata as a table without a catalog does, by default.
+The test of the doubt keeps the catalog's names and requires the refusal under `as_given` too, so it is stricter.
+
+Neither change to the parts lets a late write overtake a later one. The wait for a turn to commit (9721dbfc) still comes before the commit and its checks. Only parts of the same import are no longer rivals (ba21dfb5),
+and those rank by their numbers. Every other write is still compared with each part, and `RecentWrites` keeps its revisions in order when two parts are answered out of order.
+A part now holds its stamp while it waits for a turn, so a long queue can delay a purge.
+
+The same tester had three nodes import a Delta table of 1,200 files of ten rows, once, on four busy cores. It ended with the right rows in 119 s. For the last 50 s one reader worked alone, and in a sample of 3 s most of its time
+went to `sum(table.nbytes for table in tables)` in `readers/cutting.py`. That sum is made anew for each batch, so it is quadratic in the files of a part. A running total would remove it.
