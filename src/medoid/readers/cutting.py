@@ -39,7 +39,7 @@ def parts_of(
     recipe: Recipe, batches: Iterable[Batch], rows: int, part_bytes: int
 ) -> Iterator[tuple[Batch, bool]]:
     """Each part of a feed of so many `rows`, and whether it is the last. It keeps none while it waits."""
-    tables, skipped, left = list[pa.Table](), list[BadRow](), rows
+    tables, skipped, left, size = list[pa.Table](), list[BadRow](), rows, 0
 
     def cut() -> tuple[Batch, bool]:
         part = Batch(joined(tables), list(skipped))
@@ -51,8 +51,9 @@ def parts_of(
         tables.append(sound)
         skipped += bad
         left -= len(sound) + len(bad)
-        size = sum(table.nbytes for table in tables) + recipe.batch_bytes // 2
-        if left and (size >= part_bytes or len(skipped) >= MAX_LISTED):
+        size += sound.nbytes
+        if left and (size + recipe.batch_bytes // 2 >= part_bytes or len(skipped) >= MAX_LISTED):
+            size = 0
             yield cut()
     if tables:
         yield cut()  # only now has every reader seen its file's end
