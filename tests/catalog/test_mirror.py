@@ -4,14 +4,25 @@ import random
 
 import pytest
 
+from medoid.catalog import history
 from medoid.catalog.etcd import Full
-from medoid.catalog.tables import InBackup, Mirror, Table
+from medoid.catalog.tables import TABLES, InBackup, Mirror, Table
+
+
+def undeclared(prefix):
+    """Or the process's later tests would take it for one of the catalog's."""
+    table = Table(prefix, int, InBackup.DROPPED)
+    TABLES[:] = [each for each in TABLES if each is not table]
+    return table
 
 
 @pytest.fixture
 async def store(cluster, monkeypatch):
     monkeypatch.setattr("medoid.catalog.tables._COUNTED_AT_ONCE", 110)
+    # A mirror rightly scans if etcd is slow to replay its history, or has dropped it after half a minute.
+    monkeypatch.setattr("medoid.catalog.etcd._PATIENCE", 300)
     async with cluster.etcd() as store:
+        await store.txn((), [history._READING.put("test", (await store.txn((), ())).revision)])
         scan, store.scans = store.dated_scan, 0
 
         async def counting(*arguments):
@@ -23,7 +34,7 @@ async def store(cluster, monkeypatch):
 
 
 async def filled(store, prefix):
-    table, model = Table(prefix, int, InBackup.DROPPED), {f"{number:04}": number for number in range(1000)}
+    table, model = undeclared(prefix), {f"{number:04}": number for number in range(1000)}
     await store.in_batches(map(table.put, model, model.values()))
     await (mirror := Mirror(store, table)).refresh()
     return table, model, mirror
@@ -40,9 +51,7 @@ async def test_it_follows_writes_and_deletes_without_another_scan(store):
             batch = {f"{draw.randrange(1500):04}": draw.randrange(9) for _ in range(min(writes, 50))}
             await store.in_batches(map(table.put, batch, batch.values()))
             model |= batch
-        await store.txn(
-            (), [table.delete_under(f"0{turn}1"), Table("followed-not/", int, InBackup.DROPPED).put("a", 1)]
-        )
+        await store.txn((), [table.delete_under(f"0{turn}1"), undeclared("followed-not/").put("a", 1)])
         model = {key: value for key, value in model.items() if not key.startswith(f"0{turn}1")}
         assert await read(mirror) == model
     assert store.scans == 1
