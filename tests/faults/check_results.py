@@ -144,6 +144,8 @@ def _may_score_nothing(rows, request, used, candidates):
     if any(scores(given, number) for number in np.unique(group[given])):
         return False
     is_barren = np.array([not scores(candidates, number) for number in range(len(due))])
+    if candidates.any() and is_barren.all():  # whatever is due, no subset scores
+        return True
     is_spared = (due[~is_barren] < 1 - TOLERANCE).all()
     return is_spared and np.ceil(due[is_barren]).sum() >= min(request["k"], candidates.sum())
 
