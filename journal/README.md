@@ -96,6 +96,8 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | The speed and features of 0.7.0 | |
 |---|---|
 | [where-the-time-goes.md](where-the-time-goes.md) | the main job at full size, stage by stage, beside its limit; an import that failed there |
+| [one-box-in-turns.md](one-box-in-turns.md) | the main job, small jobs and the teams' load on 32 cores, in turns with 0.6.0 |
+| [fifty-machines.md](fifty-machines.md) | the teams' load, power losses and borrowed machines, on real disks and networks |
 | [challengers.md](challengers.md), [tighter-screens.md](tighter-screens.md) | a small k in one cheap pass; the tree for a large k on long vectors |
 | [judging-the-new-routes.md](judging-the-new-routes.md) | an outside check of their quality, and one loss that is still open |
 | [one-pass.md](one-pass.md), [reading-a-share.md](reading-a-share.md) | scoring against its rooflines; exact reads, and the index for filters |

@@ -4,6 +4,7 @@ python -m bench.fleet KIT pack --hosts 'host{}' --workers 800 --recovery URL    
 KIT/run start NUMBER --data DIR --logs DIR &      on each: 0 to 2 coordinate, 3 is the client, the rest work
 KIT/run time --logs DIR                           on the client: all steps, or those that are named
 KIT/run time traffic once --under 'a rack down'   the same, while you cut machines off
+KIT/run time once --under borrowed                after starting the --borrowed machines, which only compute
 KIT/run do --logs DIR -- NAME medoid dedup ...    any other module and its words, as a step
 KIT/run check NUMBER --logs DIR                   on each worker
 KIT/run summary --logs DIR                        with all machines' logs somewhere under DIR
@@ -85,7 +86,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("verb", choices=verbs)
     parser.add_argument("which", nargs="*", help="a machine's number, or the names of steps")
     sizes = {"workers": 800, "rack": 40, "nodes": 1, "points": 2 * 10**9, "dim": 64, "partitions": 10_000}
-    for name, default in sizes.items():
+    for name, default in (sizes | {"borrowed": 0}).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("-k", type=int, default=50_000)
     parser.add_argument("--hosts", default="127.0.0.1")

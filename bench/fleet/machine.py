@@ -39,6 +39,8 @@ def commands(plan: Plan, number: int, kit: Path, data: Path) -> dict[str, list]:
     node += ["--coordinators", plan.addresses("coordinator"), "--data-dir", data]
     if "{}" not in plan.hosts:  # each would take the whole box for its own
         node += ["--cores", plan.nodes, "--memory", f"{2 * plan.nodes}G"]
+    if number not in plan.worker_numbers:
+        node.append("--compute-only")
     return {} if number == CLIENT else {"node": node}
 
 
@@ -92,7 +94,7 @@ def start(plan: Plan, number: int, kit: Path, data: Path, files: Path, logs: Pat
     data.mkdir(parents=True, exist_ok=True)
 
     async def stay() -> None:
-        if number > CLIENT:
+        if number in plan.worker_numbers:
             await serve_files(files, plan.host(number), plan.port(number, "files"))
         await meter(logs / f"meter-{number}.jsonl", data)
 
@@ -101,7 +103,7 @@ def start(plan: Plan, number: int, kit: Path, data: Path, files: Path, logs: Pat
             with (logs / f"{name}-{number}.log").open("a") as log:
                 words = [sys.executable, "-Pm", "medoid", name, *map(str, options)]
                 children.append(subprocess.Popen(words, stdout=log, stderr=log))
-        if number > CLIENT:
+        if number in plan.worker_numbers:
             generate(plan, number, files)
         asyncio.run(stay())
     finally:

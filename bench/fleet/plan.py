@@ -21,7 +21,7 @@ _CHECKOUT = Path(__file__).parents[2]
 
 
 class Plan(msgspec.Struct):
-    """Machines are numbered from 0: three with etcd and a coordinator, one client, and the workers."""
+    """Machines are numbered from 0: three coordinators, a client, the workers, and any borrowed."""
 
     hosts: str
     """Their names, with {} for the number. With no {}, they are one box, and get ports of their own."""
@@ -34,6 +34,8 @@ class Plan(msgspec.Struct):
     dim: int
     partitions: int
     k: int
+    borrowed: int = 0
+    """Machines after the workers, whose nodes are compute-only."""
     recovery: str = ""
     """The coordinators' recovery location. Without one they share the first machine, and a folder there."""
 
@@ -44,6 +46,10 @@ class Plan(msgspec.Struct):
     @property
     def worker_numbers(self) -> range:
         return range(FIRST_WORKER, FIRST_WORKER + self.workers)
+
+    @property
+    def machines(self) -> int:
+        return self.worker_numbers.stop + self.borrowed
 
     def rack_of(self, number: int) -> int:
         return (number - FIRST_WORKER) // self.rack
@@ -91,7 +97,7 @@ def pack(kit: Path, plan: Plan) -> None:
     subprocess.run([*install, _CHECKOUT, "joblib", "psutil", "threadpoolctl", *stores], check=True)
     shutil.copytree(_CHECKOUT / "bench", kit / "lib/bench", dirs_exist_ok=True)
     shutil.copy(shutil.which("etcd") or _CHECKOUT / ".tools/bin/etcd", kit / "etcd")
-    command("certs", kit / "certs", *sorted({plan.host(each) for each in range(plan.worker_numbers.stop)}))
+    command("certs", kit / "certs", *sorted({plan.host(each) for each in range(plan.machines)}))
     (script := kit / "run").write_text(
         '#!/bin/sh\nkit=$(dirname "$(realpath "$0")")\n'
         f'PYTHONPATH="$kit/lib" exec {os.path.realpath(sys.executable)} -P -m bench.fleet "$kit" "$@"\n'
