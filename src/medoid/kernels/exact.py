@@ -26,6 +26,8 @@ class Cover:
     """To that pick: the kernel's value for rbf, and otherwise the cosine."""
     closeness: np.ndarray
     """To that pick: minus the squared distance for rbf, and otherwise the cosine."""
+    records: np.ndarray | None = None
+    """Only from `recorded`: each point with each pick that is nearer to it than all before."""
 
     @cached_property
     def gains(self) -> np.ndarray:
@@ -67,6 +69,21 @@ def cover(
     groups: Groups | None = None,
 ) -> Cover:
     return _pass(objective, points, picks, weights, np.full(len(points), -np.inf), True, threads, groups)
+
+
+def recorded(
+    objective: Objective,
+    points: np.ndarray,
+    picks: np.ndarray,
+    floor: np.ndarray,
+    room: int,
+    threads: int = 1,
+) -> Cover:
+    """A cover that starts from that closeness, with its records unless they are more than `room`.
+
+    Those come in any order, as a point times 2^32 plus a pick.
+    """
+    return _pass(objective, points, picks, None, floor.copy(), True, threads, room=room)
 
 
 def gains_over(
@@ -113,7 +130,7 @@ def cosines(
 ) -> np.ndarray:
     """Of those pairs of rows, with the bits that `cover` gives."""
     out, rows = np.empty(len(first_rows)), (each.astype(np.int64) for each in (first_rows, second_rows))
-    loops(_loops.portable).cosines(*_alike(first, second), *rows, out, threads)
+    loops(_loops.portable).cosines(*alike(first, second), *rows, out, threads)
     return out
 
 
@@ -137,22 +154,27 @@ def _pass(
     in_turn: bool,
     threads: int,
     groups: Groups | None = None,
+    room: int = 0,
 ) -> Cover:
     point_group, pick_group = _renumbered(*groups) if groups else np.empty((2, 0), np.int32)
     largest = picks[pick_group == np.bincount(pick_group).argmax()] if len(pick_group) else picks
     axes = _main_axes(points, largest, objective.unit)
-    points, picks = _alike(points, picks)
+    points, picks = alike(points, picks)
     weights = np.empty(0) if weights is None else np.ascontiguousarray(weights, np.float64)
     nearest, scores = np.empty(len(points), np.int32), np.empty(len(points))
     gains = np.empty((len(picks), 4), np.uint64)
     # No result here depends on the integers, so the "numpy" kernel has no twin of this loop to offer.
     loop = loops(_loops.portable).cover
-    form, outputs = native_form(objective), (closeness, nearest, scores, gains)
-    loop(points, picks, axes, weights, point_group, pick_group, *form, in_turn, *outputs, threads)
-    return Cover(gains, nearest, closeness if objective.unit else scores, closeness)
+    form, outputs = (
+        native_form(objective),
+        (closeness, nearest, scores, gains, log := np.empty(room, np.int64)),
+    )
+    count = loop(points, picks, axes, weights, point_group, pick_group, *form, in_turn, *outputs, threads)
+    records = log[:count] if room and count <= room else None
+    return Cover(gains, nearest, closeness if objective.unit else scores, closeness, records)
 
 
-def _alike(*matrices: np.ndarray) -> list[np.ndarray]:
+def alike(*matrices: np.ndarray) -> list[np.ndarray]:
     """In one type, as the native loops take it."""
     if all(rows.dtype == np.float16 for rows in matrices):
         return [np.ascontiguousarray(rows).view(np.uint16) for rows in matrices]

@@ -11,8 +11,6 @@
 
 MEDOID_BEGIN
 
-enum class Score { kCosine, kRbf, kCoverage };
-
 template <class Stored>
 struct Pass {
   const Vectors<Stored> points, picks;
@@ -24,6 +22,9 @@ struct Pass {
   double* closeness;
   int32_t* nearest;
   double* scores;
+  int64_t* log;  // of the records: see `cover`
+  const int64_t log_size;
+  int64_t records = 0;
   std::vector<Sum> gains = std::vector<Sum>(picks.count);
   std::vector<uint8_t> opened = std::vector<uint8_t>(points.count);  // past kSketchFrom picks, and in no stage yet
   std::mutex gains_mutex{};
@@ -41,10 +42,7 @@ struct Pass {
   static constexpr size_t kSharedPairs = 1 << 22;  // from which the threads share one group's points
   static constexpr int64_t kEncodingCost = 1500;  // in screened pairs for each pick, with a margin
 
-  MEDOID_INLINE double score(double close) const {
-    if (kind == Score::kRbf) return exponential(parameter * close);
-    return kind == Score::kCosine ? std::max(close, 0.0) : double(close >= parameter);
-  }
+  MEDOID_INLINE double score(double close) const { return score_of(close, kind, parameter); }
 
   MEDOID_INLINE double reach(int32_t point) const {
     return closeness[point] >= (points.unit ? 1 : 0) ? -1 : points.distance_within(closeness[point]);
@@ -55,7 +53,7 @@ struct Pass {
     Pass& pass;
     const int32_t *points, *picks;  // the row at each place
     struct Step {
-      int32_t pick;
+      int32_t pick, point;
       double gain;
     } steps[2 * kHitsAtOnce];
     int waiting = 0;
@@ -100,14 +98,15 @@ struct Pass {
       // Copies, since the compiler cannot tell that no store changes them.
       const auto [closeness, scores, nearest, weights, in_turn] =
           std::tuple(pass.closeness, pass.scores, pass.nearest, pass.weights, pass.in_turn);
+      const bool logs = pass.log_size > 0;
       for (int i = 0; i < count; i++) {
         const auto [point, pick] = pair(i);
         const double close = measured[i], best = closeness[point];
         const bool nearer = close > best;
         if (pass.kind == Score::kRbf && !nearer) continue;  // only its score costs more than a branch
         const double rise = pass.score(close), before = scores[point];
-        steps[waits] = {pick, (rise - before) * (weights ? weights[point] : 1)};
-        waits += nearer & (rise > before);
+        steps[waits] = {pick, point, std::max(rise - before, 0.0) * (weights ? weights[point] : 1)};
+        waits += nearer & ((rise > before) | logs);
         if (!in_turn) continue;
         closeness[point] = std::max(best, close);
         nearest[point] ^= (nearest[point] ^ pick) & -int32_t(nearer);
@@ -120,6 +119,8 @@ struct Pass {
     void flush() {
       const std::lock_guard<std::mutex> lock(pass.gains_mutex);
       for (int i = 0; i < waiting; i++) pass.gains[steps[i].pick].add(steps[i].gain);
+      if ((pass.records += waiting) <= pass.log_size)
+        for (int i = 0; i < waiting; i++) pass.log[pass.records - waiting + i] = int64_t{steps[i].point} << 32 | steps[i].pick;
       waiting = 0;
     }
   };
@@ -313,10 +314,13 @@ struct Pass {
 // The columns of `axes` are finite, and best the data's main axes. They and `weights` may be empty.
 // So may both lists of groups. If not, a point meets only the picks of its group.
 // `scores` gets each point's final score.
+// Unless `log` is empty, it gets every record in any order, as a point times 2^32 plus a pick, and their number is
+// returned. If that is more than fit, it lacks some.
 template <class Stored>
-void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<double> weights,
+int64_t cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<double> weights,
            In<int32_t> point_group, In<int32_t> pick_group, int kind, double parameter, bool in_turn,
-           Out<double> closeness, Out<int32_t> nearest, Out<double> scores, Out<uint64_t, 2> gains, int threads) {
+           Out<double> closeness, Out<int32_t> nearest, Out<double> scores, Out<uint64_t, 2> gains, Out<int64_t> log,
+           int threads) {
   const size_t count = points.shape(0);
   require(points.shape(1) == picks.shape(1) && points.shape(1) >= 1 && points.shape(1) <= 4096, "wrong dimension");
   require(std::max(count, picks.shape(0)) < INT32_MAX - kTilePicks, "too many rows");
@@ -327,7 +331,8 @@ void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<doub
   require(!pick_group.size() || (pick_group.size() == picks.shape(0) && point_group.size() == count), "wrong groups");
   const bool unit = Score(kind) != Score::kRbf;
   Pass<Stored> pass{{points, unit}, {picks, unit, threads}, axes, Score(kind), parameter,
-                    weights.size() ? weights.data() : nullptr, in_turn, closeness.data(), nearest.data(), scores.data()};
+                    weights.size() ? weights.data() : nullptr, in_turn, closeness.data(), nearest.data(), scores.data(),
+                    log.data(), int64_t(log.size())};
   for (size_t point = 0; point < count; point++) {
     nearest(point) = -1;
     pass.scores[point] = pass.score(closeness(point));
@@ -337,6 +342,7 @@ void cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<doub
   else
     pass.scan(rows_between(0, count), rows_between(0, picks.shape(0)), threads);
   for (size_t pick = 0; pick < picks.shape(0); pick++) pass.gains[pick].write(&gains(pick, 0));
+  return pass.records;
 }
 
 template <class Stored>

@@ -176,6 +176,13 @@ MEDOID_INLINE double exponential(double x) {
   return std::ldexp(1 + series, twos);
 }
 
+enum class Score { kCosine, kRbf, kCoverage };
+
+MEDOID_INLINE double score_of(double close, Score kind, double parameter) {
+  if (kind == Score::kRbf) return exponential(parameter * close);
+  return kind == Score::kCosine ? std::max(close, 0.0) : double(close >= parameter);
+}
+
 // A sum of up to 2^32 doubles, none negative, that does not depend on their order.
 //
 // It is fixed point, in three 32-bit digits whose place follows the largest term. Digits never carry, so a term
