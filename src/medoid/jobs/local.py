@@ -13,7 +13,9 @@ import pyarrow as pa
 from medoid.errors import TooLarge
 from medoid.jobs import blas, plan
 from medoid.jobs.kinds import kind_named, resolve
+from medoid.jobs.memos import InMemory, Memos
 from medoid.jobs.request import Request
+from medoid.jobs.score.warm import is_refresh
 from medoid.jobs.tasks import Inputs, Job, Once, Output, Stage, Task, by_name
 from medoid.kernels.threads import map_in_threads
 from medoid.rows.ipc import decode_table, write_table
@@ -33,12 +35,13 @@ def run(
     threads: int | None = None,
     on_stage: Callable[[Stage], None] | None = None,
     on_task: Callable[[], None] = lambda: None,
+    memos: Memos | None = None,
 ) -> Output:
     """The job's result: if its last stage has several tasks, their tables in one.
 
     The request is resolved, `job.attachments` is filled in, and a job without a "frame" attachment makes its
     own if a task needs one. `on_stage` is called as each stage starts. `shares`, and `on_task` as each task
-    ends, are called from any thread.
+    ends, are called from any thread. `memos` may serve several jobs.
     """
     threads = threads or usable_cores()
     tables = dict(attachments or {})
@@ -46,6 +49,8 @@ def run(
     lists = {name: len(table) for name, table in tables.items() if name != "frame"}
     job = msgspec.structs.replace(job, attachments=lists)
     plan.largest_sure_stage(job)  # refuses before any work is done
+    if memos is None and is_refresh(job):
+        memos = InMemory(psutil.virtual_memory().available / 4)
     checkpoints = set(kind_named(job.kind).checkpoints)
 
     reports: dict[str, list[bytes]] = {}
@@ -69,6 +74,7 @@ def run(
             threads=_threads_for(task.index, len(stage.tasks), *sharing),
             once=once,
             shares=shares if task.borrows else None,
+            memos=memos,
         )
         output = plan.run_task(job, stage.name, task, inputs)
         on_task()

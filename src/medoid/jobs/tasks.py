@@ -21,6 +21,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from medoid.jobs.memos import Memos
 from medoid.jobs.request import Request
 from medoid.jobs.slicing import Members, cut
 from medoid.rows.schema import Schema
@@ -185,6 +186,8 @@ class Inputs:
     """No row that fails `where` is left in it."""
     shares: Callable[[int], pa.Table] | None = None
     """For a task that `borrows`."""
+    memos: Memos | None = None
+    """For a task with a share. They only save time."""
 
     @property
     def scanned(self) -> int:

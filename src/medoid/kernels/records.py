@@ -104,9 +104,9 @@ def cover(
     return replace(whole, records=None), Records(picks.prints, keys, points.prints, counts, ranks, closeness)
 
 
-def extra_bytes(points: int, picks: int) -> int:
+def extra_bytes(points: int, picks: int, has_earlier: bool) -> int:
     """Beyond those of `exact.cover`."""
-    return 32 * _room(points, picks)
+    return (16 if has_earlier else 8) * _room(points, picks)
 
 
 def places_in(prints: np.ndarray, earlier: np.ndarray) -> np.ndarray:
@@ -207,11 +207,13 @@ class _Search:
             return None if own is None else rows[own >> 32] << 32 | ranks[own & _PICK]
 
         so_far = np.full(len(self.points), -np.inf)  # by the earlier blocks
+        at_once = len(self.points) // 3 + 1024  # so that their copies fit in a plain pass's memory
         for block in _blocks(len(self.picks)):
             inside = np.flatnonzero((gaps.first < block.stop) & (gaps.stop > block.start))
-            if len(inside):
-                rows, firsts = np.unique(gaps.point[inside], return_index=True)
-                ranks = np.maximum(gaps.first[inside[firsts]], block.start)
+            inside = inside[np.unique(gaps.point[inside], return_index=True)[1]]  # each point's first
+            for start in range(0, len(inside), at_once):
+                some = inside[start : start + at_once]
+                rows, ranks = gaps.point[some], np.maximum(gaps.first[some], block.start)
                 found = self.among(rows, block, np.maximum(floor(rows, ranks), so_far[rows]))
                 so_far[rows] = found.closeness
                 yield placed(found, rows, np.arange(block.start, block.stop))

@@ -17,6 +17,7 @@ from medoid.node.fetched import Fetched
 from medoid.node.files import Files
 from medoid.node.generations import Fence
 from medoid.node.joining import disk_id, stay_a_compute_node, stay_joined
+from medoid.node.memos import Notebook
 from medoid.node.naming import naming
 from medoid.node.storing import save, store
 from medoid.node.tasks.desk import Desk
@@ -45,8 +46,9 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         serve(app, WHO, who)
         serve(app, WHICH_RELEASE, tell_release)
         board = Board(config.box_dir, config.cores, config.memory)
-        files = Files(config, peers, board, lambda: runner.spills.size)
-        runner: Runner = Runner(config, peers, files, board)
+        files = Files(config, peers, board, lambda: runner.spills.size + notebook.size)
+        notebook: Notebook = Notebook(config, files.shelf)
+        runner: Runner = Runner(config, peers, files, board, notebook)
         app.on_response_prepare.append(board.notice)
         crew = Crew(config.url, peers, files.inventory)
         crew.add_routes(app)
@@ -57,7 +59,8 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         serve_line(app, LINE, lambda line: Desk(config.url, runner, neighbours).serve(line))
         if config.cache is None:
             _serve_files(app, config, files, board)
-            own = files.background(), stay_joined(config, peers, process, crew.unasked_for)
+            notebook.add_routes(app)
+            own = [files.background(), notebook.run(), stay_joined(config, peers, process, crew.unasked_for)]
         else:
             files.shelf.cache = fetched = Fetched(peers, config.cache)
             serve(app, EVICT, fetched.evict)
@@ -66,7 +69,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
                 runner.release_all()
                 await fetched.clear()
 
-            own = every(60, fetched.expire), stay_a_compute_node(config, peers, process, drop_rows)
+            own = [every(60, fetched.expire), stay_a_compute_node(config, peers, process, drop_rows)]
         async with running(board.run(), runner.background(), neighbours.run(), *own):
             await run_until_signalled(app, listener)
 

@@ -168,7 +168,7 @@ class Space(msgspec.Struct, frozen=True):
     """Tells the disks of one box apart."""
     free: int
     spilled: int = 0
-    """The bytes of this node's outputs of tasks, which make way for files."""
+    """The bytes of this node's memos and outputs of tasks, which make way for files."""
     owed: int = 0
     """What is used of the reserve."""
     reserve: int = 1 << 30

@@ -81,6 +81,8 @@ class Order(msgspec.Struct, frozen=True, kw_only=True):
     """Of the job, in seconds of each core. On a box the smallest goes first."""
     age: float = 0.0
     """Seconds. Among jobs of a size the oldest goes first."""
+    collection: str = ""
+    """The uid of the one whose shares the tasks read."""
 
     @property
     def relays(self) -> list[str]:

@@ -313,6 +313,7 @@ class Execution:
             share=self._size.share,
             size=self._sizes.of_stage(self._size, first.box_seconds, spent, cores),
             age=first.started - self._began,
+            collection=work.snapshot.uid,
         )
         for attempt in attempts:
             task, node = attempt.task, attempt.node

@@ -15,6 +15,7 @@ from medoid.coordinator.context import Context
 from medoid.errors import Error
 from medoid.net.loops import all_of
 from medoid.protocol.coordinators import DRIVEN
+from medoid.protocol.memos import FORGET_MEMOS, Forget
 from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.outputs import RELEASE_JOBS
 
@@ -52,6 +53,20 @@ class Memories:
         for each in new:
             self._is_clear[each] = each.name not in caching if each.joined else each.name in released
         return {each for each in wanted if not self._is_clear[each]}
+
+    async def forget_memos(self, nodes: Sequence[NodeInfo], order: Forget) -> set[str]:
+        """Returns the nodes that have none of those left, and will take no more."""
+        turns = asyncio.Semaphore(_AT_ONCE)
+
+        async def forget(node: NodeInfo) -> str:
+            async with turns:
+                with contextlib.suppress(Error):
+                    if node.release >= 7:
+                        await self._context.peers.call(node.url, FORGET_MEMOS, order, timeout=_PATIENCE)
+                    return node.name
+            return ""
+
+        return set(await all_of(map(forget, nodes))) - {""}
 
     async def _release_ended_jobs(self, nodes: Sequence[NodeInfo]) -> set[str]:
         """Returns the nodes that have done so."""

@@ -21,6 +21,7 @@ from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import digest_of
 from medoid.catalog.purges import (
     ERASED_BY,
+    EVERY_EPOCH,
     FINISHED_PURGES,
     PURGES,
     Purge,
@@ -40,6 +41,7 @@ from medoid.coordinator.upkeep.held import Held, uncleared
 from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.errors import Error
 from medoid.protocol.files import ANY_STAMP, REMOVE, Remove
+from medoid.protocol.memos import Forget
 from medoid.storage.drafts import UNFINISHED
 
 _MOST_NOTED, _MOST_AWAY = 2_000, 200  # in a purge's record
@@ -60,6 +62,8 @@ class _Watch:
     """Suspects that outlasted a step. A backup may keep them, and then repair copies them to other nodes."""
     dropped: list[str] = field(default_factory=list)
     away: set[str] = field(default_factory=set)
+    without_memos: set[tuple[str, str]] = field(default_factory=set)
+    """The nodes that have deleted theirs, each with its disk."""
     in_memory: set[Stay] | None = None
     """The nodes that may still have the rows there. None until the files have gone."""
     last_steps: int = 0
@@ -133,6 +137,7 @@ class Remnants:
         since = self._erased_by.get(stored.created, math.inf)
         innocent.update(name for name, at in self._replaced.items() if at >= since)
         suspects, away = self._suspects(stored, listing, innocent - {ids_file}, await self._dropped(stored))
+        away += sorted(await self._with_memos(self._watches[key], purge) - set(away))
         # Even with none of its files in sight: a disk may yet bring them back.
         keeping = [each for each in unsearched if each.uid != UNKNOWN or each.files & suspects]
         left = suspects.difference(*(each.files for each in keeping))
@@ -173,6 +178,18 @@ class Remnants:
         if not ids:  # nothing reads it, so it needs no grace
             await asyncio.gather(*(self._remove(node, ids_file) for node in self._survey.holdings))
         return is_ending and watch.last_steps <= _LAST_STEPS
+
+    async def _with_memos(self, watch: _Watch, purge: Purge) -> set[str]:
+        """The nodes that may still have some. All the collection's go, as each knows its job's picks."""
+        if not self._memories:
+            return set()
+        survey = self._survey
+        left = [node for node in survey.nodes.values() if (node.name, node.disk) not in watch.without_memos]
+        order = Forget(dict.fromkeys(watch.dropped, EVERY_EPOCH) | {purge.uid: purge.through})
+        asked = [node for node in left if survey.holdings[node.name].answers]
+        done = await self._memories.forget_memos(asked, order)
+        watch.without_memos.update((node.name, node.disk) for node in asked if node.name in done)
+        return {node.name for node in left} - done
 
     async def _clear_memory(self, watch: _Watch, away: list[str], is_early: bool) -> list[str]:
         """Returns the compute-only nodes to wait for. It is early while a task could fetch the old files."""

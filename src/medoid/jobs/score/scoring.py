@@ -27,7 +27,7 @@ from medoid.jobs.request import (
     is_picking,
     objective_of,
 )
-from medoid.jobs.score import estimates, examples, groups, totals
+from medoid.jobs.score import estimates, examples, groups, totals, warm
 from medoid.jobs.score.projection import MAP_SAMPLE, draw_map
 from medoid.jobs.score.summary import RESULT_COLUMNS, Summary
 from medoid.jobs.shares import eligible, group_objectives, lookup, strata
@@ -127,7 +127,8 @@ def _next_stage(
         seconds = round.finalists * cover_seconds(int(rows * share_counted), centres, dim)
         # A share's second copy is gone before it is scored, unless some of its rows do not count.
         freed = min(share_bytes(job, rows), cover_bytes(rows, centres, dim)) * all_count
-        return _memory(job, rows, centres, others) - freed, seconds + rows * 3e-8 + 0.0002
+        memory = _memory(job, rows, centres, others) + warm.extra_bytes(job, rows, centres) - freed
+        return memory, seconds + rows * 3e-8 + 0.0002
 
     is_narrow = filtered and NARROW * share_counted < 1
     narrow = _memory(job, max(job.rows) // NARROW, centres, others) * is_narrow
@@ -267,7 +268,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
 
     for place, (name, picks) in enumerate(finalists.items()):
         chosen = _after(given, picks)
-        whole = group_objectives.cover(job.request, points, chosen, weights, inputs.threads)
+        whole = warm.cover(job, task, inputs, points, chosen, weights)
         reply[f"sums.{name}"] = _sums(whole, len(given))
         reply[f"examples.{name}"] = examples.of_share(share, keep, whole, len(given), columns)
         if job.request.min_gain:

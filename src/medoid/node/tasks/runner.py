@@ -29,6 +29,7 @@ from medoid.net.server import serve
 from medoid.node.box.board import Board, Need, Turn
 from medoid.node.config import NodeConfig
 from medoid.node.files import Files
+from medoid.node.memos import Notebook
 from medoid.node.tasks.borrowing import Borrowed
 from medoid.node.tasks.broadcast import Broadcast
 from medoid.node.tasks.cache import Cache, Kept
@@ -67,7 +68,10 @@ _UNCLAIMED_SECONDS = 30  # for which a task, its inputs or its output wait for a
 
 
 class Runner:
-    def __init__(self, config: NodeConfig, peers: Peers, files: Files, board: Board) -> None:
+    def __init__(
+        self, config: NodeConfig, peers: Peers, files: Files, board: Board, notebook: Notebook | None = None
+    ) -> None:
+        self._notebook = notebook
         self._config = config
         self._crew = crew_of(config.box, config.machine)
         self._peers = peers
@@ -288,6 +292,7 @@ class Runner:
                 grow,
                 once,
                 shares=borrowed if task.borrows else None,
+                memos=self._notebook.of(order, start.partition) if self._notebook else None,
             )
 
             def niceness() -> int:
