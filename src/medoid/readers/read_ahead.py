@@ -10,13 +10,13 @@ _LEAST, _MOST_AHEAD = 64 << 10, 4 << 20
 
 
 class Windows(BaseCache):  # type: ignore[misc]
-    """It reads ahead by a part of what has been used so far, so a glance at a file fetches little."""
+    """It fetches about a quarter more than is used, also if that is one narrow column of a wide file."""
 
     def __init__(self, fetcher: Fetcher, size: int) -> None:
         super().__init__(_LEAST, fetcher, size)
         self._windows: dict[int, memoryview] = {}
         """By their starts, the last used last."""
-        self._used = 0
+        self._used = self._fetched = 0
 
     def _fetch(self, start: int, stop: int) -> bytes:
         parts, stop = [], min(stop, self.size)
@@ -34,9 +34,10 @@ class Windows(BaseCache):  # type: ignore[misc]
             if first <= start < first + len(window):
                 self._windows[first] = self._windows.pop(first)
                 return first
-        end = stop + min(max(self._used // 4, _LEAST), _MOST_AHEAD)
+        end = stop + min(max(self._used + self._used // 4 - self._fetched, _LEAST), _MOST_AHEAD)
         end = min(end, self.size, *(first for first in self._windows if first > start))
         self._windows[start] = memoryview(self.fetcher(start, end))
+        self._fetched += end - start
         if len(self._windows) > _WINDOWS:
             del self._windows[next(iter(self._windows))]
         return start

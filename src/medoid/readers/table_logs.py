@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Container, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import groupby
 from typing import Any
 
 from medoid.errors import BadRequest, Error, Forbidden, Unavailable
@@ -36,9 +37,11 @@ def refuse_logged_table(files: Sequence[File], advice: str, named: Container[Fil
             raise table_refusal(file, "Iceberg", advice)
         for folder in _folders_above(file, file in named):
             under[file.filesystem][folder].append(file)
-    for filesystem, folders in under.items():
-        check = partial(_check_folder, advice, named, set[File]())
-        listing.side_by_side(filesystem, check, list(folders.items()))
+    check = partial(_check_folder, advice, named, set[File]())
+    # Each web server is a filesystem, and there may be hundreds.
+    for _, own in groupby(under, lambda each: (listing.is_web(each) and listing.is_concurrent(each)) or each):
+        alike = list(own)
+        listing.side_by_side(alike[0], check, [place for each in alike for place in under[each].items()])
 
 
 def table_refusal(file: File, kind: str, advice: str) -> BadRequest:
