@@ -13,10 +13,12 @@ import socket
 import tempfile
 import time
 from collections import Counter
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
 import psutil
+import pyarrow as pa
 import uvloop
 from msgspec.structs import replace
 
@@ -44,15 +46,21 @@ from medoid.protocol.crews import ASK_CREW
 from medoid.protocol.fetching import lay_out
 from medoid.protocol.release import WHICH_RELEASE, tell_release
 from medoid.protocol.tasks import LINE
+from medoid.protocol.transfers import RESOLVE
 from medoid.readers import orders
+from medoid.readers.confinement import real_paths
 from medoid.rows.digest import Tally
+from medoid.rows.ipc import encode_table
+from medoid.rows.schema import HASH
 from medoid.storage.container import Container
 from medoid.storage.preparing import Prepared
+from medoid.storage.recounting import fingerprints
 
 ROWS_A_FILE = 1_250_000
 IN_BATCH, IN_SEGMENT = 40, 65  # bytes of a row beside its vector
 PART, GATHER, SEAL, MERGE = 20e-9, 6e-9, 25e-9, 20e-9  # CPU seconds a byte, with the work of those it calls
 SLICE = 0.002
+HASHES = np.arange(ROWS_A_FILE, dtype=np.uint64) << np.uint64(43)
 
 totals = Counter[str]()
 fleet: dict[str, "StandIn"] = {}
@@ -75,6 +83,7 @@ class StandIn:
         handlers |= {calls.REMOVE: self.remove, calls.SEAL: self.seal, calls.COMPACT: self.merge}
         handlers |= {orders.EXAMINE: self.examine, orders.READ_PART: self.read_part}
         handlers |= {calls.GATHER: self.gather, calls.DROP_LOT: self.drop}
+        handlers |= {calls.SLICES: self.slices, calls.COPY: self.copy, RESOLVE: self.resolve}
         if self.config.name == "m0":
             board = Board(self.config.box_dir, self.config.cores, self.config.memory)
             worker = Worker(self.config, board)
@@ -119,13 +128,28 @@ class StandIn:
         return await self.spread(calls.Spread(calls.Put(order.name, "", 0), order.targets), range(size))
 
     async def read(self, asked: calls.Read, _) -> WithBulk:
-        ((name, digest),) = asked.files
-        sections = Container.over(self.files[name], digest).sections(asked.sections)
-        return WithBulk([[*map(len, sections)]], lay_out(sections))
+        if asked.sections == ():  # whether it has them
+            return WithBulk([[] for _ in asked.files], [])
+        files = [Container.over(self.files[name], it).sections(asked.sections) for name, it in asked.files]
+        return WithBulk([[*map(len, each)] for each in files], lay_out(chain(*files)))
+
+    async def slices(self, asked: calls.Slices, _) -> WithBulk:
+        """Only a part's hashes are asked for."""
+        ((name, *_),) = asked.files
+        await asyncio.sleep(self.options.lag)
+        table = encode_table(pa.table({HASH: HASHES[: len(self.files[name]) // (self.vector + IN_BATCH)]}))
+        return WithBulk([len(table)], lay_out([table]))
+
+    async def copy(self, order: calls.Copy, _) -> None:
+        name = order.file.name
+        self.files[name] = next(each.files[name] for each in fleet.values() if name in each.files)
 
     async def remove(self, order: calls.Remove, _) -> None:
         for name in order.names:
             self.files.pop(name, None)
+
+    async def resolve(self, urls: list[str], _) -> list[str]:
+        return real_paths(urls)
 
     async def examine(self, order: orders.Examine, _) -> orders.Examined:
         files = (await self.examiner.examine(replace(order, helpers={fleet["m0"].config.url: 1}), _)).new
@@ -143,6 +167,8 @@ class StandIn:
             return part
         attributes = order.recipe.schema.attributes
         made = Prepared(rows=rows, attributes=attributes, bulk=True, adds_rows=True, kind="rows")
+        if not getattr(batch.shape, "leaves_ids", False):  # as before release 0.7.0
+            made = replace(made, id_set=HASHES[:rows].tobytes(), fingerprints=fingerprints(HASHES[:rows]))
         return replace(
             part, taken=calls.Taken(made, batch.name, size, "0" * 32, await self.write(batch, size))
         )
@@ -175,6 +201,11 @@ class StandIn:
         return calls.Built(versions=rows, size=size, digest="0" * 32, holders=await self.write(order, size))
 
 
+def peak_memory(process: psutil.Process) -> int:
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return 1024 * int(status.partition("VmHWM:")[2].split()[0])
+
+
 def import_all(own: list, folder: str, options: argparse.Namespace) -> None:
     real = {each.name: each.pid for each in own if each.role == "node"}
     for pid in real.values():
@@ -189,7 +220,7 @@ def import_all(own: list, folder: str, options: argparse.Namespace) -> None:
     busy = totals.pop("seconds of work") / seconds / options.nodes / options.cores
     print(f"{seconds:.1f} s, with the stand-ins' cores {busy:.0%} busy")
     for process, name in processes.items():
-        print(f"{name}: {used[name]:.1f} CPU s, {process.memory_info().rss / 1e6:.0f} MB")
+        print(f"{name}: {used[name]:.1f} CPU s, at most {peak_memory(process) / 1e6:.0f} MB")
     print(", ".join(f"{count:,.0f} {what}" for what, count in sorted(totals.items())))
     print(f"a node pulled from up to {max(len(each.sources) for each in fleet.values())} others")
     print(f"and stored up to {max(each.most_stored for each in fleet.values()) / 1e9:.1f} GB")
@@ -230,6 +261,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--disk", type=float, default=7, help="free GB on each node")
     parser.add_argument("--speed", type=float, default=1, help="of a stand-in's core")
+    parser.add_argument("--lag", type=float, default=0, help="seconds until one sends a part's IDs")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, local_cluster(3, "--tls", "--coordinators", "3"):
         write_file(Path(folder), Corpus(1000, options.dim, dtype="float16"), 0, 1000)

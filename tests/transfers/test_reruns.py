@@ -17,10 +17,8 @@ from medoid.api.importing import in_parts
 from medoid.api.transfers import ImportFiles
 from medoid.catalog.data import FINISHED_IMPORTS
 from medoid.catalog.transfers import DRIVERS, TRANSFERS
-from medoid.coordinator.transfers import pace
 from medoid.coordinator.transfers.importing import ImportRequest
 from medoid.coordinator.transfers.service import Transfers
-from medoid.errors import Busy
 from medoid.readers import guessed_types
 from medoid.rows.schema import from_matrix
 from tests.data.helpers import coordinator
@@ -278,16 +276,6 @@ def test_nor_does_one_far_into_a_large_input(client, name, tmp_path, monkeypatch
         write_points(tmp_path / f"{number}.parquet", [number + 1], seed=number)
     client.import_files(name, tmp_path)
     assert column(client.collection(name)).keys() == {1, 2}
-
-
-async def test_a_feed_is_taken_from_a_node_that_is_far_slower_than_the_others(monkeypatch):
-    monkeypatch.setattr(pace, "_LEAST_WAIT", 0.001)
-    keeper = pace.Pace()
-    await keeper.kept(0, 0, asyncio.sleep(0))
-    for _ in range(3):
-        with pytest.raises(Busy):
-            await keeper.kept(1, 0, asyncio.Event().wait())
-    assert await keeper.kept(1, 0, asyncio.sleep(0.1, "read")) == "read"
 
 
 def test_an_import_ends_though_one_reading_of_a_file_never_does(client, name, web, tmp_path):

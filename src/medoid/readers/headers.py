@@ -1,5 +1,6 @@
 """Files, readers and shards as messages, so that one machine decides from what others have opened."""
 
+import copy
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, partial
 from typing import Any, Self
@@ -89,6 +90,7 @@ class _Facts(msgspec.Struct, array_like=True):
     notes: dict[str, str]
     versions: dict[str, set[str]] = {}
     class_labels: set[str] = set()
+    can_skip: bool = False
 
 
 class ReaderHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -184,6 +186,11 @@ class _Described(Reader):
 
     def is_empty(self, name: str) -> bool:
         return self._opened.is_empty(name)
+
+    def from_row(self, first: int) -> Reader:
+        rest = copy.copy(self)
+        rest._opened, rest.rows = self._opened.from_row(first), self.rows - first
+        return rest
 
     def tables(self, columns: Columns, rows: int, alone: bool = False) -> Iterator[pa.Table]:
         return self._opened.tables(columns, rows, alone)

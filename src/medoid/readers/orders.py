@@ -88,11 +88,24 @@ class ReadPart(msgspec.Struct, frozen=True, kw_only=True):
     """None if it has been written before."""
     earlier: str = ""
     """A digest of the parts before it."""
+    first_row: int = 0
+    """The count of their rows."""
+    skips: bool = False
+    """Whether a node may begin there, and not read them again. Then only its tags show a file's change."""
+
+    @property
+    def can_skip(self) -> bool:
+        first, *others = self.shards
+        return first.vectors.facts.can_skip and not (others or first.metadata or first.left_out)
 
     def after(self, part: "Part") -> "ReadPart":
         """The next order, once this one has given that part."""
         return msgspec.structs.replace(
-            self, number=self.number + 1, earlier=digest([self.earlier, part.name])
+            self,
+            number=self.number + 1,
+            earlier=digest([self.earlier, part.name]),
+            first_row=self.first_row + part.rows + part.skipped_rows,
+            skips=False,
         )
 
 

@@ -34,6 +34,7 @@ class Reader(ABC):
     is_one_vector = False  # a 1-D array or a lone JSON object: a point, or else a model's settings
     is_one_object = False  # JSON with an ID of its own, which may be a row's or a document's
     has_gaps = False  # rows of empty cells lie before or among the others
+    can_skip = False  # it has `from_row`, and a version by which a change shows
     stamp: Stamp | None = None  # of a file that `medoid export` wrote
     exported: Kinds | None = None  # the attributes that it had then
 
@@ -95,6 +96,10 @@ class Reader(ABC):
 
     def keep_empty_rows(self, at_the_end: bool) -> None:  # noqa: B027
         """Count rows of empty cells from now on, since the places of the others say what they are."""
+
+    def from_row(self, first: int) -> "Reader":
+        """Of the later rows only. The earlier ones are not read."""
+        raise NotImplementedError
 
     def texts(self, name: str) -> pa.Array:
         """A whole column. Text keeps its spelling, and other formats their type."""

@@ -41,6 +41,11 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     def vector_bytes(self) -> int:
         return self.schema.dim * np.dtype(self.schema.vector_type).itemsize
 
+    @property
+    def batch_rows(self) -> int:
+        """Unless long text makes them fewer."""
+        return self.batch_bytes // (self.vector_bytes + 64)
+
     def batches(
         self, shard: Shard, first_row: int = 0, doubt: Callable[[str], object] | None = None
     ) -> Iterator[Batch]:
@@ -72,8 +77,8 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
                         doubt(f"{shard.name}: {text}")
             return batch if left_out is None else _without(batch, start, left_out[start : start + len(piece)])
 
-        start = 0
-        for table in shard.tables(columns, self.batch_bytes // (self.vector_bytes + 64), self.id_column):
+        start = shard.start
+        for table in shard.tables(columns, self.batch_rows, self.id_column):
             for piece in self._within_size(table):
                 yield partial(check, start, piece)
                 start += piece.num_rows

@@ -42,6 +42,7 @@ class Shard:
         self.stem = file.stem  # from which `--id-from-path` makes IDs
         self.metadata = metadata
         self.left_out: LeftOut | None = None
+        self.start = 0  # its first row's place in the file
         if self.metadata is not None:
             if vectors.has_gaps and (self.metadata.has_gaps or self.metadata.rows != self.rows):
                 for reader in vectors, self.metadata:
@@ -65,6 +66,13 @@ class Shard:
     @property
     def files(self) -> list[File]:
         return [reader.file for reader in (self.vectors, self.metadata) if reader]
+
+    def from_row(self, first: int) -> "Shard":
+        """Of one that has no metadata and leaves no row out."""
+        assert not (self.metadata or self.left_out)
+        rest = Shard(self.vectors.from_row(first), None)
+        rest.stem, rest.start = self.stem, first
+        return rest
 
     def number_rows(self, on_into_the_next: bool) -> None:
         """The rows' places become their IDs, so an empty one is a bad row, unless metadata has none."""

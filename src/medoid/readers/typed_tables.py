@@ -1,9 +1,11 @@
 """Files whose columns have types: Parquet, and Arrow's own (Feather, and Hugging Face's saved data sets)."""
 
+import copy
 import re
 from abc import abstractmethod
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import Any
 
 import numpy as np
@@ -36,6 +38,8 @@ _LONE_BATCH = "its stream has one batch and no end mark, so it may be cut short 
 
 
 class TypedReader(Reader):
+    _first = 0  # the row at which `_batches` begins
+
     def __init__(self, file: File, vector_column: str | None, has_vectors: bool) -> None:
         super().__init__(file)
         self._vectors: VectorColumns | None = None
@@ -96,7 +100,7 @@ class TypedReader(Reader):
         return as_id_column(column, as_text=self.kinds.get(name) == "string")
 
     def _read(self, columns: list[str], rows: int) -> Iterator[pa.Table]:
-        start = 0
+        start = self._first
         for batch in self._batches([name for name in columns if name not in self._ranges], rows):
             batch.validate(full=True)  # Arrow trusts a file's offsets, and that its text is UTF-8
             yield from _by_unfolded_size(self._whole(pa.Table.from_batches([batch]), start).select(columns))
@@ -166,7 +170,13 @@ class ParquetReader(TypedReader):
         are_numbered = all(b"PARQUET:field_id" in (each.metadata or {}) for each in schema)
         if are_numbered and _ICEBERGS_NAME.fullmatch(self.file.stem):
             self.notes[OF_ICEBERG] = "it was written for a table of Iceberg, which may have deleted its rows"
+        self.can_skip = self.file.has_version
         return schema
+
+    def from_row(self, first: int) -> Reader:
+        rest = copy.copy(self)
+        rest._first, rest.rows = first, self.rows - first
+        return rest
 
     def _batches(self, columns: list[str], rows: int) -> Iterator[pa.RecordBatch]:
         return self._stored_batches(columns, rows, columns)
@@ -175,7 +185,7 @@ class ParquetReader(TypedReader):
         with self.file.open(in_order=False) as source:
             has_text = any(self.kinds.get(name) == "string" for name in known_as)
             step = min(rows, _TEXT_ROWS) if has_text else rows
-            yield from _joined(_open(source).iter_batches(step, columns=columns, use_threads=False), rows)
+            yield from _joined(_batches_from(_open(source), self._first, step, columns), rows)
 
 
 class ArrowReader(TypedReader):
@@ -214,6 +224,21 @@ def refuse_cut_streams(readers: Sequence[Reader], advice: str) -> None:
     for reader in (each for each in readers if NO_END in each.notes):
         if reader.notes[NO_END] != _LONE_BATCH or reader.file.suffix in marked:
             raise BadRequest(f"{reader.file.name}: {reader.notes[NO_END]}; fetch it again, or {advice}")
+
+
+def _batches_from(
+    parquet: pq.ParquetFile, first: int, rows: int, columns: list[str]
+) -> Iterator[pa.RecordBatch]:
+    groups, spare = None, 0
+    if first:
+        footer, count = parquet.metadata, parquet.num_row_groups
+        starts = [0, *accumulate(footer.row_group(number).num_rows for number in range(count))]
+        groups = range(bisect_right(starts, first) - 1, count)
+        spare = first - starts[groups.start]
+    for batch in parquet.iter_batches(rows, groups, columns, use_threads=False):
+        if not spare or spare < len(batch):
+            yield batch[spare:]
+        spare = max(spare - len(batch), 0)
 
 
 def _joined(batches: Iterable[pa.RecordBatch], rows: int) -> Iterator[pa.RecordBatch]:

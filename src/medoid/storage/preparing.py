@@ -64,6 +64,8 @@ class Shape(msgspec.Struct, frozen=True):
     all_fingerprints: bool = False
     """Otherwise there are none if the catalog could not take them."""
     with_id_set: bool = False
+    leaves_ids: bool = False
+    """Then a bulk batch comes with neither of those, and `with_ids` adds them."""
     barred: bytes = b""
     """Digests of the IDs whose rows are counted, but not written."""
     barred_values: dict[str, bytes] = {}
@@ -91,6 +93,11 @@ def id_set_of(hashes: np.ndarray) -> bytes:
     return np.sort(hashes).tobytes()
 
 
+def with_ids(prepared: Prepared, hashes: np.ndarray) -> Prepared:
+    """From its batch's column of hashes."""
+    return msgspec.structs.replace(prepared, id_set=hashes.tobytes(), fingerprints=fingerprints(hashes))
+
+
 def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
     """There is no file if there are no rows."""
     rows = check(shape.schema)
@@ -108,14 +115,16 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
     partitions = shape.partitions << shape.splits
     arranged, _ = arrange(rows.drop_columns(untyped), partitions, shape.placement_key)
-    with_prints = shape.all_fingerprints or len(arranged) <= _MOST_PRINTS[kind]
+    bulk = is_bulk(arranged, partitions)
+    tells_ids = not (bulk and shape.leaves_ids)
+    with_prints = tells_ids and (shape.all_fingerprints or len(arranged) <= _MOST_PRINTS[kind])
     prepared = Prepared(
         rows=sent,
         repeated=rows.num_rows - arranged.num_rows,
         attributes=attributes,
         origins=origins_in(rows),
-        id_set=id_set_of(arranged[HASH].to_numpy()) if shape.with_id_set else b"",
-        bulk=is_bulk(arranged, partitions),
+        id_set=id_set_of(arranged[HASH].to_numpy()) if tells_ids and shape.with_id_set else b"",
+        bulk=bulk,
         splits=shape.splits,
         adds_rows=kind == "rows",
         kind=kind,

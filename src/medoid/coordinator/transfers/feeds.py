@@ -1,11 +1,11 @@
-"""Having the nodes write every part of an import. One node at a time reads each feed."""
+"""Having the nodes write every part of an import. A node reads a feed's parts in order."""
 
 import asyncio
 import contextlib
 import logging
 import secrets
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -17,12 +17,12 @@ from medoid.catalog.data import Collection, Receipt
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.imports.stages import NAMED, parts_of, still_open
 from medoid.coordinator.data.writes.intake import ByNode
-from medoid.coordinator.transfers.pace import Pace
+from medoid.coordinator.transfers.racing import Feed, read_all
 from medoid.coordinator.transfers.run import Run
 from medoid.coordinator.transfers.slowest import Slowest
 from medoid.coordinator.transfers.waves import Waves
 from medoid.errors import Error
-from medoid.net.loops import all_of, running
+from medoid.net.loops import breathing, running
 from medoid.net.peers import patiently
 from medoid.protocol.files import Taken
 from medoid.protocol.grid import WIDE
@@ -30,6 +30,7 @@ from medoid.protocol.transfers import BatchOrder, Reach
 from medoid.readers.cutting import feeds_of, size_of
 from medoid.readers.headers import ShardHeader
 from medoid.readers.orders import READ_PART, Input, Part, ReadPart
+from medoid.storage.preparing import Prepared
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ _LEAST_PART, _MOST_PART = 16 << 20, 128 << 20
 _PARTS_IN_MEMORY = 24
 _LONGEST = 3600.0
 _COMMITS_AT_ONCE = 16  # each more would need connections of its own to etcd
+_IDS_HELD = 16 << 20  # about 200 MB. At five million rows a second, a node has 3 s to send a part's
 
 
 def part_bytes_for(files: Input, memory: int) -> int:
@@ -64,9 +66,11 @@ class Feeds:
         self._run, self._data, self._info = run, run.data, run.info
         self._stored, self._files, self._part_bytes, self._reach = stored, files, part_bytes, reach
         self._most_bytes = part_bytes or files.recipe.batch_bytes
-        self._pace, self._checked, self._only_reads = Pace(), set[int](), False
+        self._checked, self._only_reads = set[int](), False
         self._commits, self._gate = asyncio.Semaphore(_COMMITS_AT_ONCE), asyncio.Lock()
+        self._with_ids = asyncio.Semaphore(max(_IDS_HELD * size_of(files.recipe, 1) // self._most_bytes, 1))
         self._reads, self._seals = Slowest(), Slowest()
+        self._at_nodes = set[str]()
         self._landed = defaultdict[int, dict[int, Receipt]](dict)
         self._names = {node.url: node.name for node in run.data.context.members.nodes.values()}
 
@@ -101,17 +105,19 @@ class Feeds:
         info.rows = sum(part.rows for parts in self._landed.values() for part in parts.values())
         info.skipped_rows, info.skipped = 0, []
         feeds = feeds_of(self._files.recipe, [shard.rows for shard in shards], self._part_bytes)
-        await all_of(self._feed(feed, [shards[at] for at in own]) for feed, own in enumerate(feeds) if own)
+        found = (self._feed(feed, [shards[at] for at in own]) for feed, own in enumerate(feeds) if own)
+        await read_all([feed async for feed in breathing(found) if feed], self._at_nodes)
         if (read := info.rows + info.skipped_rows) != info.expected_rows:
             raise Error(f"{read:,} rows were read, and not {info.expected_rows:,}")
         info.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
 
-    async def _feed(self, feed: int, shards: list[ShardHeader]) -> None:
+    def _feed(self, feed: int, shards: list[ShardHeader]) -> Feed | None:
+        """None if it has been read."""
         landed = sum(part.rows for part in self._landed[feed].values())
         if feed in self._checked and landed == sum(shard.rows_kept for shard in shards):
-            return
+            return None
         files = [file for shard in shards for file in shard.files]
-        order: ReadPart | None = ReadPart(
+        order = ReadPart(
             reach=self._reach.at(file.origin for file in files),
             recipe=self._files.recipe,
             shards=shards,
@@ -119,24 +125,16 @@ class Feeds:
             part_bytes=self._part_bytes,
             feed=secrets.token_hex(8),
         )
+        return Feed(self._run.dealer, order, partial(self._part, feed), partial(self._count, feed))
 
-        async def read_on(url: str) -> None:
-            nonlocal order
-            while order:
-                # In a task of its own, with whose end its claim on the quota ends.
-                part = await asyncio.create_task(self._part(url, feed, order))
-                self._count(part, is_new=order.number not in self._landed[feed])
-                order = None if part.is_last else order.after(part)
-
-        await self._run.dealer.run(
-            read_on, files[0].name, near=files[0].origin, got_to=lambda: order and order.number
-        )
-
-    async def _part(self, url: str, feed: int, order: ReadPart) -> Part:
+    async def _part(self, feed: int, url: str, order: ReadPart) -> Part:
         async def call(order: ReadPart) -> Part:
-            reading = self._data.context.peers.call(url, READ_PART, order, timeout=_LONGEST)
-            with self._reads.timing(f"part {order.number} of feed {feed} on {self._names.get(url, url)}"):
-                return await self._pace.kept(feed, order.number, reading)
+            self._at_nodes.add(order.feed)
+            try:
+                with self._reads.timing(f"part {order.number} of feed {feed} on {self._names.get(url, url)}"):
+                    return await self._data.context.peers.call(url, READ_PART, order, timeout=_LONGEST)
+            finally:
+                self._at_nodes.discard(order.feed)
 
         parts = list[Part]()
         if self._only_reads:
@@ -155,18 +153,25 @@ class Feeds:
                 parts.append(part := await call(replace(order, batch=batch)))
             return part.taken, part.name
 
+        async def in_turn(with_ids: Callable[[], Awaitable[Prepared]]) -> Prepared:
+            await committing.enter_async_context(self._with_ids)
+            with patiently(len(self._names) >= WIDE):
+                prepared = await with_ids()
+            await committing.enter_async_context(self._commits)
+            return prepared
+
         write = Write(import_id=self._info.import_id, part=number)
         size = min(self._most_bytes, _size(self._files, order.shards))
         async with self._waves.part(), contextlib.AsyncExitStack() as committing:
             with self._run.fenced():
-                turn = partial(committing.enter_async_context, self._commits)
-                rows = ByNode(self._names.get(url, ""), ask, lambda: parts[-1].rows, turn)
+                rows = ByNode(self._names.get(url, ""), ask, lambda: parts[-1].rows, in_turn)
                 await self._data.intake.write(self._stored, write, rows, size, "")
         return parts[-1]
 
-    def _count(self, part: Part, is_new: bool) -> None:
-        info = self._info
-        info.rows += part.rows * is_new
+    def _count(self, feed: int, order: ReadPart, part: Part) -> None:
+        info, landed = self._info, self._landed[feed]
+        info.rows += part.rows * (order.number not in landed)
+        landed[order.number] = Receipt(rows=part.rows, repeated=0, body=NAMED + part.name)
         info.bytes_written += part.taken.size if part.taken else 0
         info.skipped_rows += part.skipped_rows
         info.skipped += part.skipped[: MAX_LISTED - len(info.skipped)]

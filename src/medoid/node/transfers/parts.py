@@ -68,6 +68,8 @@ def _make(
 
 def _reopened(order: ReadPart, confinement: Confinement) -> _Parts:
     """From the order's part on. Tags may not show a change, so the earlier parts must be those written."""
+    if order.skips and not order.first_row % order.recipe.batch_rows:  # or it would cut other batches
+        return _parts(order, confinement, order.first_row)
     parts, again = _parts(order, confinement), replace(order, number=0, earlier="")
     for part, _ in islice(parts, order.number):
         again = again.after(part)
@@ -76,14 +78,15 @@ def _reopened(order: ReadPart, confinement: Confinement) -> _Parts:
     return parts
 
 
-def _parts(order: ReadPart, confinement: Confinement) -> _Parts:
+def _parts(order: ReadPart, confinement: Confinement, first_row: int = 0) -> _Parts:
     """It keeps none of a part's rows while it waits."""
     doubts = list[str]()
 
     def batches() -> Iterator[Batch]:
         for shard in order.shards:
             doubt = doubts.append if order.starts_input and shard is order.shards[0] else None
-            yield from order.recipe.batches(shard.on(confinement.at), doubt=doubt)
+            own = shard.on(confinement.at)
+            yield from order.recipe.batches(own.from_row(first_row) if first_row else own, doubt=doubt)
 
     def described(batch: Batch, is_last: bool) -> tuple[Part, pa.Table]:
         rows, skipped = batch
@@ -100,7 +103,7 @@ def _parts(order: ReadPart, confinement: Confinement) -> _Parts:
         doubts.clear()
         return part, rows
 
-    count = sum(shard.rows_kept for shard in order.shards)
+    count = sum(shard.rows_kept for shard in order.shards) - first_row
     return starmap(described, parts_of(order.recipe, batches(), count, order.part_bytes))
 
 

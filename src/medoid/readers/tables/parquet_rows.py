@@ -57,6 +57,7 @@ class _Reader(ParquetReader):
     def _infer_schema(self) -> pa.Schema:
         stored = super()._infer_schema() if self._own.has_file else pa.schema([])
         self.notes.clear()  # they are for a file that is read without its table
+        self.can_skip = False  # its rows are not at their stored places
         if len(self._deleted) and self._deleted[-1] >= self.rows:
             raise BadRequest("its table has deleted a row that it does not have; one of them is damaged")
         self.rows -= len(self._deleted)

@@ -45,15 +45,25 @@ from medoid.coordinator.data.writes.write_leader import UNSAID, Mark
 from medoid.coordinator.data.writes.yielding import CheckOutdated
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
 from medoid.net.loops import for_callers
+from medoid.protocol.fetching import fetch_slices
 from medoid.protocol.files import Taken
 from medoid.protocol.transfers import BatchOrder
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.origins import after_write, origins_in
-from medoid.rows.placement import hash_ids
-from medoid.rows.schema import ID, Schema
+from medoid.rows.placement import Span, hash_ids
+from medoid.rows.schema import HASH, ID, Schema
 from medoid.storage.container import Packed
 from medoid.storage.part_origins import origin_of, origin_of_write
-from medoid.storage.preparing import ArrowRows, Check, IdsToDelete, Prepared, Shape, id_set_of, prepare
+from medoid.storage.preparing import (
+    ArrowRows,
+    Check,
+    IdsToDelete,
+    Prepared,
+    Shape,
+    id_set_of,
+    prepare,
+    with_ids,
+)
 
 _CHECKED_INLINE = 16 << 10
 _HANDED_OVER = range(1 << 20, 64 << 20)  # bytes of Arrow that a node checks; its memory is for jobs
@@ -136,8 +146,11 @@ class ByNode(NamedTuple):
     """Gives the batch, unless there are no rows, and a name for the rows."""
     rows_read: Callable[[], int] = lambda: 0
     """Those that it had when it was last asked, barred ones included."""
-    turn: Callable[[], Awaitable[object]] | None = None
-    """Awaited once the batch is ready to be committed. Before that, a wait could cost it its stamp."""
+    in_turn: Callable[[Callable[[], Awaitable[Prepared]]], Awaitable[Prepared]] | None = None
+    """Calls the function, which fetches a batch's IDs, and returns once the batch may be committed.
+
+    So one that waits has no IDs here. If it waited any earlier, that could cost it its stamp.
+    """
 
 
 class Intake:
@@ -356,6 +369,7 @@ class Intake:
         Every purge waits for the floor, so a slow read gives up its stamp, and its batch gets a new one.
         """
         targets = await self._replicas.targets_beside(rows.node)
+        shape = msgspec.structs.replace(shape, leaves_ids=rows.in_turn is not None)
         reading = for_callers(rows.ask(BatchOrder(shape, self._clock.new_name("batch"), stamp, targets)))
         try:
             _, is_slow = await asyncio.wait([reading], timeout=_HOLDS_FLOOR)
@@ -372,10 +386,19 @@ class Intake:
                 file = await self._replicas.restamped(file, stamp)
             else:
                 file = await self._replicas.completed(file, stamp, targets, use_reserve=False)
-            taken = msgspec.structs.replace(taken, holders=file.holders)
-        if rows.turn:
-            await rows.turn()
+            whole = partial(self._with_ids, taken.prepared, file)
+            prepared = await (rows.in_turn(whole) if rows.in_turn else whole())
+            taken = msgspec.structs.replace(taken, prepared=prepared, holders=file.holders)
         return taken, NAMED + name, stamp
+
+    async def _with_ids(self, prepared: Prepared, batch: File) -> Prepared:
+        if prepared.id_set:
+            return prepared
+        await self._replicas.know([batch])
+        wanted, size = self._replicas.ref(batch), 8 * prepared.rows
+        # Its first holder has just answered for it, so that connection is open.
+        (rows,) = await fetch_slices(self._context.peers, {wanted: (Span(),)}, [HASH], size, True, turn=0)
+        return with_ids(prepared, rows.lent(slice(0, prepared.rows)).full[HASH].to_numpy())
 
     def _mismatch(self, expected: Stored[Collection], found: Stored[Collection], stamp: int) -> str:
         """Why the last commit failed."""
