@@ -7,14 +7,16 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <condition_variable>
 #include <cstdint>
 #include <cstring>
 #include <exception>
+#include <functional>
 #include <limits>
+#include <memory>
 #include <mutex>
 #include <new>
 #include <stdexcept>
-#include <system_error>
 #include <thread>
 #include <type_traits>
 #include <utility>
@@ -99,6 +101,7 @@ class Tasks {
  public:
   explicit Tasks(int64_t count) : count_(count) {}
   bool next(int64_t& task) { return (task = next_.fetch_add(1, std::memory_order_relaxed)) < count_; }
+  bool are_left() const { return next_.load(std::memory_order_relaxed) < count_; }
   void cancel() { next_.store(count_, std::memory_order_relaxed); }
 
  private:
@@ -106,7 +109,52 @@ class Tasks {
   std::atomic<int64_t> next_{0};
 };
 
-// Runs worker(Tasks&) on up to `threads` threads. They live for one call only, so a fork is always safe.
+// The threads of one call. Each that finds work left starts two more, so a full box, on which they start late, gets few.
+// Nobody waits for one that has not begun: on such a box it would take longer to get a core than the work does.
+class Helpers : public std::enable_shared_from_this<Helpers> {
+ public:
+  Helpers(int64_t most, const Tasks& tasks, std::function<void()> work) : most_(most), tasks_(tasks), work_(std::move(work)) {}
+
+  // Returns once no thread is at work, and none ever will be.
+  void lead() {
+    add_two();
+    work_();
+    std::unique_lock lock(mutex_);
+    is_over_ = true;
+    idle_.wait(lock, [&] { return !working_; });
+  }
+
+ private:
+  void add_two() {
+    try {
+      for (int i = 0; i < 2 && tasks_.are_left() && most_.fetch_sub(1, std::memory_order_relaxed) > 0; i++)
+        std::thread([self = shared_from_this()] { self->help(); }).detach();
+    } catch (const std::exception&) {
+      // Fewer threads give the same bytes.
+    }
+  }
+
+  void help() {
+    std::unique_lock lock(mutex_);
+    if (is_over_ || !tasks_.are_left()) return;
+    working_++;
+    lock.unlock();
+    add_two();
+    work_();
+    lock.lock();
+    if (!--working_) idle_.notify_one();
+  }
+
+  std::atomic<int64_t> most_;
+  const Tasks& tasks_;
+  const std::function<void()> work_;
+  std::mutex mutex_;
+  std::condition_variable idle_;
+  int working_ = 0;
+  bool is_over_ = false;
+};
+
+// Runs worker(Tasks&) on up to `threads` threads. They work for one call only, so a fork is always safe.
 template <class Worker>
 void parallel(int64_t count, int threads, Worker worker) {
   Tasks tasks(count);
@@ -120,14 +168,10 @@ void parallel(int64_t count, int threads, Worker worker) {
       tasks.cancel();
     }
   };
-  std::vector<std::thread> helpers;
-  try {
-    for (int64_t i = 1; i < std::min<int64_t>(threads, count); i++) helpers.emplace_back(run);
-  } catch (const std::system_error&) {
-    // Fewer threads give the same bytes.
-  }
-  run();
-  for (auto& helper : helpers) helper.join();
+  if (const int64_t helpers = std::min<int64_t>(threads, count) - 1; helpers > 0)
+    std::make_shared<Helpers>(helpers, tasks, run)->lead();
+  else
+    run();
   if (failure) std::rethrow_exception(failure);
 }
 
