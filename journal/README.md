@@ -99,6 +99,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [one-box-in-turns.md](one-box-in-turns.md) | the main job, small jobs and the teams' load on 32 cores, in turns with 0.6.0 |
 | [fifty-machines.md](fifty-machines.md) | the teams' load, power losses and borrowed machines, on real disks and networks |
 | [challengers.md](challengers.md), [tighter-screens.md](tighter-screens.md) | a small k in one cheap pass; the tree for a large k on long vectors |
+| [refresh.md](refresh.md) | starting from an earlier result: which picks to change |
 | [judging-the-new-routes.md](judging-the-new-routes.md) | an outside check of their quality, and one loss that is still open |
 | [one-pass.md](one-pass.md), [reading-a-share.md](reading-a-share.md) | scoring against its rooflines; exact reads, and the index for filters |
 | [smallest-job-first.md](smallest-job-first.md), [a-paused-coordinator.md](a-paused-coordinator.md) | one size for each job in place of two lanes; adopting a silent machine's jobs |

@@ -27,7 +27,8 @@ UNREPEATABLE = "this job is no longer repeatable: its snapshot was retired or dr
 PURGED = "this job is no longer repeatable: a purge has retired its snapshot"
 
 Ids = list[int | str]
-JobId = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{8,64}\Z")]
+JOB_ID = r"^[A-Za-z0-9_-]{8,64}\Z"
+JobId = Annotated[str, msgspec.Meta(pattern=JOB_ID)]
 Timeout = Annotated[float, msgspec.Meta(gt=0, le=604_800)]
 Role = Literal["with", "against"]
 Priority = Literal["low", "normal", "high"]
@@ -61,6 +62,10 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Only these rows can be picked."""
     represent_ids: Ids | UnsetType | None = UNSET
     """Only these rows count in the value."""
+    refresh_ids: Ids | UnsetType = UNSET
+    refresh_gains: list[Annotated[float, msgspec.Meta(ge=0, le=1e200)]] | UnsetType = UNSET
+    refresh_represents: list[Annotated[int, msgspec.Meta(ge=0, le=2**40)]] | UnsetType = UNSET
+    """Those three of the result that `refresh` names, as from its file. The request then inherits nothing."""
     list_sizes: dict[str, list[Annotated[int, msgspec.Meta(ge=0)]]] | UnsetType = UNSET
     """For a field that joins several lists, their lengths. Each of them must then name a row."""
     recompute: bool = False
@@ -72,6 +77,13 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     @property
     def kind(self) -> str:
         return "select" if self.ids is None else "score"
+
+
+class SubmitRefresh(Submit, frozen=True, kw_only=True):
+    """One that names an earlier job, as read from JSON, where a default differs from nothing."""
+
+    named: tuple[str, ...]
+    """The fields that it gives anew."""
 
 
 class Finish(msgspec.Struct, frozen=True):
@@ -211,6 +223,12 @@ class Result(msgspec.Struct, kw_only=True):
     """k ended it, and the job was too large to tell whether another row would gain enough."""
     near_copies: int | None = None
     """With a target: the picks that have a cosine of 0.95 or more to one of its rows."""
+    refreshed: str | None = None
+    """The earlier job that this one refreshes."""
+    unchanged: int | None = None
+    """How many of that job's picks stay."""
+    ran_cold: str | None = None
+    """Why the refresh did not start from those picks, if it did not."""
     rounds: int
     seconds: float
     value: float

@@ -77,6 +77,7 @@ def result_table(
         lists=dict(lists),
         origins={name: origin for name in filtered if (origin := job.schema.origin(name))},
         seed=job.request.seed,
+        refreshed=job.request.refresh or None,
         k=job.request.k or picks.num_rows,
         seconds=seconds,
         trace=list(trace),
@@ -171,6 +172,8 @@ def _warnings(result: Result) -> Iterator[str]:
             yield f"--{option.replace('_', '-')} matched only {rows:,} of its {listed:,} IDs"
     if not request.k:
         return
+    if result.ran_cold:
+        yield f"the refresh ran cold, and kept {result.unchanged:,} of the picks: {result.ran_cold}"
     if result.cut_short:
         yield _cut_short(result)
     if result.cut_unchecked:

@@ -47,7 +47,12 @@ FROM = options.together(
 
 @click.command(cls=TakesPaths)
 @TARGET
-@click.option("-k", type=int, required=True, help="How many points to pick.")
+@click.option("-k", type=int, help="How many points to pick.")
+@click.option(
+    "--refresh",
+    metavar="JOB|FILE",
+    help="Start from this result, and keep most of its picks. Its options hold, unless given anew.",
+)
 @options.request
 @options.results
 @FROM
@@ -59,6 +64,8 @@ def select(**values: Any) -> None:
     Without a snapshot's name a fresh one is taken. Prints the IDs, best first, unless they go to --out.
     The options after --from apply only with it.
     """
+    if values["k"] is None and values["refresh"] is None:
+        raise click.UsageError("Missing option '-k'.")
     _run(values)
 
 
@@ -119,7 +126,7 @@ def _run(values: dict[str, Any]) -> None:
 
 
 def _check_applies(request: dict[str, Any], destinations: Destinations) -> None:
-    selecting, out = "k" in request, destinations.out
+    selecting, out = "ids" not in request, destinations.out
     in_table = not out.lower().endswith((".txt", ".npy")) if out else selecting
     if request.get("columns") and not (
         in_table or destinations.as_json or destinations.report or "detach" in request
@@ -138,7 +145,7 @@ def _run_here(
     paths: list[str], reading: dict[str, Any], request: dict[str, Any], destinations: Destinations
 ) -> None:
     from medoid.client.local import Points
-    from medoid.client.options import list_option
+    from medoid.client.options import list_option, with_earlier
     from medoid.jobs.request import ID_LISTS
 
     if request.pop("detach", False):
@@ -149,14 +156,16 @@ def _run_here(
         points = Points.read(paths, **reading)
     destinations.spare(points.files)
     list_skipped(points.skipped)
+    request, earlier = with_earlier(request)
+    request |= {"refresh": earlier} if earlier else {}
     for name in request.keys() & ID_LISTS:  # read once: a pipe would be empty for the assignments
         request[name] = list_option(name, request, points.schema, points.read_ids)
-    listed_as = listing(request.get("columns", ()), "k" in request)
+    listed_as = listing(request.get("columns", ()), "ids" not in request)
     request["columns"] = destinations.columns(request.get("columns", ()), points.schema.attributes)
     with RoundProgress() as progress:
-        run = points.select if "k" in request else points.score
+        run = points.select if "ids" not in request else points.score
         result = run(**request, progress=progress.show_stages)
-    same = {name: value for name, value in request.items() if name not in ("k", "ids", "timeout")}
+    same = {name: value for name, value in request.items() if name not in ("k", "ids", "timeout", "refresh")}
     # In place of "auto".
     same |= {name: getattr(result.request, name) or None for name in ("gamma", "group_parameters")}
     same["threshold"] = result.request.threshold
@@ -171,9 +180,11 @@ def _run_on_cluster(target: str, request: dict[str, Any], destinations: Destinat
         raise click.UsageError("--detach writes no file; give such options to `medoid jobs result` later")
     name, snapshot = options.split_target(target)
     collection = Client().collection(name)
-    listed_as = listing(request.get("columns", ()), "k" in request)
-    request["columns"] = destinations.columns(request.get("columns", ()), collection.schema.attributes)
-    submit = collection.submit if "k" in request else collection.submit_score
+    listed_as = listing(request.get("columns", ()), "ids" not in request)
+    request["columns"] = (
+        destinations.columns(request.get("columns", ()), collection.schema.attributes) or None
+    )
+    submit = collection.submit if "ids" not in request else collection.submit_score
     with RoundProgress("prepare  snapshot"):
         job = submit(**request, snapshot=snapshot)
     if detach:

@@ -8,7 +8,7 @@ import os
 import re
 import secrets
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from typing import Any, Unpack
 
 import msgspec
@@ -56,6 +56,7 @@ from medoid.client.options import (
     plain,
     scalars_only,
     split_options,
+    with_earlier,
     with_subject,
 )
 from medoid.client.result import Result
@@ -448,7 +449,11 @@ class Collection:
         return self._call("POST", "accept-loss", reply=AcceptedLoss, query=query)
 
     def select(
-        self, k: int, *, progress: Callable[[JobInfo], None] | None = None, **options: Unpack[JobOptions]
+        self,
+        k: int | None = None,
+        *,
+        progress: Callable[[JobInfo], None] | None = None,
+        **options: Unpack[JobOptions],
     ) -> Result:
         """The k points that best represent a snapshot; without one, a fresh snapshot."""
         return self.submit(k, **options).wait(progress=progress)
@@ -457,7 +462,7 @@ class Collection:
         """The exact value of any subset, and each point's gain in the given order."""
         return self.submit_score(ids, **options).wait()
 
-    def submit(self, k: int, **options: Unpack[JobOptions]) -> Job:
+    def submit(self, k: int | None = None, **options: Unpack[JobOptions]) -> Job:
         """Start `select` without waiting for it."""
         return self._submit(with_subject(options, k=k))
 
@@ -555,6 +560,8 @@ class Collection:
 
     def _submit(self, options: dict[str, Any]) -> Job:
         check_names(options.keys() - {"k", "ids"}, JobOptions.__annotations__)
+        options, earlier = with_earlier(options)
+        named = {*options, "collection", "job", "list_sizes"}
         _check_finite(options)
         settings = {name: plain(options.pop(name)) for name in _CLUSTER_OPTIONS if name in options}
         settings |= _take_optional(options)
@@ -567,14 +574,21 @@ class Collection:
             **{name: pa.concat_arrays(ids).to_numpy(False).tolist() for name, ids in lists.items()},
             list_sizes={name: list(map(len, ids)) for name, ids in lists.items() if ids[1:]} or msgspec.UNSET,
         )
-        return self._send(message)
+        if earlier:
+            picks = {f"refresh_{name}": getattr(earlier, name) for name in ("ids", "gains", "represents")}
+            return self._send(msgspec.structs.replace(message, **picks))
+        return self._send(message, named if request.refresh else None)
 
-    def _send(self, message: Submit | SubmitVerdicts) -> Job:
+    def _send(self, message: Submit | SubmitVerdicts, named: Container[str] | None = None) -> Job:
+        """With `named`, only those fields."""
+        fields = (each for each in msgspec.structs.fields(message) if named and each.name in named)
+        given = {each.encode_name: getattr(message, each.name) for each in fields}
+        body = {name: value for name, value in given.items() if value is not msgspec.UNSET} or message
         path = "/v1/jobs" if isinstance(message, Submit) else path_of("jobs", message.kind)
         limit = message.timeout + _USUAL_SECONDS if isinstance(message.timeout, int | float) else math.inf
 
         def send(limit: float) -> Job:
-            info = self._transport.call("POST", path, JobInfo, message, limit=limit, headers=self._headers)
+            info = self._transport.call("POST", path, JobInfo, body, limit=limit, headers=self._headers)
             return Job(self._transport, info)
 
         try:

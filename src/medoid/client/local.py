@@ -16,6 +16,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.jobs import StageTrace
+from medoid.api.refresh import earlier_picks
 from medoid.api.results import list_digest, reissued, rescored, result_table, with_public_names
 from medoid.client.against import against_digest, rows_to_match
 from medoid.client.options import (
@@ -31,6 +32,7 @@ from medoid.client.options import (
     plain,
     scalars_only,
     split_options,
+    with_earlier,
     with_subject,
 )
 from medoid.client.result import Result
@@ -43,7 +45,7 @@ from medoid.jobs.kinds import accept, accept_options
 from medoid.jobs.match.against import piece_name
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.queries import id_filter
-from medoid.jobs.request import filters, is_picking
+from medoid.jobs.request import REFRESH, filters, is_picking
 from medoid.jobs.score.summary import Summary
 from medoid.jobs.shares import id_lists
 from medoid.jobs.shares.eligible import has_id
@@ -150,7 +152,7 @@ class Points:
 
     def select(
         self,
-        k: int,
+        k: int | None = None,
         *,
         timeout: float | None = None,
         progress: Progress | None = None,
@@ -226,9 +228,16 @@ class Points:
         return Verdicts.over(msgspec.json.encode(figures), [output.table].copy)
 
     def _result(self, kind: str, options: Mapping[str, Any], trace: "_Trace") -> Result:
+        options, earlier = with_earlier(options)
+        if options.get("refresh") and not earlier:
+            raise BadRequest(f"there is no file {options['refresh']!r}: only a cluster knows a job by its ID")
+        if "with_" in options and earlier:
+            raise BadRequest("the earlier job read annotations, so only a cluster can refresh it")
         (job, lists), last, name = self._job(kind, options), self._last, f"local-{secrets.token_hex(6)}"
         digests, columns = {name: list_digest(ids) for name, ids in lists.items()}, job.request.columns
-        question = replace(job.request, columns=()), digests
+        if earlier:
+            lists[REFRESH] = earlier_picks(earlier.ids, earlier.gains, earlier.represents, self.schema)
+        question = replace(job.request, columns=()), digests, lists.get(REFRESH)
         if is_picking(job.request) and last and last[0] == question and last[1].request.columns != columns:
             job = replace(job, kind="score", request=replace(last[1].request, columns=columns))
             picks = last[1].to_arrow()
@@ -367,7 +376,7 @@ class _Trace:
 
 def select(
     vectors: Any,
-    k: int,
+    k: int | None = None,
     *,
     ids: Any = None,
     attributes: Mapping[str, Any] | None = None,

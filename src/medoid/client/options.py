@@ -2,6 +2,7 @@
 
 import logging
 import os
+import re
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby
@@ -10,7 +11,8 @@ from typing import Any, Literal, TypeAlias, TypedDict
 import numpy as np
 import pyarrow as pa
 
-from medoid.api.jobs import Priority
+from medoid.api.jobs import JOB_ID, Priority
+from medoid.api.refresh import inherited, list_is_gone, lists_to_inherit
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
@@ -74,6 +76,7 @@ class Options(TypedDict, total=False):
     avoid: str | None
     avoid_threshold: float | None
     group_parameters: Sequence[tuple[str | None, float]] | None
+    refresh: Result | PathLike | None
 
 
 class JobOptions(Options, total=False):
@@ -153,6 +156,31 @@ def with_subject(options: Mapping[str, Any], **subject: Any) -> dict[str, Any]:
     if clash := options.keys() & {"k", "ids"}:
         raise BadRequest(f"{min(clash)!r} does not apply here: select takes k, and score takes ids")
     return {**options, **subject}
+
+
+def with_earlier(options: Mapping[str, Any]) -> tuple[dict[str, Any], Result | None]:
+    """The options, filled in from the result or the file that `refresh` names; and that result."""
+    if (earlier := options.get("refresh")) is None:
+        if "k" in options and options["k"] is None:
+            raise BadRequest("give k, or an earlier result to refresh")
+        return dict(options), None
+    if "ids" in options:
+        raise BadRequest("refresh applies to select, not to score")
+    if not isinstance(earlier, Result | str | os.PathLike):
+        raise BadRequest(f"refresh takes a result, its file or its job's ID, not {type(earlier).__name__}")
+    anew = {name: value for name, value in options.items() if value is not None}
+    if names_job(earlier):
+        return anew, None
+    earlier = earlier if isinstance(earlier, Result) else Result.read(anew["refresh"])
+    del anew["refresh"]
+    fields = inherited(earlier, anew) | anew
+    for name in lists_to_inherit(earlier, anew):
+        raise list_is_gone(name, "a result does not hold its lists of IDs")
+    return fields, earlier
+
+
+def names_job(earlier: object) -> bool:
+    return isinstance(earlier, str) and bool(re.match(JOB_ID, earlier)) and not os.path.isfile(earlier)
 
 
 def split_options(

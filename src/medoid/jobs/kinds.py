@@ -13,13 +13,13 @@ from medoid.jobs.kind import Kind
 from medoid.jobs.match import against
 from medoid.jobs.match import plan as match
 from medoid.jobs.queries import counting, describe, id_filter, on_ids
+from medoid.jobs.refresh import plan as refresh
 from medoid.jobs.regions import framing
 from medoid.jobs.request import Request, checked, with_roles
-from medoid.jobs.select import plan as select
 from medoid.rows.schema import Schema
 
 KINDS: dict[str, Kind] = {
-    "select": select.KIND,
+    "select": refresh.KIND,
     "score": on_ids.SCORE,
     "assign": on_ids.ASSIGN,
     "verdicts": on_ids.VERDICTS,

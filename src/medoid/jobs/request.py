@@ -32,11 +32,13 @@ NEAR_COPY = 0.95
 """The least cosine at which a pick counts as a near copy of a row of the target."""
 ID_LISTS = ("given", "exclude", "candidates_ids", "represent_ids")
 """The lists of IDs that may come with a request."""
+REFRESH = "refresh"
+"""A job's list with an earlier result's picks, their gains and how many rows each represents."""
 REST = "@rest"
 """In place of the filter for candidates: every row that is not in the target."""
 VECTOR_COLUMN = "vector"
 """Among `columns`: the stored vector, unless an attribute has that name."""
-_UNSET_IF_UNUSED = ("allow_missing_given", "candidates", "represent", "balance", "stratify")
+_UNSET_IF_UNUSED = ("allow_missing_given", "candidates", "represent", "balance", "stratify", "refresh")
 
 
 class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -75,6 +77,8 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """The least cosine that is near."""
     group_parameters: GroupParameters | UnsetType | None = UNSET
     """Groups that have a gamma or threshold of their own: each one's value as text, and its number."""
+    refresh: str | UnsetType | None = UNSET
+    """An earlier job, whose picks stay unless others clearly do better. Its request fills in this one."""
 
 
 def attribute_columns(request: Request, schema: Schema) -> list[str]:
@@ -149,7 +153,7 @@ def checked(request: Request, schema: Schema) -> Request:
 
 def without_picking(request: Request) -> Request:
     """Options that only steer picking are cleared, so that equal work has an equal request."""
-    unset = dict.fromkeys(("min_gain", "avoid", "avoid_threshold"), UNSET)
+    unset = dict.fromkeys(("min_gain", "avoid", "avoid_threshold", "refresh"), UNSET)
     return msgspec.structs.replace(request, k=0, seed=0, routing=None, merge_capacity=None, **unset)
 
 

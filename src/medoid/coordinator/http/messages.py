@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 
 from medoid.api.collections import MAX_DELETE, Delete
-from medoid.api.jobs import Submit
+from medoid.api.jobs import Submit, SubmitRefresh
 from medoid.coordinator.http.json_text import check_shape, read_ids
 from medoid.errors import BadRequest, TooLarge
 from medoid.jobs.request import ID_LISTS
@@ -19,7 +19,7 @@ _EMPTY_BODIES = (b"", b"{}", b"null")
 _LONGEST_EMPTY = 64
 MAX_JSON = 16 << 20  # bytes, less long lists of IDs; decoding more would hold up every other request
 _LONG_LIST = 256 << 10
-_ID_LISTS: dict[type, tuple[str, ...]] = {Submit: ("ids", *ID_LISTS), Delete: ("ids",)}
+_ID_LISTS: dict[type, tuple[str, ...]] = {Submit: ("ids", "refresh_ids", *ID_LISTS), Delete: ("ids",)}
 
 
 class _Key:
@@ -61,6 +61,10 @@ def read_json(body: bytes | memoryview, kind: type[T]) -> T:
         raise TooLarge(f"a JSON body may take {MAX_JSON:,} bytes beside its lists of IDs")
     message: Any = msgspec.json.decode(body, type=kind)
     _check_keys(bytes(body).lstrip())
+    if kind is Submit and message.refresh and message.refresh_ids is msgspec.UNSET:
+        given = {key.name for key, raw in _OBJECT.decode(body).items() if bytes(raw) != b"null"}
+        named = tuple(each.name for each in msgspec.structs.fields(Submit) if each.encode_name in given)
+        message = SubmitRefresh(**msgspec.structs.asdict(message), named=named)
     if not lists:
         return message
     ids = {name: read_ids(text) for name, text in lists.items()}

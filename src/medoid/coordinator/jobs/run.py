@@ -350,10 +350,11 @@ class Run:
         return output
 
     async def _framed(self, job: Job, snapshot: Snapshot, blobs: dict[str, str]) -> Output:
-        """Inserts soon outdate a frame, and a job with a narrow filter or a small k seldom reads it."""
+        """Inserts soon outdate a frame, and a refresh, a narrow filter and a small k seldom read it."""
         if not kind_named(job.kind).uses_frame:
             return await self._execute(job, snapshot, blobs)
-        if (job.request.where or by_challengers.may_suit(job)) and not snapshot.has_frame:
+        may_spare = job.request.where or job.request.refresh or by_challengers.may_suit(job)
+        if may_spare and not snapshot.has_frame:
             try:
                 return await self._execute(job, snapshot, blobs)
             except Conflict as error:

@@ -37,6 +37,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
+from medoid.coordinator.jobs import refreshing
 from medoid.coordinator.jobs.columns import reads_of, with_short_names
 from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
@@ -51,7 +52,7 @@ from medoid.errors import BadRequest, Cancelled, Conflict, NotFound, TooLarge, U
 from medoid.jobs.auto.parameter import with_number
 from medoid.jobs.kinds import accept
 from medoid.jobs.plan import ALGORITHM_VERSION, largest_sure_stage
-from medoid.jobs.request import ID_LISTS, Request, filters
+from medoid.jobs.request import ID_LISTS, REFRESH, Request, filters
 from medoid.jobs.shares import id_lists
 from medoid.jobs.tasks import Job
 from medoid.net.wire import Rpc
@@ -294,6 +295,7 @@ class Jobs:
     ) -> JobRecord | None:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
         as_of = self._context.etcd.revision
+        asked, earlier = await refreshing.filled_in(self._data, asked, team)
         snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid, team)
         if not snapshot.schema.dim:
             raise BadRequest(f"{asked.collection!r} is an annotation: run the job on its parent, with --with")
@@ -348,8 +350,14 @@ class Jobs:
             files |= long_filter
         if long_request:
             files[job_blob(info, REQUEST)] = long_request
+        contents, sizes = (
+            await asyncio.to_thread(_contents, lists),
+            {n: len(ids) for n, (ids, _) in lists.items()},
+        )
+        if request.refresh:
+            picks, contents[REFRESH] = await asyncio.to_thread(refreshing.picks_of, asked, earlier, snapshot)
+            files[job_blob(info, REFRESH)], sizes[REFRESH] = encode_table(picks), len(picks)
         await self._data.quota.reserve(team, catalog=2 * RECORD_BYTES, jobs=sum(map(len, files.values())))
-        contents = await asyncio.to_thread(_contents, lists)
         # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
         rows, picking = (snapshot.uid, snapshot.epoch, snapshot.digest), replace(request, columns=())
         contents |= {each.uid: digest_of(each.epoch, each.digest) for each in annotations}
@@ -365,7 +373,7 @@ class Jobs:
             token=token,
             allow_unjudged=asked.allow_unjudged,
             algorithm=ALGORITHM_VERSION,
-            attachments={name: len(ids) for name, (ids, _) in lists.items()},
+            attachments=sizes,
             lists={name: digest for name, (_, digest) in lists.items()},
             recompute=asked.recompute,
             priority=asked.priority,
@@ -393,7 +401,9 @@ class Jobs:
         async with self._data.blobs.staged(files) as (in_time, named):
             lease = self._context.lease.id  # claimed at once, or another would take it for an orphan
             claim = [driving(job, self._context.config.url, lease)] if lease else []
-            created = await self.catalog.create(record, exists + in_time, pin + named + claim)
+            created = await self.catalog.create(
+                record, [*exists, *in_time, *earlier.still_there], pin + named + claim
+            )
         if created and lease:
             self._drive(record, sealing=time.time() - submitted)
         return record if created else None
@@ -440,7 +450,7 @@ def _check_own_columns(columns: Sequence[str], snapshot: Snapshot) -> None:
 
 def _submission(asked: Submit, team: str) -> str:
     """The same for a list that came as a column, since it was long."""
-    lists = {name: getattr(asked, name) for name in ("ids", *ID_LISTS)}
+    lists = {name: getattr(asked, name) for name in ("ids", "refresh_ids", *ID_LISTS)}
     texts = {
         name: msgspec.Raw(as_json(ids)) for name, ids in lists.items() if isinstance(ids, pa.ChunkedArray)
     }

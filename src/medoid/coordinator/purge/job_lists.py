@@ -22,9 +22,8 @@ def list_without(table: pa.Table, ids: pa.ChunkedArray) -> pa.Buffer | None:
     if not pc.any(purged).as_py():
         return None
     nobody = secrets.randbits(64) - 2**63 if pa.types.is_integer(listed.type) else secrets.token_hex(16)
-    return encode_table(
-        pa.table([pc.if_else(purged, pa.scalar(nobody, listed.type), listed)], schema=table.schema)
-    )
+    ids = pc.if_else(purged, pa.scalar(nobody, listed.type), listed)
+    return encode_table(pa.table([ids, *table.columns[1:]], schema=table.schema))
 
 
 def groups_in(request: bytes) -> set[str | None]:

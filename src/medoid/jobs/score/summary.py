@@ -49,6 +49,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     cut_short: bool = False
     cut_unchecked: bool = False
     near_copies: int | None = None
+    unchanged: int | None = None
+    ran_cold: str | None = None
     value: float
     given_value: float = 0.0
     rounds: int

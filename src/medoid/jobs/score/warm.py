@@ -13,7 +13,7 @@ import pyarrow as pa
 from xxhash import xxh3_64_hexdigest
 
 from medoid.jobs.memos import Memo, Memos, Tops
-from medoid.jobs.request import is_picking, objective_of
+from medoid.jobs.request import REFRESH, is_picking, objective_of
 from medoid.jobs.score import estimates
 from medoid.jobs.shares import group_objectives
 from medoid.jobs.tasks import Inputs, Job, Task
@@ -32,7 +32,7 @@ _OUTGROWN = 0.8  # of a memo's picks. A shorter list does not replace it
 
 
 def is_refresh(job: Job) -> bool:
-    return "refresh" in job.attachments
+    return REFRESH in job.attachments
 
 
 def extra_bytes(job: Job, rows: int, picks: int) -> int:

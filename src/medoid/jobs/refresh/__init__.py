@@ -1,0 +1,1 @@
+"""A select that starts from an earlier result."""

@@ -1,0 +1,133 @@
+"""A refresh on a cluster: by a job's ID or from a file, and beside deletes and purges."""
+
+import asyncio
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import medoid
+from bench.corpus import Corpus
+from medoid.catalog import coordinators, etcd, records
+from medoid.catalog.least_release import LEAST_RELEASE
+from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
+from medoid.protocol.release import LEAST_BESIDE as LAST
+from tests.support.cluster import eventually, team_client
+from tests.support.purging import Crowd
+
+pytestmark = pytest.mark.simulated
+
+DATA = Corpus(6000, 32, seed=2)[:]
+IDS = np.arange(len(DATA))
+
+
+def filled(cluster, name="points"):
+    points = cluster.client().create_collection(name, 32, partitions=5)
+    points.insert(IDS[:5900], DATA[:5900], shelf=IDS[:5900] % 4)
+    return points
+
+
+def test_every_way_in_gives_the_same_bits(cluster, tmp_path):
+    points, file = filled(cluster), tmp_path / "first.parquet"
+    options = {"seed": 3, "where": "shelf < 3", "columns": ["shelf"]}
+    earlier = points.select(80, snapshot=points.snapshot("v1").name, exclude=[1, 2], **options)
+    earlier.write(file)
+    points.delete(earlier.ids[3:6])
+    points.insert(IDS[5900:], DATA[5900:], shelf=IDS[5900:] % 4)
+    points.delete_snapshot("v1")
+
+    result = points.select(refresh=earlier.job)
+    assert (result.refreshed, result.ran_cold, result.lists) == (earlier.job, None, earlier.lists)
+    assert 72 <= result.unchanged <= 77 and result.request.seed == 3 and list(result.columns) == ["shelf"]
+
+    left = np.setdiff1d(IDS, earlier.ids[3:6])
+    rows = pa.table({"id": left, "vector": list(DATA[left]), "shelf": left % 4})
+    pq.write_table(rows, tmp_path / "rows.parquet")
+    (tmp_path / "exclude.txt").write_text("1\n2\n")
+    again = "--refresh", file, "--exclude", tmp_path / "exclude.txt"
+    call = cluster.transport().call
+    posted = call("POST", "/v1/jobs", message={"collection": "points", "refresh": earlier.job})
+    here = medoid.Points(rows, partitions=5).select(refresh=earlier, exclude=[1, 2])
+    for other in (
+        cluster.json("select", "points", "--refresh", earlier.job, "--recompute"),
+        cluster.json("select", "points", *again, "--recompute"),
+        cluster.json("select", "--from", tmp_path / "rows.parquet", "--partitions", 5, *again),
+        call("GET", f"/v1/jobs/{cluster.client().job(posted['job']).wait().job}/result"),
+        {name: getattr(here, name) for name in ("ids", "gains", "refreshed", "unchanged", "columns")},
+    ):
+        assert (other["ids"], other["gains"], other["columns"]) == (result.ids, result.gains, result.columns)
+        assert (other["refreshed"], other["unchanged"]) == (earlier.job, result.unchanged)
+
+    # A default that is given anew holds, and an accepted job no longer needs the earlier one.
+    job = points.submit(40, refresh=earlier.job, seed=0, columns=[])
+    cluster.client().job(earlier.job).delete()
+    assert (job.wait().k, job.wait().seed, job.wait().columns) == (40, 0, {})
+    assert sum(map(len, job.assignments())) == job.wait().points
+    assert "with weights" in points.select(refresh=job.id, weight="shelf").ran_cold
+
+
+def test_what_cannot_be_refreshed_is_refused(cluster):
+    points, other = filled(cluster), filled(cluster, "other")
+    job, call = points.select(5).job, cluster.transport().call
+    with pytest.raises(NotFound, match="there is no job"):
+        points.select(refresh="0123456789")
+    with pytest.raises(BadRequest, match="another collection"):
+        other.select(refresh=job)
+    with pytest.raises(Forbidden, match="another team"):
+        team_client(cluster).collection("points").select(refresh=job)
+    with pytest.raises(BadRequest, match="no picks to refresh"):
+        points.select(refresh=points.dedup(0.99).job)
+    picks = {"refresh_ids": [1, 2], "refresh_gains": [1, 1], "refresh_represents": [1, 1], "k": 2}
+    for fields, words in [
+        (picks, "need refresh"),
+        (picks | {"refresh": job, "refresh_gains": [1]}, "one length"),
+        (picks | {"refresh": job, "refresh_ids": [1, 1]}, "more than once"),
+        ({"refresh": job, "ids": [1]}, "not to score"),
+        ({"refresh": "a/b"}, "ID of a job"),
+    ]:
+        with pytest.raises(BadRequest, match=words):
+            call("POST", "/v1/jobs", message={"collection": "points"} | fields)
+
+
+def test_a_purge_reaches_the_earlier_picks_in_a_later_job(cluster, tmp_path):
+    crowd = Crowd(cluster)
+    earlier = crowd.points.select(40)
+    crowd.points.delete(secret := earlier.ids[:1])
+    later = crowd.keep(None, refresh=earlier.job)
+    assert not later.wait().ran_cold
+
+    state = crowd.purge(secret)
+    eventually(lambda: state()["state"] == "done", 300, "the purge")
+    assert not crowd.left_of(secret)
+    with pytest.raises(Conflict, match="erased by a purge"):
+        crowd.points.select(refresh=earlier.job)
+    assert crowd.points.select(refresh=later.id).unchanged >= 36
+    assert crowd.points.select(refresh=earlier, recompute=True).ids == later.wait().ids
+
+
+def test_no_pick_is_copied_from_a_result_that_a_purge_has_yet_to_erase(cluster, steward):
+    crowd = Crowd(cluster)
+    earlier = crowd.points.select(40)
+    crowd.purge(earlier.ids[:1])
+    with pytest.raises(Unavailable, match="a purge is still erasing"):
+        message = {"collection": crowd.name, "refresh": earlier.job}
+        cluster.transport().call("POST", "/v1/jobs", message=message, patience=1)
+
+
+def test_it_waits_for_the_end_of_an_upgrade(cluster):
+    points = filled(cluster)
+    earlier = points.select(5)
+
+    async def go_back():
+        async with cluster.etcd() as store:
+            laggard = coordinators.CoordinatorInfo("laggard", "gone", "", algorithm=LAST, release=LAST)
+            await coordinators.announce(store, laggard)
+            await store.txn((), [etcd.put(LEAST_RELEASE.prefix, records.encode(LAST, LAST))])
+
+    cluster.kill("coordinator")
+    asyncio.run(go_back())
+    cluster.start("coordinator")
+    for given in earlier, earlier.job:
+        with pytest.raises(Conflict, match="a refresh must wait"):
+            points.select(refresh=given)
