@@ -1,12 +1,13 @@
 """Scoring a share from the records that an earlier pass left as a memo: see `kernels.records`.
 
-A memo's label has the number of its picks, a digest of them all, and a few of their fingerprints, by which a
-task sees whether the list is like its own. That only decides which memo is read. Only a refresh reads any.
+Only a refresh reads any. Labels only decide which memos are read and replaced.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -23,12 +24,42 @@ from medoid.kernels.records import Records, Side
 from medoid.rows.placement import Span
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 
-_FORM = "records1"
 _MANY_PICKS = 4096
 """With fewer, leaving records would slow a cold job, and measuring them again would be most of a warm one."""
 _SAMPLED = 20  # picks in a label
 _LEAST_LIKENESS = 0.5
-_OUTGROWN = 0.8  # of a memo's picks. A shorter list does not replace it
+_LEAST_KIN = 0.95  # of the picks. Two lists that have parted further each keep their own memos
+_LABEL = re.compile(r"r1-([0-9a-f]{8})-([1-9][0-9]*)-([0-9a-f]{16})-((?:[0-9a-f]{8})+)")
+
+
+class _List(NamedTuple):
+    """What a label tells of a memo's picks."""
+
+    length: int
+    digest: str
+    sample: str
+    """Half of the fingerprints of a few."""
+
+    @staticmethod
+    def of(prints: np.ndarray) -> "_List":
+        sample = prints[_sampled(len(prints))].astype("<u4").tobytes().hex()
+        return _List(len(prints), xxh3_64_hexdigest(prints.data), sample)
+
+    def label(self, line: str) -> str:
+        """The memos of one *line* descend from each other."""
+        return f"r1-{line}-{self.length}-{self.digest}-{self.sample}"
+
+    def likeness(self, prints: np.ndarray) -> float:
+        """About the share of those picks that it has too, in the same order."""
+        sample, own = np.frombuffer(bytes.fromhex(self.sample), "<u4"), prints.astype("<u4")
+        early = sample[: np.count_nonzero(_sampled(self.length) < len(prints))]
+        return _shared(own[np.isin(own, early)], early) / len(early) * min(self.length / len(prints), 1)
+
+
+class _Found(NamedTuple):
+    memo: Memo
+    line: str
+    picks: _List
 
 
 def is_refresh(job: Job) -> bool:
@@ -54,13 +85,15 @@ def cover(
         return group_objectives.cover(job.request, points, picks, weights, threads)
     objective = objective_of(job.request)
     rows, chosen = (Side.of(objective, to_matrix(table[VECTOR]), threads) for table in (points, picks))
-    own = Memo(Span(task.partitions.start, task.partitions.stop, len(job.rows)).tops, _label(chosen.prints))
+    tops, own = Span(task.partitions.start, task.partitions.stop, len(job.rows)).tops, _List.of(chosen.prints)
     worth = cover_seconds(len(points), len(picks), job.schema.dim) / threads
-    earlier, read = _recalled(memos, own, chosen.prints, worth) if is_refresh(job) else (None, [])
+    earlier, kin = _recalled(memos, tops, chosen.prints, worth) if is_refresh(job) else (None, [])
     whole, left = records.cover(objective, points[HASH].to_numpy(), rows, chosen, earlier, threads)
     if left:
         left = left if again or len(picks) < _MANY_PICKS else replace(left, closeness=None)
-        memos.keep(own, _sections(left), is_refresh(job), [each for each in read if _replaces(own, each)])
+        new = Memo(tops, own.label(min((each.line for each in kin), default=own.digest[:8])))
+        inside = [each.memo for each in kin if tops[0] <= each.memo.tops[0] and each.memo.tops[1] <= tops[1]]
+        memos.keep(new, _sections(left), is_refresh(job), inside)
     return whole
 
 
@@ -72,59 +105,51 @@ def _has_records(job: Job, picks: int) -> bool:
 
 def _sampled(picks: int) -> np.ndarray:
     """Ranks that are denser at the start, since a later job may take only the first picks."""
-    return np.unique(picks * np.arange(_SAMPLED) ** 3 // _SAMPLED**3)
+    return np.unique(picks * np.arange(_SAMPLED) ** 2 // _SAMPLED**2)
 
 
-def _label(prints: np.ndarray) -> str:
-    sample = prints[_sampled(len(prints))].astype("<u4").tobytes().hex()
-    return f"{_FORM}-{len(prints)}-{xxh3_64_hexdigest(prints.data)}-{sample}"
+def _shared(prints: np.ndarray, others: np.ndarray) -> int:
+    return int(np.count_nonzero(records.places_in(prints, others) >= 0))
 
 
-def _length(label: str) -> int:
-    return int(label.split("-")[1])
+def _found(memos: Memos, tops: Tops, worth: float) -> list[_Found]:
+    """The newest last."""
+    matches = ((memo, _LABEL.fullmatch(memo.label)) for memo in memos.find(tops, worth))
+    found = (_Found(memo, it[1], _List(int(it[2]), it[3], it[4])) for memo, it in matches if it)
+    return sorted(found, key=lambda each: each.memo.written)
 
 
-def _likeness(label: str, prints: np.ndarray) -> float:
-    """About the share of these picks that its list has too, in the same order."""
-    try:
-        form, length, _, sample = label.split("-")
-        theirs = np.frombuffer(bytes.fromhex(sample), "<u4")[_sampled(int(length)) < len(prints)]
-    except (ValueError, IndexError):
-        return 0.0
-    found = float((records.places_in(prints.astype("<u4"), theirs) >= 0).mean())
-    return found * min(int(length) / len(prints), 1) * (form == _FORM)
-
-
-def _replaces(new: Memo, old: Memo) -> bool:
-    is_inside = new.overlap(old.tops) == old.overlap(old.tops)
-    return is_inside and _length(new.label) >= _OUTGROWN * _length(old.label)
-
-
-def _best(found: list[Memo], own: Memo, prints: np.ndarray) -> list[Memo]:
+def _best(found: list[_Found], tops: Tops, prints: np.ndarray) -> list[_Found]:
     """The memos of the most promising list of picks, by rising range."""
-    by_label = defaultdict[str, dict[Tops, Memo]](dict)
-    for memo in sorted(found, key=lambda memo: memo.written):
-        by_label[memo.label][memo.tops] = memo
+    by_list, own = defaultdict[_List, dict[Tops, _Found]](dict), _List.of(prints)
+    for each in found:
+        by_list[each.picks][each.memo.tops] = each
 
-    def promise(label: str) -> tuple[int, bool, float]:
-        memos, width = by_label[label].values(), own.overlap(own.tops)
-        covered = min(sum(memo.overlap(own.tops) for memo in memos), width)
-        return covered, label == own.label, max(memo.written for memo in memos)
+    def promise(picks: _List) -> tuple[int, bool, float, float]:
+        memos = [each.memo for each in by_list[picks].values()]
+        covered = min(sum(memo.overlap(tops) for memo in memos), tops[1] - tops[0])
+        return covered, picks == own, likeness[picks], max(memo.written for memo in memos)
 
-    for label in sorted(by_label, key=promise, reverse=True):
-        if _likeness(label, prints) >= _LEAST_LIKENESS:
-            return [memo for _, memo in sorted(by_label[label].items())]
-    return []
+    likeness = {picks: picks.likeness(prints) for picks in by_list}
+    best = max((picks for picks in by_list if likeness[picks] >= _LEAST_LIKENESS), key=promise, default=None)
+    return [each for _, each in sorted(by_list[best].items())] if best else []
 
 
-def _recalled(memos: Memos, own: Memo, prints: np.ndarray, worth: float) -> tuple[Records | None, list[Memo]]:
+def _recalled(
+    memos: Memos, tops: Tops, prints: np.ndarray, worth: float
+) -> tuple[Records | None, list[_Found]]:
+    """With the memos of their line, if these picks carry it on."""
     for _ in range(2):  # another job may replace a memo between the two calls
-        best = _best(memos.find(own.tops, worth), own, prints)
-        parts = [_records(sections) for sections in map(memos.read, best) if sections]
+        best = _best(found := _found(memos, tops, worth), tops, prints)
+        parts = [_records(sections) for each in best if (sections := memos.read(each.memo))]
         if len(parts) == len(best):
             break
-    parts = [each for each in parts if np.array_equal(each.picks, parts[0].picks)]
-    return Records.joined(parts) if parts else None, best
+    if not parts:
+        return None, []
+    earlier = Records.joined([each for each in parts if np.array_equal(each.picks, parts[0].picks)])
+    is_kin = _shared(prints, earlier.picks) >= _LEAST_KIN * max(len(prints), len(earlier.picks))
+    lines = {each.line for each in best if is_kin}
+    return earlier, [each for each in found if each.line in lines]
 
 
 def _sections(left: Records) -> list[memoryview]:
