@@ -86,7 +86,10 @@ def test_the_tutorial(tmp_path):
     then, evaluation = eligible[eligible.row < 6000], rows[rows.url.str.contains("t10k")]
     assert result["value"] == value(then, january.id)
     assert other == value(then, then.index[:500])
-    assert both["value"] == value(eligible, picks.id)
+    doubts = pd.read_parquet(tmp_path / "doubts.parquet").set_index("id").doubt
+    cover = (unit(vectors[eligible.row]) @ unit(vectors[rows.row[picks.id]]).T).max(axis=1).clip(0)
+    assert both["value"] == pytest.approx(cover @ doubts[eligible.index], rel=1e-9)
+    assert doubts[february.id].mean() > 1.2 * doubts[eligible.index].mean()
     assert result["value"] > other
     assert set(pd.read_parquet(tmp_path / "assignments.parquet").id) == set(then.index)
     balanced, leaky, aimed = (

@@ -16,8 +16,9 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from medoid.api.collections import Name
-from medoid.jobs.request import Request
+from medoid.api.collections import Link, Name
+from medoid.jobs.match.against import MAX_PIECES
+from medoid.jobs.request import OutsideRole, Request
 from medoid.jobs.score.summary import Examples, Group, MapPoints
 from medoid.jobs.tasks import Stage
 
@@ -30,7 +31,7 @@ Ids = list[int | str]
 JOB_ID = r"^[A-Za-z0-9_-]{8,64}\Z"
 JobId = Annotated[str, msgspec.Meta(pattern=JOB_ID)]
 Timeout = Annotated[float, msgspec.Meta(gt=0, le=604_800)]
-Role = Literal["with", "against"]
+Role = Literal["with", "against", OutsideRole]
 Priority = Literal["low", "normal", "high"]
 State = Literal["running", "done", "refused", "cancelled"]
 
@@ -68,6 +69,10 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Those three of the result that `refresh` names, as from its file. The request then inherits nothing."""
     list_sizes: dict[str, list[Annotated[int, msgspec.Meta(ge=0)]]] | UnsetType = UNSET
     """For a field that joins several lists, their lengths. Each of them must then name a row."""
+    pieces: dict[OutsideRole, Annotated[int, msgspec.Meta(ge=1, le=MAX_PIECES)]] | UnsetType = UNSET
+    """For an outside set that is no collection: the job waits for so many requests with its rows."""
+    exports: Annotated[list[Link], msgspec.Meta(max_length=3)] | UnsetType = UNSET
+    """The collections that those rows are from. Their purges then reach the job."""
     recompute: bool = False
     priority: Priority | UnsetType = UNSET
     """Among the team's own jobs. A low one also yields to other teams'."""
@@ -162,6 +167,7 @@ class JobInfo(msgspec.Struct, kw_only=True):
     reads: list[Cited] | UnsetType = UNSET
     given_where: str | UnsetType = UNSET
     against_pieces: int | UnsetType = UNSET
+    pieces: dict[OutsideRole, int] | UnsetType = UNSET
     exported_from: str | UnsetType = UNSET
     """The collection of which those pieces are an export."""
     exported_uid: str | UnsetType = UNSET
@@ -180,6 +186,11 @@ class JobInfo(msgspec.Struct, kw_only=True):
     repeatable: bool = True
     """False once a finished job's snapshot or one of its lists is gone. Its picks and their figures stay."""
 
+    @property
+    def awaited(self) -> dict[str, int]:
+        """The pieces that it is sent, by their role."""
+        return {"against": self.against_pieces} if self.against_pieces else dict((self.pieces or {}).items())
+
 
 class Picks(msgspec.Struct, kw_only=True):
     ids: list[int | str] | None
@@ -194,12 +205,14 @@ class Result(msgspec.Struct, kw_only=True):
     snapshot: str
     snapshot_digest: str
     reads: list[Cited] = []
-    """The snapshots of the annotations that it read."""
+    """The snapshots of the annotations and the outside sets that it read."""
     algorithm: int
     partitions: int
     request: Request
     lists: dict[str, str] = {}
     """The size and digest of the request's lists of IDs, such as `given`."""
+    outside: dict[str, str] = {}
+    """The size and digest of each outside set's vectors, whatever their order and IDs."""
     given_where: str | None = None
     """The filter whose rows are among the `given` ones."""
     origins: dict[str, str] = {}

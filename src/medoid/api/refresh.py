@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from medoid.api.jobs import Result
 from medoid.errors import BadRequest, TooLarge
-from medoid.jobs.request import MAX_K
+from medoid.jobs.request import MAX_K, OUTSIDE, SENT_ROWS
 from medoid.jobs.score.summary import RESULT_COLUMNS
 from medoid.rows.ids import cast_ids
 from medoid.rows.schema import Schema
@@ -32,6 +32,9 @@ def inherited(earlier: Result, anew: Mapping[str, Any]) -> dict[str, Any]:
     outdated = [
         each for name in _OUTDATES if anew.get(name, fields[name]) != fields[name] for each in _OUTDATES[name]
     ]
+    outdated += list(anew.get("pieces") or ())
+    for role in (role for role in OUTSIDE if fields[role] == SENT_ROWS and role not in (*anew, *outdated)):
+        raise list_is_gone(role, "a result does not hold those rows")
     fields |= {"refresh": earlier.job, "given_where": earlier.given_where}
     fields["with_"] = [each.collection for each in earlier.reads if each.role == "with"] or None
     return {

@@ -186,7 +186,7 @@ def _warnings(result: Result) -> Iterator[str]:
             f"{result.groups_left_out:,} of the groups of {allotted_by(request)!r} got no pick: "
             "k is too small for them, or they have no candidate, or no row that counts"
         )
-    if request.avoid and picks < request.k and not request.min_gain:
+    if (request.avoid or request.avoid_from) and picks < request.k and not request.min_gain:
         yield f"only {picks:,} rows could be picked that are not near a row to avoid"
     chosen, name = picks + result.given_points, PARAMETERS.get(request.objective)
     if idle := result.gains.count(0):

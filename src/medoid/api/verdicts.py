@@ -3,7 +3,7 @@
 POST /v1/jobs/dedup                 SubmitDedup -> JobInfo
 POST /v1/jobs/downsample            SubmitDownsample -> JobInfo
 POST /v1/jobs/match                 SubmitMatch -> JobInfo
-POST /v1/jobs/{job}/against?piece=  rows, as for an insert -> null
+POST /v1/jobs/{job}/against?piece=  rows, as for an insert -> null; with &role=, of an outside set
 GET  /v1/jobs/{job}/result          -> Verdicts
 GET  /v1/jobs/{job}/rows?part=      -> an Arrow stream, or JSON lines
 """

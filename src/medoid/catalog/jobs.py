@@ -27,6 +27,8 @@ from medoid.catalog.etcd import Compare, Entry, Etcd, Op
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.catalog.turns import Turns
 from medoid.errors import Busy, Conflict, NotFound
+from medoid.jobs.match.against import AGAINST
+from medoid.jobs.request import OUTSIDE
 
 MAX_JOBS_OF_TEAM = 100
 MAX_JOBS = 2_000
@@ -86,7 +88,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def least_format(self) -> int:
         """A release that cannot keep jobs would let a kept one expire."""
         info = self.info
-        if info.request.refresh:
+        if info.request.refresh or any(getattr(info.request, role) for role in OUTSIDE):
             return 7
         return 5 if self.sources or info.options or info.reads or info.save_as else 2 if info.kept else 1
 
@@ -352,7 +354,8 @@ class JobCatalog:
             stored.record, info=msgspec.structs.replace(stored.record.info, kept=True)
         )
         when = [JOBS.unchanged(stored), *map(SNAPSHOTS.exists, snapshot_keys(kept))]
-        return (await self._etcd.txn(when, storing(kept))).succeeded
+        pieces = BLOBS.delete_under(job_blob(kept.info, AGAINST))  # no purge searches a kept job's
+        return (await self._etcd.txn(when, [*storing(kept), pieces])).succeeded
 
     async def delete(self, stored: Stored[JobRecord], lease: int) -> bool:
         """False if the job, which must have ended, has changed."""

@@ -137,6 +137,9 @@ request = together(
     click.option("--candidates-ids", metavar="FILE", multiple=True, help="The candidates, as a list of IDs."),
     click.option("--represent-ids", metavar="FILE", multiple=True, help="The target, as a list of IDs."),
     click.option("--avoid", metavar="EXPR", help="Pick nothing near these rows, whatever --where says."),
+    click.option("--represent-from", metavar="SOURCE", help="The target, as files or COLLECTION[@SNAPSHOT]."),
+    click.option("--avoid-from", metavar="SOURCE", help="The rows to avoid, likewise."),
+    click.option("--given-from", metavar="SOURCE", help="Points already chosen, likewise."),
     click.option("--avoid-threshold", type=float, metavar="T", help="The least cosine that is too near."),
     click.option("--balance", metavar="COLUMN", help="Give each of its values an equal part of k."),
     click.option(

@@ -10,6 +10,9 @@ _ONE_PATH = (
     "--represent-ids",
     "--metadata",
     "--against",
+    "--represent-from",
+    "--avoid-from",
+    "--given-from",
 )
 
 

@@ -7,6 +7,7 @@ from typing import Any, Self
 
 import click
 import pyarrow as pa
+from msgspec import UNSET
 
 from medoid.api.results import list_size
 from medoid.cli.display import counted, harmless, note
@@ -77,7 +78,9 @@ class Destinations:
             listed = counted(list_size(result.lists["given"]), "ID")
             note(f"--given matched {result.given_points:,} of its {listed}")
         if result.near_copies is not None:
-            advice = "; --avoid keeps them out" * bool(result.near_copies and not result.request.avoid)
+            advice = "; --avoid keeps them out" * bool(
+                result.near_copies and result.request.avoid_threshold is UNSET
+            )
             note(
                 f"{result.near_copies:,} of the {counted(len(result.ids), 'pick')} are near copies of the "
                 f"target's rows (cosine {NEAR_COPY} or more){advice}"

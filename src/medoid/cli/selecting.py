@@ -30,7 +30,16 @@ _FILE_OPTIONS = (
     "placement_key",
     "threads",
 )
-_PICKING_OPTIONS = ("seed", "routing", "merge_capacity", "min_gain", "avoid")
+FOR_OTHER_FILES = (
+    "id_column",
+    "vector_column",
+    "metadata",
+    "id_from_path",
+    "table_version",
+    "on_bad_row",
+    "as_given",
+)
+_PICKING_OPTIONS = ("seed", "routing", "merge_capacity", "min_gain", "avoid", "avoid_from")
 _WITHOUT_MERGERS = ("balance", "stratify", "represent", "represent_ids")
 TARGET = click.argument("target", nargs=-1, metavar="COLLECTION[@SNAPSHOT]")
 FROM = options.together(
@@ -107,7 +116,7 @@ def take_files(
 
 def _run(values: dict[str, Any]) -> None:
     from medoid.client.options import IdFile
-    from medoid.jobs.request import ID_LISTS
+    from medoid.jobs.request import ID_LISTS, OUTSIDE
     from medoid.readers.id_files import list_files
 
     lists = [values["ids"]] if values.get("ids") else []
@@ -116,13 +125,14 @@ def _run(values: dict[str, Any]) -> None:
     destinations.spare(file for path in lists for file in list_files(path))
     for name in ID_LISTS:
         values[name] = tuple(map(IdFile, values[name]))
-    target, paths, reading = take_files(values)
+    has_sets = any(values[role] is not None for role in OUTSIDE)
+    target, paths, reading = take_files(values, FOR_OTHER_FILES if has_sets else ())
     request = options.chosen(values)
     _check_applies(request, destinations)
     if paths:
         _run_here(paths, reading, request, destinations)
     else:
-        _run_on_cluster(target, request, destinations)
+        _run_on_cluster(target, reading, request, destinations)
 
 
 def _check_applies(request: dict[str, Any], destinations: Destinations) -> None:
@@ -139,6 +149,24 @@ def _check_applies(request: dict[str, Any], destinations: Destinations) -> None:
             note(f"--{name.replace('_', '-')} steers only the picking, so a score does not depend on it")
     if selecting and "routing" in request and any(map(request.get, _WITHOUT_MERGERS)):
         note("--routing changes nothing, since a job with groups or a target has no mergers")
+
+
+def _open_sets(
+    request: dict[str, Any],
+    reading: dict[str, Any],
+    destinations: Destinations,
+    is_collection: Callable[[str], bool],
+    is_for_sets: bool = False,
+) -> bool:
+    """Whether any outside set is files. `reading` is for the rows' own files, unless it `is_for_sets`."""
+    from medoid.client.against import open_against, open_like_rows
+    from medoid.client.outside import sources_in
+
+    files = {role: text for role, text in sources_in(request).items() if not is_collection(text)}
+    for role, path in files.items():
+        request[role] = (open_against if is_for_sets else open_like_rows)(path, reading)
+        destinations.spare(request[role].files_read)
+    return bool(files)
 
 
 def _run_here(
@@ -158,6 +186,7 @@ def _run_here(
     list_skipped(points.skipped)
     request, earlier = with_earlier(request)
     request |= {"refresh": earlier} if earlier else {}
+    _open_sets(request, reading, destinations, lambda _: False)
     for name in request.keys() & ID_LISTS:  # read once: a pipe would be empty for the assignments
         request[name] = list_option(name, request, points.schema, points.read_ids)
     listed_as = listing(request.get("columns", ()), "ids" not in request)
@@ -172,7 +201,9 @@ def _run_here(
     destinations.deliver(result, lambda: [points.assignments(result, **same)], listed_as, near=paths)
 
 
-def _run_on_cluster(target: str, request: dict[str, Any], destinations: Destinations) -> None:
+def _run_on_cluster(
+    target: str, reading: dict[str, Any], request: dict[str, Any], destinations: Destinations
+) -> None:
     from medoid.client.client import Client
 
     detach = request.pop("detach", False)
@@ -180,6 +211,8 @@ def _run_on_cluster(target: str, request: dict[str, Any], destinations: Destinat
         raise click.UsageError("--detach writes no file; give such options to `medoid jobs result` later")
     name, snapshot = options.split_target(target)
     collection = Client().collection(name)
+    if not _open_sets(request, reading, destinations, collection.names_collection, True) and reading:
+        raise click.UsageError(f"--{next(iter(reading)).replace('_', '-')} applies only to files")
     listed_as = listing(request.get("columns", ()), "ids" not in request)
     request["columns"] = (
         destinations.columns(request.get("columns", ()), collection.schema.attributes) or None

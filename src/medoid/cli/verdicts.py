@@ -8,21 +8,12 @@ import click
 from medoid.cli import options
 from medoid.cli.display import RoundProgress, list_skipped, note, print_json
 from medoid.cli.paths import TakesPaths
-from medoid.cli.selecting import FROM, TARGET, take_files, wait_or_cancel
+from medoid.cli.selecting import FOR_OTHER_FILES, FROM, TARGET, take_files, wait_or_cancel
 from medoid.client import writers
 from medoid.client.against import open_against, open_like_rows
 from medoid.client.verdicts import Verdicts
 from medoid.readers.files import File
 
-_FOR_AGAINST = (
-    "id_column",
-    "vector_column",
-    "metadata",
-    "id_from_path",
-    "table_version",
-    "on_bad_row",
-    "as_given",
-)
 _COMMON = options.together(
     options.where,
     options.seed,
@@ -80,7 +71,7 @@ def match(**values: Any) -> None:
 
 def _run(kind: str, values: dict[str, Any]) -> None:
     out, as_json = values.pop("out"), values.pop("as_json")
-    target, paths, reading = take_files(values, _FOR_AGAINST if kind == "match" else ())
+    target, paths, reading = take_files(values, FOR_OTHER_FILES if kind == "match" else ())
     request = options.chosen(values)
     if (detach := request.pop("detach", False)) and (paths or out):
         raise click.UsageError("--detach goes with neither --from nor --out; see `medoid jobs result`")

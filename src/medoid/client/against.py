@@ -46,24 +46,28 @@ def open_like_rows(path: PathLike, of_rows: Mapping[str, Any]) -> Source:
         return source
 
 
-def rows_to_match(rows: Any, schema: Schema, of_rows: Mapping[str, Any] | None = None) -> pa.Table:
+def rows_to_match(
+    rows: Any, schema: Schema, of_rows: Mapping[str, Any] | None = None, role: str = "against"
+) -> pa.Table:
     """From files, which may be open already, an array or a table."""
     if isinstance(rows, str | os.PathLike):
         rows = open_like_rows(rows, of_rows or {})
     if isinstance(rows, Source):
-        against.check_size(rows.expected_rows * against.row_bytes(rows.schema))
+        against.check_size(rows.expected_rows * against.row_bytes(rows.schema), role)
         read, skipped = rows.read_all()
         for row in skipped:
             _log.warning(f"skipped {row}")
         batch = last_of_each_id(read) if len(read) else read
         if replaced := len(read) - len(batch):
-            _log.warning(f"replaced {replaced:,} rows to match against, since a later row has the same ID")
+            _log.warning(
+                f"replaced {replaced:,} rows {against.purpose(role)}, since a later row has the same ID"
+            )
     else:
         batch = (
             from_table(in_memory(rows), for_collection=False) if is_table(rows) else from_arrays(None, rows)
         )
-    checked = against.checked(batch, schema)
-    against.check_size(checked.nbytes)
+    checked = against.checked(batch, schema, role)
+    against.check_size(checked.nbytes, role)
     return checked
 
 

@@ -59,11 +59,13 @@ from medoid.client.options import (
     with_earlier,
     with_subject,
 )
+from medoid.client.outside import read_set, sources_in
 from medoid.client.result import Result
 from medoid.client.streams import download, in_even_pieces, in_pieces
 from medoid.client.transport import Transport, path_of
 from medoid.client.verdicts import Verdicts
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, Unavailable
+from medoid.jobs.request import OUTSIDE
 from medoid.pool import Pool
 from medoid.readers import Source, read_ids
 from medoid.readers.files import shown
@@ -503,7 +505,9 @@ class Collection:
     def submit_match(self, against: Any, **options: Any) -> Job:
         """Start `match`, and wait only until the cluster has the rows to match against."""
         if isinstance(against, Collection):
-            return self._submit_match_with(against, options)
+            uid = against.refresh().uid
+            job = self._submit_verdicts(SubmitMatch, against=against.name, **options)
+            return _reading(job, {"against": uid})
         if isinstance(against, str) and self.names_collection(against):
             return self._submit_verdicts(SubmitMatch, against=against, **options)
         if isinstance(against, str | os.PathLike):
@@ -512,16 +516,21 @@ class Collection:
             options |= exported_from(against)
         pieces = list(in_even_pieces([rows_to_match(against, self.schema)]))
         job = self._submit_verdicts(SubmitMatch, against_pieces=len(pieces), **options)
+        return self._with_pieces(job, {"against": pieces})
 
-        def send(index: int, piece: pa.Table) -> None:
-            path, body = path_of("jobs", job.id, "against"), memoryview(encode_table(piece)).cast("B")
-            self._transport.call(
-                "POST", path, query={"piece": index}, body=body, headers={"Content-Type": ARROW}
-            )
+    def _with_pieces(self, job: Job, pieces: Mapping[str, list[pa.Table]]) -> Job:
+        """Sends them, by their roles."""
 
+        def send(role: str, index: int) -> None:
+            path = path_of("jobs", job.id, "against")
+            body = memoryview(encode_table(pieces[role][index])).cast("B")
+            query = {"piece": index} | ({} if role == "against" else {"role": role})  # 0.6.0 knows no role
+            self._transport.call("POST", path, query=query, body=body, headers={"Content-Type": ARROW})
+
+        places = [(role, index) for role, some in pieces.items() for index in range(len(some))]
         try:
             with Pool(2 * len(self._transport.urls)) as pool:
-                list(pool.map(send, range(len(pieces)), pieces))
+                list(pool.map(lambda place: send(*place), places))
         except BaseException:
             with contextlib.suppress(Error):
                 job.cancel()
@@ -529,7 +538,7 @@ class Collection:
         return job
 
     def names_collection(self, text: str) -> bool:
-        """Whether `match` takes this `against` for a collection, and not for files."""
+        """Whether a job takes this `against`, or this outside set, for a collection, and not for files."""
         if not re.match(NAME_PATTERN, name := text.partition("@")[0]):
             return False
         try:
@@ -542,15 +551,6 @@ class Collection:
             raise BadRequest(f"{text!r} is both a path and a collection: write ./{text}, or {name}@SNAPSHOT")
         return True
 
-    def _submit_match_with(self, other: "Collection", options: dict[str, Any]) -> Job:
-        """The request has only its name, so the job must show that it reads this very collection."""
-        uid = other.refresh().uid
-        job = self._submit_verdicts(SubmitMatch, against=other.name, **options)
-        if any(each.role == "against" and each.uid != uid for each in job.info.reads or ()):
-            job.cancel()
-            raise NotFound(f"collection {other.name!r} has been dropped")
-        return job
-
     def _submit_verdicts(self, kind: type[SubmitVerdicts], **options: Any) -> Job:
         options.pop("recompute", None)  # these jobs always do
         check_names(options, [name for name in kind.__struct_fields__ if name not in ("collection", "job")])
@@ -561,10 +561,11 @@ class Collection:
     def _submit(self, options: dict[str, Any]) -> Job:
         check_names(options.keys() - {"k", "ids"}, JobOptions.__annotations__)
         options, earlier = with_earlier(options)
-        named = {*options, "collection", "job", "list_sizes"}
+        named = {*options, "collection", "job", "list_sizes", "pieces", "exports"}
         _check_finite(options)
         settings = {name: plain(options.pop(name)) for name in _CLUSTER_OPTIONS if name in options}
         settings |= _take_optional(options)
+        uids, pieces, exports = self._take_sets(options)
         request, lists = split_options(options, self.schema, self._read_ids)
         message = Submit(
             collection=self.name,
@@ -573,11 +574,32 @@ class Collection:
             **msgspec.structs.asdict(request),
             **{name: pa.concat_arrays(ids).to_numpy(False).tolist() for name, ids in lists.items()},
             list_sizes={name: list(map(len, ids)) for name, ids in lists.items() if ids[1:]} or msgspec.UNSET,
+            pieces={role: len(pieces[role]) for role in OUTSIDE if role in pieces} or msgspec.UNSET,
+            exports=exports or msgspec.UNSET,
         )
         if earlier:
             picks = {f"refresh_{name}": getattr(earlier, name) for name in ("ids", "gains", "represents")}
-            return self._send(msgspec.structs.replace(message, **picks))
-        return self._send(message, named if request.refresh else None)
+            message = msgspec.structs.replace(message, **picks)
+        job = _reading(self._send(message, named if request.refresh and not earlier else None), uids)
+        return self._with_pieces(job, pieces) if pieces else job
+
+    def _take_sets(
+        self, options: dict[str, Any]
+    ) -> tuple[dict[str, str], dict[str, list[pa.Table]], list[Link]]:
+        """Leaves only names among the options. Gives the uids, and the pieces with what they came from."""
+        if "ids" in options and options.pop("avoid_from", None) is not None and not options.get("avoid"):
+            options.pop("avoid_threshold", None)  # they steer only the picking
+        uids, pieces, exports = {}, {}, []
+        for role, source in sources_in(options).items():
+            if isinstance(source, Collection):
+                options[role], uids[role] = source.name, source.refresh().uid
+            elif not (isinstance(source, str) and self.names_collection(source)):
+                source = open_against(source, {}) if isinstance(source, str | os.PathLike) else source
+                if isinstance(source, Source) and (noted := exported_from(source)):
+                    exports.append(Link(to=noted["exported_from"], uid=noted.get("exported_uid")))
+                options[role] = None
+                pieces[role] = list(in_even_pieces([read_set(role, source, self.schema)]))
+        return uids, pieces, exports
 
     def _send(self, message: Submit | SubmitVerdicts, named: Container[str] | None = None) -> Job:
         """With `named`, only those fields."""
@@ -617,6 +639,15 @@ class Collection:
             if in_doubt or time.monotonic() - began > window / 2:
                 raise Unavailable(refusal) from None
         return self._call(method, *parts, **options | {"query": self._once()})
+
+
+def _reading(job: Job, uids: Mapping[str, str]) -> Job:
+    """A request has only other collections' names, so the job must show that it reads these very ones."""
+    for each in job.info.reads or ():
+        if uids.get(each.role, each.uid) != each.uid:
+            job.cancel()
+            raise NotFound(f"collection {each.collection!r} has been dropped")
+    return job
 
 
 def _take_optional(options: dict[str, Any]) -> dict[str, Any]:

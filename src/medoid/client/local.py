@@ -35,6 +35,7 @@ from medoid.client.options import (
     with_earlier,
     with_subject,
 )
+from medoid.client.outside import read_set, sources_in
 from medoid.client.result import Result
 from medoid.client.ticking import ticking
 from medoid.client.verdicts import Verdicts
@@ -42,10 +43,10 @@ from medoid.errors import BadRequest, Unavailable
 from medoid.jobs import local
 from medoid.jobs.auto import parameter
 from medoid.jobs.kinds import accept, accept_options
-from medoid.jobs.match.against import piece_name
+from medoid.jobs.match.against import AGAINST, piece_name
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.jobs.queries import id_filter
-from medoid.jobs.request import REFRESH, filters, is_picking
+from medoid.jobs.request import REFRESH, SENT_ROWS, filters, is_picking
 from medoid.jobs.score.summary import Summary
 from medoid.jobs.shares import id_lists
 from medoid.jobs.shares.eligible import has_id
@@ -234,10 +235,11 @@ class Points:
         if "with_" in options and earlier:
             raise BadRequest("the earlier job read annotations, so only a cluster can refresh it")
         (job, lists), last, name = self._job(kind, options), self._last, f"local-{secrets.token_hex(6)}"
-        digests, columns = {name: list_digest(ids) for name, ids in lists.items()}, job.request.columns
+        digests = {name: list_digest(ids) for name, ids in lists.items() if not name.startswith(AGAINST)}
+        columns, has_sets = job.request.columns, len(digests) < len(lists)
         if earlier:
             lists[REFRESH] = earlier_picks(earlier.ids, earlier.gains, earlier.represents, self.schema)
-        question = replace(job.request, columns=()), digests, lists.get(REFRESH)
+        question = object() if has_sets else (replace(job.request, columns=()), digests, lists.get(REFRESH))
         if is_picking(job.request) and last and last[0] == question and last[1].request.columns != columns:
             job = replace(job, kind="score", request=replace(last[1].request, columns=columns))
             picks = last[1].to_arrow()
@@ -269,7 +271,10 @@ class Points:
         return read_ids(path, self.schema.id_type, self.id_column, others, taken)
 
     def _job(self, kind: str, options: Mapping[str, Any]) -> tuple[Job, dict[str, pa.Array]]:
-        request, several = split_options(options, self.schema, self.read_ids)
+        sources = sources_in(options)
+        request, several = split_options(
+            {**options, **dict.fromkeys(sources, SENT_ROWS)}, self.schema, self.read_ids
+        )
         if (passing := all_of(plain(options.get("given_where")))) is not None:
             given = self._rows[ID].filter(filter_mask(passing, self._rows, self.schema)).combine_chunks()
             id_filter.check_count(len(given), passing)
@@ -281,6 +286,8 @@ class Points:
         for expression in filters(request):  # with the rows at hand, a refusal can name the value at fault
             filter_mask(expression, self._rows, self.schema)
         request, rows = accept(request, kind, self.schema, lists), tuple(np.diff(self._offsets).tolist())
+        for role in (role for role in sources if getattr(request, role)):
+            lists[piece_name(0, role)] = read_set(role, sources[role], self.schema, self._file_options)
         return Job(kind=kind, request=request, schema=self.schema, rows=rows), lists
 
     def _run(self, job: Job, lists: Mapping[str, pa.Array], trace: "_Trace") -> tuple[Job, Output]:

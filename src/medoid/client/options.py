@@ -10,13 +10,14 @@ from typing import Any, Literal, TypeAlias, TypedDict
 
 import numpy as np
 import pyarrow as pa
+from msgspec import UNSET
 
 from medoid.api.jobs import JOB_ID, Priority
 from medoid.api.refresh import inherited, list_is_gone, lists_to_inherit
 from medoid.client.result import Result
 from medoid.client.writers import PathLike
 from medoid.errors import BadRequest
-from medoid.jobs.request import ID_LISTS, ObjectiveName, Request, Routing
+from medoid.jobs.request import ID_LISTS, OUTSIDE, ObjectiveName, Request, Routing
 from medoid.readers import Source, open_source
 from medoid.readers.files import shown
 from medoid.readers.options import read_options
@@ -75,6 +76,10 @@ class Options(TypedDict, total=False):
     stratify: str | None
     avoid: str | None
     avoid_threshold: float | None
+    represent_from: Any
+    avoid_from: Any
+    given_from: Any
+    """Each is files, an array or a table. On a cluster it may also be "COLLECTION[@SNAPSHOT]"."""
     group_parameters: Sequence[tuple[str | None, float]] | None
     refresh: Result | PathLike | None
 
@@ -191,6 +196,7 @@ def split_options(
     fields = {name: plain(value) for name, value in options.items() if name in Request.__struct_fields__}
     columns = fields.get("columns") or ()
     fields["columns"] = (columns,) if isinstance(columns, str) else columns
+    fields |= {role: UNSET for role in OUTSIDE if fields.get(role) is None}  # 0.6.0 knows none of them
     fields["where"] = all_of(fields.get("where"))
     lists = {
         name: list_option(name, options, schema, read_file)

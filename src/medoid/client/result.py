@@ -28,7 +28,9 @@ def _adds_up(result: jobs.Result) -> bool:
     """Whether the picks fit the figures. A file of release 0.3.0 or earlier has no digest of them."""
     request, picks = result.request, len(result.ids)
     given = list_size(result.lists["given"]) if "given" in result.lists else 0
-    limited = request.min_gain or request.avoid or allotted_by(request) or has_target(request)
+    limited = (
+        request.min_gain or request.avoid or request.avoid_from or allotted_by(request) or has_target(request)
+    )
     counts = [sum(group.picks for group in groups) for groups in result.groups.values()]
     least = result.k if not request.k else 0 if limited else min(result.k, result.points - given)
     return (

@@ -16,6 +16,7 @@ from medoid.jobs.kinds import kind_named, resolve
 from medoid.jobs.memos import InMemory, Memos
 from medoid.jobs.request import Request
 from medoid.jobs.score.warm import is_refresh
+from medoid.jobs.shares import guests
 from medoid.jobs.tasks import Inputs, Job, Once, Output, Stage, Task, by_name
 from medoid.kernels.threads import map_in_threads
 from medoid.rows.ipc import decode_table, write_table
@@ -51,7 +52,7 @@ def run(
     plan.largest_sure_stage(job)  # refuses before any work is done
     if memos is None and is_refresh(job):
         memos = InMemory(psutil.virtual_memory().available / 4)
-    checkpoints = set(kind_named(job.kind).checkpoints)
+    checkpoints = {*kind_named(job.kind).checkpoints, guests.NAME}
 
     reports: dict[str, list[bytes]] = {}
     outputs: dict[str, list[Output]] = {}

@@ -2,6 +2,7 @@
 
 from medoid.errors import TooLarge
 from medoid.jobs.kinds import kind_named
+from medoid.jobs.outside import hosting, sets
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import TASK_MEMORY
 
@@ -11,18 +12,18 @@ ALGORITHM_VERSION = 7
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
     """The stage to run now, or None if the job is done. Raises BadRequest if it can never be done."""
-    if stage := kind_named(job.kind).next_stage(job, reports):
+    if stage := hosting.next_stage(kind_named(job.kind).next_stage, job, reports):
         check_memory(stage)
     return stage
 
 
 def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
-    return kind_named(job.kind).run_task(job, stage_name, task, inputs)
+    return hosting.run_task(kind_named(job.kind).run_task, job, stage_name, task, inputs)
 
 
 def largest_sure_stage(job: Job) -> Stage:
     """Some task of the job will need as much as this stage's largest. Raises TooLarge past the limit."""
-    kind = kind_named(job.kind)
+    kind, job = kind_named(job.kind), hosting.host(job, {}) if sets.roles(job) else job
     stages = kind.sure_stages(job) if kind.sure_stages else filter(None, [kind.next_stage(job, {})])
     stage = max(stages, key=_memory)
     check_memory(stage)

@@ -3,7 +3,7 @@
 import math
 import reprlib
 from collections.abc import Collection
-from typing import Any, Final, Literal
+from typing import Any, Final, Literal, get_args
 
 import msgspec
 from msgspec import UNSET, UnsetType
@@ -34,11 +34,24 @@ ID_LISTS = ("given", "exclude", "candidates_ids", "represent_ids")
 """The lists of IDs that may come with a request."""
 REFRESH = "refresh"
 """A job's list with an earlier result's picks, their gains and how many rows each represents."""
+OutsideRole = Literal["represent_from", "avoid_from", "given_from"]
+OUTSIDE: tuple[OutsideRole, ...] = get_args(OutsideRole)
+SENT_ROWS = "@sent"
+"""In place of an outside set's COLLECTION@SNAPSHOT: its rows came with the job."""
+NO_ROW = "false"
 REST = "@rest"
 """In place of the filter for candidates: every row that is not in the target."""
 VECTOR_COLUMN = "vector"
 """Among `columns`: the stored vector, unless an attribute has that name."""
-_UNSET_IF_UNUSED = ("allow_missing_given", "candidates", "represent", "balance", "stratify", "refresh")
+_UNSET_IF_UNUSED = (
+    "allow_missing_given",
+    "candidates",
+    "represent",
+    "balance",
+    "stratify",
+    "refresh",
+    *OUTSIDE,
+)
 
 
 class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -79,6 +92,12 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """Groups that have a gamma or threshold of their own: each one's value as text, and its number."""
     refresh: str | UnsetType | None = UNSET
     """An earlier job, whose picks stay unless others clearly do better. Its request fills in this one."""
+    represent_from: str | UnsetType | None = UNSET
+    """COLLECTION[@SNAPSHOT], whose rows count in the value, in place of the snapshot's."""
+    avoid_from: str | UnsetType | None = UNSET
+    """The same, for rows that no pick is near."""
+    given_from: str | UnsetType | None = UNSET
+    """The same, for points that are already chosen."""
 
 
 def attribute_columns(request: Request, schema: Schema) -> list[str]:
@@ -117,6 +136,7 @@ def with_roles(request: Request, lists: Collection[str]) -> Request:
     """Of a resolved request. A role that only a list narrows gets the filter `true`."""
     listed = [role for role in ("candidates", "represent") if f"{role}_ids" in lists]
     request = msgspec.structs.replace(request, **{role: getattr(request, role) or "true" for role in listed})
+    request = _with_outside_sets(request)
     if request.candidates == REST and not request.represent:
         raise BadRequest(f"--candidates {REST} means the rows outside a target, so it needs --represent")
     if is_picking(request) and request.represent and not request.candidates:
@@ -126,6 +146,26 @@ def with_roles(request: Request, lists: Collection[str]) -> Request:
             f"add --candidates {rest}. To allow them, add --candidates true"
         )
     return request
+
+
+def spelled_option(name: str) -> str:
+    return f"--{name.replace('_', '-')}"
+
+
+def _with_outside_sets(request: Request) -> Request:
+    if allotted_by(request) and (request.represent_from or request.given_from):
+        raise BadRequest(
+            "outside rows are in no group, so --balance and --stratify go with neither --represent-from nor "
+            "--given-from. Run a job for each group, with that group as --where"
+        )
+    if not request.represent_from:
+        return request
+    if request.represent:
+        raise BadRequest("a job has one target: give either --represent-from, or --represent and its IDs")
+    if request.weight:
+        raise BadRequest("with --represent-from only outside rows count, and they have no --weight")
+    is_any = not request.candidates or request.candidates == REST
+    return msgspec.structs.replace(request, candidates="true") if is_any else request
 
 
 def checked(request: Request, schema: Schema) -> Request:
@@ -153,7 +193,7 @@ def checked(request: Request, schema: Schema) -> Request:
 
 def without_picking(request: Request) -> Request:
     """Options that only steer picking are cleared, so that equal work has an equal request."""
-    unset = dict.fromkeys(("min_gain", "avoid", "avoid_threshold", "refresh"), UNSET)
+    unset = dict.fromkeys(("min_gain", "avoid", "avoid_from", "avoid_threshold", "refresh"), UNSET)
     return msgspec.structs.replace(request, k=0, seed=0, routing=None, merge_capacity=None, **unset)
 
 
@@ -262,16 +302,17 @@ def _resolve_group_parameters(request: Request) -> Request:
 
 def _resolve_avoid(request: Request) -> Request:
     cosine = request.avoid_threshold
-    if isinstance(request.avoid, str) != isinstance(cosine, float):
+    if (isinstance(request.avoid, str) or bool(request.avoid_from)) != isinstance(cosine, float):
+        option, names = ("--avoid-from", "has") if request.avoid_from else ("--avoid", "is a filter for")
         raise BadRequest(
-            "--avoid and --avoid-threshold go together: the first is a filter for the rows to keep away "
-            f"from, and the second the least cosine that is too near, such as {NEAR_COPY}"
+            f"{option} and --avoid-threshold go together: the first {names} the rows to keep away "
+            f"from, and the second is the least cosine that is too near, such as {NEAR_COPY}"
         )
     if not isinstance(cosine, float):
         return msgspec.structs.replace(request, avoid=UNSET, avoid_threshold=UNSET)
     if not -1 <= cosine <= 1:
         raise BadRequest(f"--avoid-threshold is a cosine, so it must be from -1 to 1, not {cosine}")
-    return request
+    return msgspec.structs.replace(request, avoid=UNSET) if request.avoid is None else request
 
 
 def with_seed(request: Request) -> Request:

@@ -45,6 +45,7 @@ def render(
         longest_stage=max((stage.seconds for stage in result.trace), default=0) or 1,
         request=spelled(result.request)
         | {"given_where": result.given_where}
+        | {name: f"{getattr(result.request, name)}: {text}" for name, text in result.outside.items()}
         | {name: text.replace("sha256", "digest") for name, text in result.lists.items()},
         **figures,
     )

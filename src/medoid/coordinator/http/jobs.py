@@ -13,7 +13,7 @@ from aiohttp import web
 
 from medoid.api.jobs import JobInfo, Picks, Result, Submit
 from medoid.api.results import as_json, outline_of, read_result, reissued, rescored, with_public_names
-from medoid.api.verdicts import VERDICTS_KEY, SubmitMatch
+from medoid.api.verdicts import VERDICTS_KEY
 from medoid.catalog.jobs import DELETED_JOBS, JOBS, OUTLINES, JobRecord, job_blob, snapshot_keys
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.allowance import DOWNLOADS
@@ -24,10 +24,12 @@ from medoid.coordinator.http.tables import Guard, send_bytes, send_result, strea
 from medoid.coordinator.http.verdicts import VerdictRoutes
 from medoid.coordinator.jobs import reports
 from medoid.coordinator.jobs.executor import Executor
+from medoid.coordinator.jobs.gathering import pieces_of, rows_in
 from medoid.coordinator.jobs.requests import for_the_record
 from medoid.coordinator.jobs.service import Jobs
 from medoid.coordinator.purge.downloads import PurgeWatch
 from medoid.errors import BadRequest, Forbidden, NotFound, Unavailable
+from medoid.jobs.request import OUTSIDE
 from medoid.jobs.tasks import Output
 from medoid.net.loops import all_of
 from medoid.report.page import render
@@ -132,8 +134,8 @@ class JobRoutes:
             uid = (await collection_to_change(self._data, call, call.body.collection, None)).record.uid
         asked = msgspec.structs.replace(call.body, job=call.body.job or (call.request_id or "")[:16] or None)
         call.concludes_on(JOBS, asked.job or "", self._as_committed)
-        against = asked.against if isinstance(asked, SubmitMatch) else None
-        may_be_fresh = not asked.snapshot or asked.with_ or (against and "@" not in against)
+        others = filter(None, (getattr(asked, role, None) for role in ("against", *OUTSIDE)))
+        may_be_fresh = not asked.snapshot or asked.with_ or any("@" not in each for each in others)
         call.request[NOTHING_TO_LOSE] = not (may_be_fresh or asked.save_as)
         return for_the_record(await self._jobs.submit(asked, call.caller.team, uid, call.caller.digest))
 
@@ -315,9 +317,12 @@ class JobRoutes:
         self, kind: str, record: JobRecord, result: pa.Table, columns: Sequence[str]
     ) -> AsyncGenerator[Output, None]:
         """A query with a finished job's request and lists. Its result serves as a list of IDs."""
-        lists = {name: (job_blob(record.info, name), rows) for name, rows in record.attachments.items()}
+        snapshot, pieces = (
+            await self._data.snapshots.of_job(record),
+            await pieces_of(self._data.context.etcd, record.info),
+        )
+        lengths = record.attachments | rows_in(pieces, snapshot.schema)
+        lists = {name: (job_blob(record.info, name), rows) for name, rows in lengths.items()}
         lists["ids"] = job_blob(record.info, "result"), len(result)
         request = msgspec.structs.replace(outline_of(result).request, columns=tuple(columns))
-        return self._executor.stream(
-            record.info.team, kind, await self._data.snapshots.of_job(record), request, lists
-        )
+        return self._executor.stream(record.info.team, kind, snapshot, request, lists)

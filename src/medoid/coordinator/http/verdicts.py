@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 import pyarrow as pa
@@ -29,6 +29,7 @@ from medoid.coordinator.jobs.service import Jobs
 from medoid.coordinator.purge.downloads import PurgeWatch
 from medoid.errors import BadRequest, Conflict, NotFound
 from medoid.jobs.match import against
+from medoid.jobs.request import OutsideRole
 from medoid.net.wire import UNREADABLE
 from medoid.rows.batches import from_ipc, from_json_rows, from_table
 from medoid.rows.ipc import decode_table, encode_table
@@ -42,6 +43,8 @@ _JSON_GROWTH = 8
 
 class Sending(msgspec.Struct, forbid_unknown_fields=True):
     piece: _Index = 0
+    role: Literal["against", OutsideRole] = "against"
+    """The option that the rows are for."""
 
 
 class Downloading(msgspec.Struct, forbid_unknown_fields=True):
@@ -65,11 +68,12 @@ class VerdictRoutes:
         ]
 
     async def _take_piece(self, call: Call) -> None:
-        """Send a match one of its `against_pieces`: IDs and vectors, as JSON rows or an Arrow stream."""
+        """Send one of a job's `against_pieces` or `pieces`: IDs and vectors, as JSON rows or Arrow."""
         record, is_arrow = await self._own(call), call.request.content_type == ARROW
-        info = record.info
-        if call.query.piece >= (info.against_pieces or 0):
-            raise BadRequest(f"the job takes {info.against_pieces or 0} pieces, which are numbered from 0")
+        info, role = record.info, call.query.role
+        if call.query.piece >= (count := info.awaited.get(role, 0)):
+            which = f" {against.purpose(role)}" * (not info.options)
+            raise BadRequest(f"the job takes {count} pieces{which}, which are numbered from 0")
         if info.state not in ("running", "done"):  # this may be a late copy, and the job tells how it ended
             return
         schema = (await self._data.snapshots.of_job(record)).schema
@@ -80,33 +84,36 @@ class VerdictRoutes:
             except UNREADABLE as error:
                 raise BadRequest(f"the body is neither JSON rows nor marked as {ARROW}: {error}") from None
             batch = from_table(from_ipc(call.body)) if rows is None else from_json_rows(rows)
-            return encode_table(against.checked(batch, schema).combine_chunks())
+            return encode_table(against.checked(batch, schema, role).combine_chunks())
 
         size = (
             await asyncio.to_thread(unfolded_size, call.body) if is_arrow else _JSON_GROWTH * len(call.body)
         )
         async with UNFOLDING.turn(call.caller.team, _COPIES * size):
-            if not await self._is_the_piece(info, call.query.piece, await asyncio.to_thread(encode)):
+            if not await self._is_the_piece(info, call.query, await asyncio.to_thread(encode)):
                 raise Conflict(
-                    f"piece {call.query.piece} has come before, with other rows: give this match another ID"
+                    f"piece {call.query.piece} has come before, with other rows: give this job another ID"
                 )
 
-    async def _is_the_piece(self, info: JobInfo, index: int, piece: pa.Buffer) -> bool:
+    async def _is_the_piece(self, info: JobInfo, sent: Sending, piece: pa.Buffer) -> bool:
         """The first to come is stored. A job that has failed takes any."""
-        blobs, name = self._data.blobs, job_blob(info, against.piece_name(index))
+        blobs, name = self._data.blobs, job_blob(info, against.piece_name(sent.piece, sent.role))
         if info.state == "running":
             others = await BLOBS.scan(self._etcd, job_blob(info, against.AGAINST))
-            against.check_size(len(piece) + sum(each.record.size for each in others if each.key != name))
+            size = len(piece) + sum(each.record.size for each in others if each.key != name)
+            against.check_size(size, sent.role)
             await self._data.quota.reserve(info.team, jobs=len(piece))
             if stored := await blobs.put_if(still_running(info), name, piece):
                 return pa.py_buffer(await self._data.replicas.read(stored)) == piece
         try:
+            if not info.options:  # a select holds its pieces until it is kept
+                return not info.kept and pa.py_buffer(await blobs.read(name)) == piece
             result = decode_table(await blobs.read(job_blob(info, "result")))
         except NotFound:
             return True
         digest, metadata = (await asyncio.to_thread(pack, [piece])).digest, result.schema.metadata
         if PIECES_KEY in metadata:
-            return msgspec.json.decode(metadata[PIECES_KEY])[index] == digest
+            return msgspec.json.decode(metadata[PIECES_KEY])[sent.piece] == digest
         # Release 0.5.0 kept one digest of them all.
         return msgspec.json.decode(metadata[VERDICTS_KEY])["against_digest"] == digest_of_pieces([digest])
 

@@ -90,7 +90,7 @@ async def end_job(
     unpin = unpinning(record)
     useless = [BLOBS.delete(job_blob(info, name)) for name in record.attachments if error]
     useless += [BLOBS.delete(job_blob(info, _PICKS))] if info.save_as else []
-    if info.options:
+    if info.options or error:
         useless += [BLOBS.delete_under(job_blob(info, start)) for start in [AGAINST, *[ROWS] * bool(error)]]
     async with data.blobs.staged(files) as (in_time, named):
         ended = replace(record, info=info, paces={}, token="")
@@ -254,18 +254,19 @@ class Run:
 
     async def _save(self, picks: pa.Table) -> None:
         record, blobs = self._record, self._data.blobs
-        lists = {name: job_blob(record.info, name) for name in record.attachments}
+        snapshot = await self._data.snapshots.of_job(record)
+        lengths = await self._attachments(snapshot)
+        lists = {name: job_blob(record.info, name) for name in lengths}
         lists["ids"] = job_blob(record.info, _PICKS)
         ids = encode_table(pa.table({ID: picks.column(0)}))
         if not await blobs.put_if(still_running(record.info), lists["ids"], ids):
             raise Conflict("the job has ended meanwhile")
-        snapshot = await self._data.snapshots.of_job(record)
         job = Job(
             kind="verdicts",
             request=resolve(outline_of(picks).request, "verdicts", snapshot.schema),
             schema=snapshot.schema,
             rows=snapshot.rows,
-            attachments=record.attachments | {"ids": len(picks)},
+            attachments=lengths | {"ids": len(picks)},
         )
         async with self._executor.execute(self._work(job, snapshot, lists, "-verdicts")) as execution:
             self._execution, self._obstacle = execution, None
@@ -366,17 +367,21 @@ class Run:
         self._preparation[0].seconds += time.monotonic() - started
         return await self._execute(job, snapshot, blobs | {"frame": frame})
 
+    async def _attachments(self, snapshot: Snapshot) -> dict[str, int]:
+        return self._record.attachments
+
     async def _compute(self) -> pa.Table:
         record, info = self._record, self._record.info
         snapshot = await self._data.snapshots.of_job(record)
-        attachments = {name: job_blob(info, name) for name in record.attachments}
+        lengths = await self._attachments(snapshot)
+        attachments = {name: job_blob(info, name) for name in lengths}
         request = await self._requests.whole(record)
         job = Job(
             kind=info.kind,
             request=request,
             schema=snapshot.schema,
             rows=snapshot.rows,
-            attachments=record.attachments,
+            attachments=lengths,
         )
         if (stored := await self._stored_answer(job, snapshot, attachments)) is not None:
             return stored

@@ -95,7 +95,9 @@ async def _draft(data: Data, record: JobRecord, nearest: IdType | None) -> Colle
     info = record.info
     parent = (await data.collections.get(info.collection, record.collection_uid)).record
     columns: dict[str, AttributeType] = {"similarity": "float64"}
-    against = Relative(sent.name, sent.uid, sent.owner) if (sent := record.exported_from) else None
+    against = (
+        Relative(sent.name, sent.uid, sent.owner) if (sent := nearest and record.exported_from) else None
+    )
     for cited in (each for each in info.reads or () if each.role == "against"):
         against = Relative.of((await data.collections.get(cited.collection, cited.uid)).record)
     columns |= {NEAREST: nearest} if nearest else {"kept": "bool", REPRESENTATIVE: parent.schema.id_type}

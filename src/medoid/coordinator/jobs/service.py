@@ -41,6 +41,8 @@ from medoid.coordinator.jobs import refreshing
 from medoid.coordinator.jobs.columns import reads_of, with_short_names
 from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
+from medoid.coordinator.jobs.gathering import GatheringRun
+from medoid.coordinator.jobs.outside import take_outside
 from medoid.coordinator.jobs.picks import EarlyPicks
 from medoid.coordinator.jobs.requests import Requests, set_aside, set_given_aside
 from medoid.coordinator.jobs.run import Run, end_job
@@ -306,7 +308,8 @@ class Jobs:
         if asked.save_as and not await self._may_save(job, asked.save_as):
             return None
         kind, own_info = (own.kind, own_fields(own, snapshot)) if own else (asked.kind, {})
-        against = await take_against(self._data.snapshots, own, snapshot, team)
+        asked, others = await take_outside(self._data, asked, snapshot, team)
+        others |= await take_against(self._data.snapshots, own, snapshot, team)
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
         several = await asyncio.to_thread(_several, asked, snapshot)
@@ -338,10 +341,11 @@ class Jobs:
             seconds=0,
             reads=[
                 *(each.cited_as("with") for each in annotations),
-                *(each.cited_as("against") for each in against),
+                *(each.cited_as(role) for role, each in others.items()),
             ]
             or msgspec.UNSET,
             save_as=asked.save_as,
+            pieces=asked.pieces,
             **own_info,
         )
         files = {job_blob(info, name): encode_table(pa.table({ID: ids})) for name, (ids, _) in lists.items()}
@@ -361,8 +365,8 @@ class Jobs:
         # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
         rows, picking = (snapshot.uid, snapshot.epoch, snapshot.digest), replace(request, columns=())
         contents |= {each.uid: digest_of(each.epoch, each.digest) for each in annotations}
-        sources = *snapshot.sources(ID), *(one for each in against for one in each.sources(NEAREST))
-        for sent in await sent_source(self._context.etcd, own):
+        sources = *snapshot.sources(ID), *(one for each in others.values() for one in each.sources(NEAREST))
+        for sent in await sent_source(self._context.etcd, own or asked):
             sources, info.exported_from, info.exported_uid = (*sources, sent), sent.name, sent.uid
         record = JobRecord(
             sources=sources,
@@ -397,7 +401,7 @@ class Jobs:
                 options=info.options or {},
             ),
         )
-        exists, pin = self._data.snapshots.pin([snapshot, *annotations, *against], job, as_of)
+        exists, pin = self._data.snapshots.pin([snapshot, *annotations, *others.values()], job, as_of)
         async with self._data.blobs.staged(files) as (in_time, named):
             lease = self._context.lease.id  # claimed at once, or another would take it for an orphan
             claim = [driving(job, self._context.config.url, lease)] if lease else []
@@ -432,7 +436,7 @@ class Jobs:
     def _drive(self, record: JobRecord, sealing: float) -> None:
         if (job := record.info.job) not in self._runs:
             log.info("driving a %s job of %s", record.info.kind, record.info.team, extra={"job": job})
-            run = self._runs[job] = (VerdictRun if record.info.options else Run)(
+            run = self._runs[job] = (VerdictRun if record.info.options else GatheringRun)(
                 self.catalog, self._data, self._executor, self.requests, record, sealing
             )
             run.task.add_done_callback(lambda _: self._runs.pop(job))

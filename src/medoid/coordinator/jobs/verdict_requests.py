@@ -5,7 +5,7 @@ from typing import Any
 from msgspec import UNSET
 from msgspec.structs import asdict
 
-from medoid.api.jobs import Submit
+from medoid.api.jobs import Role, Submit
 from medoid.api.verdicts import SubmitMatch, SubmitVerdicts
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import Source
@@ -39,29 +39,38 @@ def own_fields(asked: SubmitVerdicts, snapshot: Snapshot) -> dict[str, Any]:
     }
 
 
-async def sent_source(store: Etcd, asked: SubmitVerdicts | None) -> list[Source]:
-    """That of the rows which are sent to a match, if this cluster knows it. No snapshot stands for them."""
-    name, uid = getattr(asked, "exported_from", None), getattr(asked, "exported_uid", None) or ""
-    if not name:
+async def sent_source(store: Etcd, asked: Submit | SubmitVerdicts) -> list[Source]:
+    """Those of the rows which are sent to a job, if this cluster knows them. No snapshot stands for them."""
+    links = [(each.to, each.uid or "") for each in getattr(asked, "exports", None) or ()]
+    if name := getattr(asked, "exported_from", None):
+        links.append((name, getattr(asked, "exported_uid", None) or ""))
+    if not links:
         return []
     lineage = await Lineage.read(store)
-    found = lineage.relative(name, uid) or lineage.relative(name, "")  # as for another cluster's export
-    return [Source(found.name, found.owner, NEAREST, "", found.uid)] if found else []
+    # By the name alone, as for another cluster's export.
+    found = (lineage.relative(name, uid) or lineage.relative(name, "") for name, uid in links)
+    return [Source(each.name, each.owner, NEAREST, "", each.uid) for each in found if each]
 
 
 async def take_against(
     snapshots: Snapshots, asked: SubmitVerdicts | None, own: Snapshot, team: str
-) -> list[Snapshot]:
-    """One snapshot, or none."""
+) -> dict[Role, Snapshot]:
+    """One snapshot, or none, by its role."""
     if not isinstance(asked, SubmitMatch):
-        return []
+        return {}
     if (asked.against is None) == (asked.against_pieces is None):
         raise BadRequest("give either against, which names a collection, or against_pieces")
     if asked.against is None:
-        return []
-    name, at, snapshot = asked.against.partition("@")
-    other = await snapshots.take(name, snapshot if at else None, asked.partial, None, team)
+        return {}
+    return {"against": await take_other(snapshots, asked.against, asked.partial, own, team, "against")}
+
+
+async def take_other(
+    snapshots: Snapshots, text: str, partial: bool, own: Snapshot, team: str, role: str
+) -> Snapshot:
+    name, at, snapshot = text.partition("@")
+    other = await snapshots.take(name, snapshot if at else None, partial, None, team)
     rows, schema = sum(other.rows), other.schema
-    against.check_shape(rows, schema.dim, own.schema)
-    against.check_size(rows * against.row_bytes(schema))
-    return [other]
+    against.check_shape(rows, schema.dim, own.schema, role)
+    against.check_size(rows * against.row_bytes(schema), role)
+    return other

@@ -377,8 +377,8 @@ class Look:
         return {}
 
     def _keeps_its_snapshot(self, result: Result, is_own: bool) -> bool:
-        if is_own:
-            return self._staying.get(result.snapshot) == result.snapshot_digest
+        if is_own and self._staying.get(result.snapshot) != result.snapshot_digest:
+            return False
         staying = self._staying if self._purge.reaches_live else {}
         return all(
             staying.get(each.snapshot) == each.digest for each in result.reads if each.uid == self._purge.uid

@@ -61,7 +61,7 @@ def _verdicts(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
     output = _run_task(job, stage_name, task, inputs)
     if stage_name != "assign" or inputs.share is None:
         return output
-    kept = inputs.share[ID].filter(eligible.listed(inputs, "ids") | eligible.given(inputs))
+    kept = inputs.share[ID].filter(eligible.listed(inputs, "ids") | eligible.listed(inputs, "given"))
     others = output.table.filter(~eligible.has_id(output.table, kept))
     names = ["id", "kept", REPRESENTATIVE, "similarity"]
     tables = (

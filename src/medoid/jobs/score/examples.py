@@ -54,8 +54,8 @@ def thinned(table: pa.Table) -> pa.Table:
 
 
 def choose(table: pa.Table, picks: pa.ChunkedArray) -> Examples:
-    """From the thinned rows of all shares. A pick is no example of itself."""
-    table = table.filter(pc.invert(pc.is_in(table[ID], picks.combine_chunks())))
+    """From the thinned rows of all shares. A pick is no example of itself, and an outside row has no ID."""
+    table = table.filter(pc.and_not(table[ID].is_valid(), pc.is_in(table[ID], picks.combine_chunks())))
     members = table.take(_members(table[_PICK].to_numpy(), MEMBERS))
     worst = table.take(_worst(table[_CLOSENESS].to_numpy()))
     return Examples(

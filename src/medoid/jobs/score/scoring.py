@@ -30,7 +30,7 @@ from medoid.jobs.request import (
 from medoid.jobs.score import estimates, examples, groups, totals, warm
 from medoid.jobs.score.projection import MAP_SAMPLE, draw_map
 from medoid.jobs.score.summary import RESULT_COLUMNS, Summary
-from medoid.jobs.shares import eligible, group_objectives, lookup, strata
+from medoid.jobs.shares import eligible, group_objectives, guests, lookup, strata
 from medoid.jobs.shares.rereading import Source
 from medoid.jobs.sweep import FAN_IN, Reducer, Sweep, concatenate, piece_rows, share_bytes
 from medoid.jobs.tasks import NARROW, Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -275,12 +275,12 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
             reply[f"left.{name}"] = cut_short.of_share(job, inputs, points, weights, whole.closeness, picks)
         if job.request.min_gain and not round.thinned:
             reply[f"missed.{name}"] = least_gain.missed(job, points, weights, whole)
-        if job.request.represent:
+        if job.request.represent or job.request.represent_from:
             reply[f"sums.$copies.{name}"] = _copies(job, points, picks, whole, inputs.threads)
         if place == 0 and _tries_default(job, round):
             reply |= parameter.sample_share(job, task, inputs)
             covered = totals.column(sums_of(np.array([parameter.covered_points(job.request, whole)])))
-            own = eligible.has_id(points, chosen[ID]).sum()
+            own = eligible.has_id(points, chosen[ID].drop_null()).sum()
             first_gain = totals.column(totals.of_all(whole.sums[:1]))
             reply["sums.$default"] = pa.table({"covered": covered, "own": [own], "first_gain": first_gain})
     for column in _grouped(job):
@@ -380,7 +380,8 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     summary = Summary(
         points=drawn.points,
         excluded=excluded,
-        given_points=len(given),
+        given_points=len(given) - given[ID].null_count,
+        outside=guests.cited(job),
         matched={name: rows for name, rows in matched.items() if name in job.attachments},
         groups_left_out=round.left_out,
         crowded=parameter.is_crowded(request, pick_vectors, examples.worst_closeness(shown)),

@@ -44,6 +44,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """Rows of the snapshot that the list "given" names."""
     matched: dict[str, int] = {}
     """The same for the lists of candidates and of the target."""
+    outside: dict[str, str] = {}
     groups_left_out: int = 0
     crowded: bool = False
     cut_short: bool = False

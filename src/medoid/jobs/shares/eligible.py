@@ -6,7 +6,7 @@ import pyarrow.compute as pc
 
 from medoid.errors import BadRequest
 from medoid.jobs.request import ID_LISTS, REST
-from medoid.jobs.shares import strata
+from medoid.jobs.shares import guests, strata
 from medoid.jobs.tasks import Inputs, Job
 from medoid.rows.filters import filter_mask
 from medoid.rows.schema import HASH, ID, VECTOR
@@ -22,6 +22,8 @@ def id_lists(job: Job) -> tuple[str, ...]:
 
 def counted(job: Job, inputs: Inputs) -> np.ndarray:
     """Marks the rows that count in the value."""
+    if job.request.represent_from:
+        return guests.in_role(inputs.share, guests.TARGET)
     return _eligible(job, inputs) & _in_role(job, inputs, "represent")
 
 
@@ -40,7 +42,8 @@ def weighty(job: Job, inputs: Inputs) -> np.ndarray:
 
 
 def _eligible(job: Job, inputs: Inputs) -> np.ndarray:
-    return ~listed(inputs, "exclude") & _passing(job, inputs, None if inputs.all_pass else job.request.where)
+    passing = _passing(job, inputs, None if inputs.all_pass else job.request.where)
+    return passing & ~listed(inputs, "exclude") & guests.in_role(inputs.share, guests.OWN)
 
 
 def _in_role(job: Job, inputs: Inputs, role: str) -> np.ndarray:
@@ -85,7 +88,7 @@ def check_exclude_matched(job: Job, matched: int, examples: pa.ChunkedArray) -> 
 
 def given(inputs: Inputs) -> np.ndarray:
     """Marks the rows that are already chosen."""
-    return listed(inputs, "given")
+    return listed(inputs, "given") | guests.in_role(inputs.share, guests.GIVEN)
 
 
 def points(share: pa.Table, keep: np.ndarray) -> pa.Table:

@@ -81,7 +81,8 @@ def _lists(job: Job) -> tuple[str, ...]:
 def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     assert inputs.share is not None
     table = strata.columns(inputs.share, ID, VECTOR)
-    parts = {name: rows_with_ids(table, inputs.attachments[name].column(0)) for name in _lists(job)}
+    marks = {"given": eligible.given(inputs), "ids": eligible.listed(inputs, "ids")}
+    parts = {name: table.take(np.flatnonzero(marks[name])) for name in _lists(job)}
     points = eligible.counted(job, inputs)
     candidates = (eligible.allowed(job, inputs) if has_target(job.request) else points) & ~eligible.given(
         inputs
