@@ -89,8 +89,11 @@ class Curl:
             self(f"collections/{name}/rows", encode_table(rows).to_pybytes())
         self(f"collections/{name}/snapshots", {"name": "v1"})
 
-    def job(self, **fields: object) -> str:
+    def job(self, rows: dict[str, bytes] | None = None, **fields: object) -> str:
+        fields |= {"pieces": dict.fromkeys(rows, 1)} if rows else {}
         info = self("jobs", {"collection": "c", "snapshot": "v1", "recompute": True, **fields})
+        for role, piece in (rows or {}).items():
+            self(f"jobs/{info['job']}/against?role={role}", piece)
         while info["state"] == "running":
             info = self(f"jobs/{info['job']}?wait=30&after={info['step']}")
         self(f"jobs/{info['job']}/result", out="result.json")
@@ -251,6 +254,37 @@ def time_jobs(points: medoid.Collection, curl: Curl, count: int, k: int) -> None
     )
 
 
+def time_outside_sets(points: medoid.Collection, curl: Curl, k: int) -> None:
+    """Each beside the same rows inside the collection. In float32 the snapshot's type would round them."""
+
+    def select(feature: str, flags: list[str], sets: dict[str, np.ndarray], **options: object) -> None:
+        pieces = {}
+        for role, vectors in sets.items():
+            np.save("set.npy", vectors)
+            flags = [*flags, f"--{role.replace('_', '-')}", "set.npy"]
+            table = pa.table({"id": np.arange(len(vectors)), "vector": from_matrix(vectors)})
+            pieces[role] = encode_table(table).to_pybytes()
+        row(
+            f"outside sets: {feature}",
+            lambda: command(["select", "c@v1", "--recompute", "--out", "picks.csv", "-k", str(k), *flags]),
+            lambda: points.select(k, **sets, **options, snapshot="v1", recompute=True).write("picks.csv"),
+            lambda: curl.job(pieces, k=k, **options),
+        )
+
+    for role, count, options in (
+        ("represent", 10_000, {"represent": "id < 10000", "candidates": "true"}),
+        ("avoid", 10_000, {"avoid": "id < 10000", "avoid_threshold": 0.95}),
+        ("given", k, {"given_where": f"id < {k}"}),
+    ):
+        flags = [
+            word for name, value in options.items() for word in (f"--{name.replace('_', '-')}", str(value))
+        ]
+        select(f"{role}, {count:,} rows inside", flags, {}, **options)
+        vectors, near = np.load("emb/emb_0.npy")[:count], dict([*options.items()][1:])
+        for each in vectors, vectors.astype(np.float32) * np.float32(1.0001):
+            select(f"the same outside, {each.dtype}", flags[2:], {f"{role}_from": each}, **near)
+
+
 def time_changes(points: medoid.Collection, curl: Curl, count: int, k: int) -> None:
     random, ids, names = np.random.default_rng(1), [], []
 
@@ -298,6 +332,7 @@ def main() -> None:
         print("|---|---|---|---|---|")
         time_import(client, curl, data)
         time_jobs(client.collection("c"), curl, len(data), options.k)
+        time_outside_sets(client.collection("c"), curl, options.k)
         time_changes(client.collection("c"), curl, len(data), options.k)
 
 
