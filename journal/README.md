@@ -103,6 +103,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [refresh.md](refresh.md) | starting from an earlier result: which picks to change |
 | [judging-the-new-routes.md](judging-the-new-routes.md) | an outside check of their quality, and one loss that is still open |
 | [one-pass.md](one-pass.md), [reading-a-share.md](reading-a-share.md) | scoring against its rooflines; exact reads, and the index for filters |
+| [gathered-shares.md](gathered-shares.md) | keeping a share's vectors in memory for later reads |
 | [smallest-job-first.md](smallest-job-first.md), [a-paused-coordinator.md](a-paused-coordinator.md) | one size for each job in place of two lanes; adopting a silent machine's jobs |
 | [early-picks.md](early-picks.md), [teams-and-floods.md](teams-and-floods.md) | the IDs before they are scored; shares, priorities, and a pace for new collections |
 | [compute-only-nodes.md](compute-only-nodes.md), [removing-dead-machines.md](removing-dead-machines.md) | nodes with no copies; machines that come and go with no person |

@@ -70,7 +70,7 @@ def test_it_gives_the_rows_of_its_files_at_every_epoch(
 
 
 def test_it_outlasts_small_writes_which_are_read_beside_it(tmp_path, segments, monkeypatch):
-    monkeypatch.setattr("medoid.node.tasks.indexes._SMALL", 8)
+    monkeypatch.setattr("medoid.node.tasks.derived._SMALL", 8)
     node = Node(tmp_path, segments)
     before = [node.read(1, span=Span()) for _ in range(2)][-1][1]
     later = writes.label([(batch([70, 71, 600]), 4, 0), (batch([72, 450], deletes=True), 5, 0)])
@@ -125,7 +125,7 @@ def test_none_is_kept_of_a_file_that_changed_while_it_was_made(tmp_path, segment
     monkeypatch.setattr(index.Index, "__init__", made_and_changed)
     with pytest.raises(Damaged):
         node.read(span=Span())
-    assert not any(entry.index for entry in node.indexes._entries.values())
+    assert not any(entry.made for entry in node.indexes._entries.values())
 
 
 @pytest.mark.parametrize("how", ["deleted", "removed by hand", "deleted meanwhile", "idle", "crowded"])
@@ -149,7 +149,7 @@ async def test_it_is_counted_and_goes_with_any_of_its_files_or_when_memory_is_sh
             async with node.board.turn(Need(memory)):
                 pass
     elif how == "idle":
-        monkeypatch.setattr("medoid.node.tasks.indexes._IDLE_FOR", -1)
+        monkeypatch.setattr("medoid.node.tasks.derived._IDLE_FOR", -1)
         await node.indexes.expire()
     assert not node.indexes._entries and not node.board._indexed
 

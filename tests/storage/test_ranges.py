@@ -51,7 +51,7 @@ def test_vectors_are_copied_by_rows_or_by_runs_alike(long_run, share, monkeypatc
     into, places = np.zeros((600, 3)), np.flatnonzero(random.random(600) < 0.9)[: len(rising)]
     wanted = into.copy()
     wanted[places] = matrix[rising]
-    sorted_rows._copy(matrix, rising, into, places)
+    sorted_rows.copy_rows(matrix, rising, into, places)
     assert np.array_equal(into, wanted)
 
 

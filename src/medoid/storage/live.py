@@ -3,6 +3,7 @@
 import copy
 from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -13,18 +14,30 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage import segment
-from medoid.storage.sorted_rows import Names, SortedRows
+from medoid.storage.sorted_rows import Names, SortedRows, copy_rows
 
 _USUALLY_DECIDING = [HASH, segment.EPOCH, segment.DELETED]
 _DECIDING = [ID, *_USUALLY_DECIDING]
 _FEW = 4  # under one row in this many, each segment's are copied out first
 
 
+class Gathered(NamedTuple):
+    """Verified vectors of some versions in a span, in the order of a share."""
+
+    vectors: np.ndarray
+    places: Sequence[np.ndarray | None]
+    """For each segment that has any: where among those each of its versions is, or -1."""
+
+
 class Live:
     """Only keys are read until columns are asked for. The rows are in the order of a share."""
 
-    def __init__(self, segments: Sequence[SortedRows], span: Span, epoch: int) -> None:
+    def __init__(
+        self, segments: Sequence[SortedRows], span: Span, epoch: int, gathered: Gathered | None = None
+    ) -> None:
         cuts = [(each, each.rows_of(span)) for each in segments]
+        self._counts = [rows.stop - rows.start for _, rows in cuts]
+        self._at_hand = gathered and (gathered.vectors, _end_to_end(gathered.places, self._counts))
         self._cuts = [(each, rows) for each, rows in cuts if rows.stop > rows.start]
         self._ends = np.cumsum([0, *(rows.stop - rows.start for _, rows in self._cuts)]).tolist()
         keys = [each.lent(rows, _USUALLY_DECIDING).full for each, rows in self._cuts]
@@ -48,6 +61,18 @@ class Live:
         """About what its IDs take."""
         counts = map(np.count_nonzero, np.split(self._is_live, self._ends[1:-1]))
         return int(sum(each.id_width * count for (each, _), count in zip(self._cuts, counts, strict=False)))
+
+    @property
+    def not_gathered(self) -> int:
+        """The rows whose vectors must come from their segments."""
+        return int(np.count_nonzero(self._is_live & (self._at_hand[1] < 0))) if self._at_hand else len(self)
+
+    def gather(self, schema: Schema) -> Gathered:
+        """It may be used once the segments have been settled."""
+        places, numbers = self._places(), np.full(self._ends[-1], -1, np.int32)
+        numbers[places] = np.arange(len(places))
+        (vectors := self._vectors(schema, places)).flags.writeable = False
+        return Gathered(vectors, np.split(numbers, np.cumsum(self._counts[:-1], dtype=int)))
 
     def without(self, other: "Live") -> "Live":
         """The versions that the same segments and span do not have live at another epoch."""
@@ -74,16 +99,27 @@ class Live:
         fields = _fields(schema, columns)
         if not len(places := self._places() if rows is None else self._places()[rows]):
             return pa.Table.from_arrays([pa.array([], field.type) for field in fields], schema=fields)
-        if len(self._cuts) == 1 and len(places) == self._ends[-1] and self._cuts[0][0].lends_vectors:
+        is_whole = len(self._cuts) == 1 and len(places) == self._ends[-1]
+        if is_whole and self._cuts[0][0].lends_vectors and not self._at_hand:
             ((whole, own),) = self._cuts
             return _as_table(whole.lent(own, fields.names), fields)
         found = self._gathered([name for name in fields.names if name != VECTOR], places)
         if VECTOR in fields.names:
-            vectors = np.empty((len(places), schema.dim), schema.vector_type)
-            for each, own, only, to in self._by_segment(places):
-                each.copy_vectors(own, only, vectors, to)
-            found = Ragged(found.full.append_column(VECTOR, from_matrix(vectors)), found.sparse)
+            vectors = from_matrix(self._vectors(schema, places))
+            found = Ragged(found.full.append_column(VECTOR, vectors), found.sparse)
         return _as_table(found, fields)
+
+    def _vectors(self, schema: Schema, places: np.ndarray) -> np.ndarray:
+        at = self._at_hand[1][places] if self._at_hand else np.full(len(places), -1)
+        found, lacking = np.flatnonzero(at >= 0), np.flatnonzero(at < 0)
+        if self._at_hand and len(self._at_hand[0]) == len(found) == len(places):
+            return self._at_hand[0]
+        vectors = np.empty((len(places), schema.dim), schema.vector_type)
+        if self._at_hand and len(found):
+            copy_rows(self._at_hand[0], at[found], vectors, found)
+        for each, own, only, to in self._by_segment(places[lacking]):
+            each.copy_vectors(own, only, vectors, lacking[to])
+        return vectors
 
     def _places(self) -> np.ndarray:
         places = np.flatnonzero(self._is_live)
@@ -116,6 +152,11 @@ class Live:
         for (each, rows), start, first, stop in zip(self._cuts, self._ends, ends, ends[1:], strict=False):
             if stop > first:
                 yield each, rows, rising[first:stop] - start, order[first:stop]
+
+
+def _end_to_end(places: Sequence[np.ndarray | None], counts: Sequence[int]) -> np.ndarray:
+    pairs = zip(places, counts, strict=True)
+    return np.concatenate([np.full(count, -1, np.int32) if own is None else own for own, count in pairs])
 
 
 def _tied(hashes: Sequence[np.ndarray]) -> np.ndarray:

@@ -138,7 +138,7 @@ class SortedRows:
         with self.copying(rows, [VECTOR], only) as own:
             vectors, cells = _vectors_of(own, only)
             for block in _blocks(into, len(only)):
-                _copy(vectors, cells[block], into, places[block])
+                copy_rows(vectors, cells[block], into, places[block])
 
     def settle(self) -> None:
         """Raise Damaged if anything that was lent has changed since."""
@@ -264,7 +264,7 @@ class MappedRows(SortedRows):
                     start, stop = int(starts[block][0]), int(starts[block][-1]) + width
                     pages_between = self._pages.between(start, stop)
                     is_loaded = self._mapped.load(*self._pages.extent(pages_between))
-                    _copy(vectors, cells[block], into, places[block])
+                    copy_rows(vectors, cells[block], into, places[block])
                     self._pages.verify(pages_between, is_loaded)
         if len(only) > _MANY:  # or a task would hold its share twice
             self.release()
@@ -380,7 +380,7 @@ def _blocks(like: np.ndarray, rows: int) -> Iterator[slice]:
     return (slice(start, start + step) for start in range(0, rows, step))
 
 
-def _copy(matrix: np.ndarray, rising: np.ndarray, into: np.ndarray, places: np.ndarray) -> None:
+def copy_rows(matrix: np.ndarray, rising: np.ndarray, into: np.ndarray, places: np.ndarray) -> None:
     first, stop = int(rising[0]), int(rising[-1]) + 1
     if SPARSE * len(rising) < stop - first:
         into[places] = matrix[rising]

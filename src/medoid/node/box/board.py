@@ -33,6 +33,7 @@ _NODE = np.dtype(
 """`held` is what a node holds beyond the memory of its running work. `kept` is the tables' part of that,
 and `indexed` the KiB of its indexes. That lies in the padding of release 0.6.0's rows."""
 _INDEXED_SHARE = 0.06  # of the memory: a machine of two cores and 8 GB can index 5 million rows
+_GATHERED_SHARE = 0.2  # of the memory
 _SHARED = 100 << 20  # the libraries, and the pages that all nodes have from their parent
 _ROWS = 16_384
 _BEAT = 0.25
@@ -131,11 +132,13 @@ class Board:
         self._heap = Heap()
         folder.mkdir(parents=True, exist_ok=True)
         self._file = os.open(folder / "board-2", os.O_RDWR | os.O_CREAT, 0o600)
-        size = _ROWS * (ROW.itemsize + _NODE.itemsize)
+        size = _ROWS * (ROW.itemsize + _NODE.itemsize + 8)
         os.posix_fallocate(self._file, 0, size)  # a write to a hole would crash on a full disk
         mapped = mmap.mmap(self._file, size)
         self._rows = np.frombuffer(mapped, ROW, _ROWS)
         self._nodes = np.frombuffer(mapped, _NODE, _ROWS, self._rows.nbytes)
+        self._gathered = np.frombuffer(mapped, np.int64, _ROWS, self._rows.nbytes + self._nodes.nbytes)
+        """The bytes of each node's gathered shares, which are part of what it holds."""
         self._mine: dict[int, Turn] = {}
         self._in_use = asyncio.Event()
         # An empty datagram tells a node that its turn may have come, or that memory is short.
@@ -146,6 +149,8 @@ class Board:
         self._seat = self._lock_any(_ROWS, ()) - _ROWS
         self._kept = self._needed = self._indexed = 0
         self.drop_indexes: Callable[[], None] = lambda: None
+        self.drop_gathered: Callable[[], None] = lambda: None
+        self.keep_gathered(0)
         self._next_sweep = self._spare_until = 0.0
         self._next_look: asyncio.TimerHandle | None = None
         self._shrink()
@@ -244,6 +249,14 @@ class Board:
         self._sweep()  # on a box that is never full, nothing else would free a dead node's room
         return bool((int(self._nodes["indexed"].sum()) << 10) + memory <= _INDEXED_SHARE * self._memory)
 
+    def keep_gathered(self, memory: int) -> None:
+        """Any thread may call this."""
+        self._gathered[self._seat] = memory
+
+    def may_gather(self, memory: int) -> bool:
+        self._sweep()
+        return bool(self._gathered.sum() + memory <= _GATHERED_SHARE * self._memory)
+
     async def notice(self, *_: object) -> None:
         """This node is answering a call, which may have taken memory without asking for a turn."""
         if not self._next_look:
@@ -294,7 +307,13 @@ class Board:
                 ports.add(int(self._rows["port"][index]))
         if short or self._is_over(live):
             self._sweep()
-            if self._is_over(live, 1):  # as beside a task that takes nearly all of the box
+            is_full = self._is_over(live, 1)  # as beside a task that takes nearly all of the box
+            if is_full or (short and self._has_idle_cores(live)):
+                ports.update(self._nodes["port"][self._gathered > 0].tolist())
+                ports.discard(self._port)
+                self.drop_gathered()
+                self._declare()
+            if is_full:
                 ports.update(self._nodes["port"][self._nodes["indexed"] > 0].tolist())
                 ports.discard(self._port)
                 self.drop_indexes()
@@ -321,6 +340,10 @@ class Board:
         self._rows["state"][index] = RUNNING
         self._mine[index].granted.set()
         self._declare()
+
+    def _has_idle_cores(self, live: np.ndarray) -> bool:
+        rows = self._rows[live]
+        return bool(2 * np.count_nonzero(rows["threads"][rows["state"] == RUNNING]) <= self._cores)
 
     def _ports_with_spare(self) -> list[int]:
         # A copy: if another node set its flag after NumPy had counted them, NumPy would write past its array.
@@ -361,7 +384,7 @@ class Board:
         self._next_sweep = time.monotonic() + 1
         for seat in np.flatnonzero(self._nodes["held"] | self._nodes["kept"]).tolist():
             if seat != self._seat and self._lock(_ROWS + seat):
-                self._nodes[seat] = 0
+                self._nodes[seat] = self._gathered[seat] = 0
                 fcntl.lockf(self._file, fcntl.LOCK_UN, 1, _ROWS + seat)
 
     def _live(self) -> np.ndarray:

@@ -13,6 +13,7 @@ from medoid.jobs.bundles import AT_ONCE, Read, Sieve
 from medoid.jobs.sweep import USUAL_ID
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
+from medoid.node.tasks.gathered import GatheredShares
 from medoid.node.tasks.indexes import Indexes
 from medoid.protocol.annotations import fetch_entries
 from medoid.protocol.files import FileRef, PartitionRef, Piece
@@ -32,6 +33,7 @@ class Loader:
         fetching: Callable[[], AbstractAsyncContextManager[None]] = nullcontext,
         make_room: Callable[[int], None] = lambda _: None,
         indexes: Indexes | None = None,
+        gathered: GatheredShares | None = None,
     ) -> None:
         """`rows` counts each of the snapshot's partitions. `fetching()` surrounds waits for other nodes.
 
@@ -39,6 +41,7 @@ class Loader:
         """
         self._make_room = make_room
         self._indexes = indexes
+        self._gathered = gathered
         self._fetching = fetching
         self._shelf = shelf
         self._partitions = partitions
@@ -70,15 +73,21 @@ class Loader:
         return await self._reading.retried(attempt)
 
     def _read(self, some: range, sieve: Sieve | None) -> pa.Table:
-        pieces = self._pieces(some)
+        pieces, rows = self._pieces(some), sum(self._rows[some.start : some.stop])
         parts = self._indexed(pieces) if sieve and not sieve.by_place and len(some) == 1 else None
         if not parts:
             self._open(*pieces)
-            parts = [self._reading.live(piece, self._partitions.epoch) for piece in pieces]
-        if sum(map(len, parts)) != sum(self._rows[some.start : some.stop]):
+            parts = self._live(pieces, 0 if sieve else rows)
+        if sum(map(len, parts)) != rows:
             raise Unavailable(f"partition {some.start} no longer has the rows of that snapshot")
         tables = [self._table(live, sieve) for live in parts]
         return tables[0] if len(tables) == 1 else pa.concat_tables(tables).combine_chunks()
+
+    def _live(self, pieces: list[Piece], rows: int) -> list[Live]:
+        own = self._partitions
+        if not self._gathered or len(pieces) > 1:
+            return [self._reading.live(piece, own.epoch) for piece in pieces]
+        return [self._gathered.live(self._shelf.disk, self._reading, pieces[0], own.epoch, own.schema, rows)]
 
     def _open(self, *pieces: Piece) -> None:
         files = [file for piece in pieces for file in piece.segments]

@@ -36,6 +36,7 @@ from medoid.node.tasks.cache import Cache, Kept
 from medoid.node.tasks.columns import attribute_bytes, row_bytes, with_long_ids, with_needed_columns
 from medoid.node.tasks.encoded import Encoded
 from medoid.node.tasks.exchange import Exchange
+from medoid.node.tasks.gathered import GatheredShares
 from medoid.node.tasks.inbox import Inbox
 from medoid.node.tasks.indexes import Indexes
 from medoid.node.tasks.loading import Loader
@@ -81,8 +82,8 @@ class Runner:
         """Where the rows of each task that has begun are now."""
         self._board = board
         self._cache = Cache(board, config.data_dir)
-        self._indexes = Indexes(board)
-        self._loader = partial(Loader, files.shelf, indexes=self._indexes)
+        self._indexes, self._gathered = Indexes(board), GatheredShares(board)
+        self._loader = partial(Loader, files.shelf, indexes=self._indexes, gathered=self._gathered)
         self._exchange = Exchange(config.url, peers, self._cache)
         self._broadcast = Broadcast(config.url, peers, files, self._cache)
         self._new_inbox = partial(Inbox, config.url, self._crew, peers, self._exchange)
@@ -109,9 +110,8 @@ class Runner:
         serve(app, outputs.RELEASE_JOBS, self._cache.serve_release)
 
     async def background(self) -> None:
-        await asyncio.gather(
-            every(10, self._cache.expire), every(10, self._indexes.expire), self._cache.watch_disk()
-        )
+        kept = self._cache, self._indexes, self._gathered
+        await asyncio.gather(*(every(10, each.expire) for each in kept), self._cache.watch_disk())
 
     async def run(self, order: Order, start: Start, tell: Callable[[Copied], None]) -> Done | Lost:
         name = self._config.name

@@ -1,0 +1,72 @@
+"""The vectors of whole shares, which a node keeps while its box can spare the memory.
+
+A later read of the same rows costs no copy, and one of nearly the same copies long runs and verifies nothing.
+journal/gathered-shares.md has the figures.
+"""
+
+import time
+from typing import NamedTuple
+
+import numpy as np
+
+from medoid.node.box.board import Board
+from medoid.node.reading import Reading
+from medoid.node.tasks.derived import Derived, lasting, own_files
+from medoid.protocol.files import FileRef, Piece
+from medoid.rows.schema import Schema
+from medoid.storage.disk import Disk
+from medoid.storage.live import Gathered, Live
+
+_LEAST = 8 << 20  # bytes of vectors
+_OUTDATED = 8  # they go once they lack one in so many of the rows that are read
+_REST = 60.0  # seconds for which none are gathered after tasks have needed the memory
+
+
+class _Share(NamedTuple):
+    vectors: np.ndarray
+    places: dict[tuple[str, str], np.ndarray]
+    """By the name and digest of each file."""
+
+
+class GatheredShares(Derived[_Share]):
+    def __init__(self, board: Board) -> None:
+        super().__init__(board.may_gather, board.keep_gathered)
+        self._rests_until = 0.0
+        board.drop_gathered = self._give_way
+
+    def live(self, disk: Disk, reading: Reading, piece: Piece, epoch: int, schema: Schema, rows: int) -> Live:
+        """Of a piece that is ready for `reading`. `rows` is their number, or 0 if only some will be read."""
+        key = piece.span.tops, piece.segments[:1] and piece.segments[0].name
+        size = rows * schema.dim * np.dtype(schema.vector_type).itemsize
+        if not (entry := self._find(key)) and size >= _LEAST and time.monotonic() >= self._rests_until:
+            files = own_files(piece.segments, disk)
+            files = files if len(files) == len(piece.segments) else lasting(files)
+            is_most = _OUTDATED * _size(piece.segments[len(files) :]) < _size(files)
+            if is_most and self._has_room(size) and (entry := self._add(key, files, disk)):
+                try:
+                    if self._take_room(entry, size):
+                        entry.made = _gather(reading, Piece(files, piece.span), epoch, schema)
+                finally:
+                    self._drop(lambda each: each is entry and not each.made)
+        if not (share := entry and entry.made):
+            return reading.live(piece, epoch)
+        places = [share.places.get((file.name, file.digest)) for file in piece.segments]
+        live = Live(reading.segments(piece), piece.span, epoch, Gathered(share.vectors, places))
+        if rows and _OUTDATED * live.not_gathered > rows:
+            self._drop(lambda each: each is entry)
+        return live
+
+    def _give_way(self) -> None:
+        self._rests_until = time.monotonic() + _REST
+        self._drop()
+
+
+def _gather(reading: Reading, piece: Piece, epoch: int, schema: Schema) -> _Share:
+    vectors, places = reading.live(piece, epoch).gather(schema)
+    reading.settle()
+    pairs = zip(piece.segments, places, strict=True)
+    return _Share(vectors, {(file.name, file.digest): own for file, own in pairs if own is not None})
+
+
+def _size(files: tuple[FileRef, ...]) -> int:
+    return sum(file.size for file in files)
