@@ -26,7 +26,7 @@ def segments(monkeypatch):
 
 @pytest.fixture
 def reopen(tmp_path, segments):
-    return lambda: MemoFolder(tmp_path / "memos", SimpleNamespace(sizes=lambda: segments))
+    return lambda: MemoFolder(tmp_path, SimpleNamespace(sizes=lambda: segments))
 
 
 def keep(folder, label, uid=UID, epoch=5, is_wanted=False):

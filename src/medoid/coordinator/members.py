@@ -26,7 +26,7 @@ from medoid.net.server import PING
 from medoid.protocol.compute import ComputeInfo
 from medoid.protocol.copies import COPIES
 from medoid.protocol.crews import MANY_NODES, roll_call
-from medoid.protocol.nodes import WHO, Join, NodeInfo
+from medoid.protocol.nodes import FORGET_FIRST, WHO, Join, NodeInfo
 from medoid.protocol.release import LEAST_BESIDE
 
 T = TypeVar("T")
@@ -231,6 +231,8 @@ class Members:
             node = replace(node, draining=known.draining, draining_since=known.draining_since)
         elif departed and departed.record.node.disk == join.disk:
             node = replace(node, draining=departed.record.node.draining)
+        if join.has_memos and not (known and known.disk == join.disk):
+            return FORGET_FIRST
         # Written even if it is the same, so that the join of an earlier process cannot follow it.
         writes = [NODES.put(node.name, node), *[etcd.put(CHANGED, b"")] * (node != known)]
         writes += REFUSED.delete(_twin_key(join)), DEPARTED.delete(node.name), DISMISSED.delete(node.name)

@@ -17,9 +17,10 @@ from msgspec.structs import replace
 from medoid.errors import Conflict, Error
 from medoid.jobs.plan import ALGORITHM_VERSION
 from medoid.net.peers import Peers
+from medoid.node import memo_folder
 from medoid.node.config import NodeConfig
 from medoid.protocol.compute import FORGOTTEN_AFTER, IS_MEMBER, JOIN_COMPUTE, ComputeInfo
-from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN, Join
+from medoid.protocol.nodes import FORGET_FIRST, FORMER_NAME, IS_DISPLACED, JOIN, Join
 from medoid.protocol.release import RELEASE
 from medoid.storage.private import write_private
 
@@ -155,6 +156,7 @@ def _introduction(config: NodeConfig, process: str) -> Join:
         folder=str(folder),
         process=process,
         as_of=0,
+        has_memos=memo_folder.has_any(config.data_dir),
     )
 
 
@@ -172,7 +174,11 @@ async def _tell(config: NodeConfig, peers: Peers, message: Join) -> None:
     async def tell(url: str) -> None:
         nonlocal message
         while revision := await peers.call(url, JOIN, message):
-            message = replace(message, as_of=revision)
+            if revision == FORGET_FIRST:
+                await asyncio.to_thread(memo_folder.delete_all, config.data_dir)
+                message = replace(message, has_memos=False)
+            else:
+                message = replace(message, as_of=revision)
 
     await _ask_any(config, tell)
 

@@ -20,6 +20,7 @@ from medoid.protocol.memos import Keep
 from medoid.storage.container import Container
 from medoid.storage.disk import Disk, spare_room, sync_path
 
+_FOLDER = "memos"
 _PART, _LEAST_ROOM = 4, 16 << 20  # a quarter of the segments' bytes, or so many
 _ENOUGH_LEFT = 4 << 30
 _DAY = 86_400
@@ -43,8 +44,8 @@ class _File(NamedTuple):
 
 
 class MemoFolder:
-    def __init__(self, folder: Path, disk: Disk) -> None:
-        self._folder = folder
+    def __init__(self, data_dir: Path, disk: Disk) -> None:
+        self._folder = data_dir / _FOLDER
         self._disk = disk
         self._lock = threading.Lock()
         self._sizes: dict[str, int] = {}
@@ -122,6 +123,7 @@ class MemoFolder:
                 if path.stat().st_mtime < time.time() - _BARRED_FOR:
                     path.unlink()
             self.may_have_some = bool(names := _names(self._folder))
+            self._sizes = {uid: size for uid, size in self._sizes.items() if uid in names}
             for uid in filter(_UID.fullmatch, names):
                 self._make_room(uid, None)
                 if not self._sizes[uid]:
@@ -174,6 +176,14 @@ class MemoFolder:
     def _bars(self) -> Iterator[tuple[Path, str, int]]:
         for match in filter(None, map(_BAR.fullmatch, _names(self._folder))):
             yield self._folder / match[0], match[1], int(match[2])
+
+
+def has_any(data_dir: Path) -> bool:
+    return any(map(_UID.fullmatch, _names(data_dir / _FOLDER)))
+
+
+def delete_all(data_dir: Path) -> None:
+    shutil.rmtree(data_dir / _FOLDER, ignore_errors=True)
 
 
 def sections_of(data: memoryview) -> list[memoryview] | None:

@@ -34,7 +34,7 @@ _LEAST_WAIT = 0.5  # seconds, for another node's memo
 class Notebook:
     def __init__(self, config: NodeConfig, shelf: Shelf) -> None:
         self.url = config.url
-        self.folder = MemoFolder(config.data_dir / "memos", shelf.disk)
+        self.folder = MemoFolder(config.data_dir, shelf.disk)
         self._peers = shelf.peers
         self._threads = ThreadPoolExecutor(2, "memos")  # so that none waits behind a merge
 

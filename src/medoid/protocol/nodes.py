@@ -68,6 +68,7 @@ class Join(NodeInfo, frozen=True, kw_only=True):
     folder: str = ""
     was_away: bool = False
     """It has long been out of touch, so it may have been removed, and a restore may have forgotten that."""
+    has_memos: bool = False
 
     def lies_under_mount_of(self, known: NodeInfo) -> bool:
         """Whether its folder is where that disk was mounted, and nothing is now."""
@@ -78,6 +79,8 @@ class Join(NodeInfo, frozen=True, kw_only=True):
 
 JOIN: Rpc[Join, int | None] = Rpc("join", Join, int | None, is_rare=True)  # type: ignore[arg-type]
 """The reply is None once the node is recorded, or else a newer `as_of` with which to ask again."""
+FORGET_FIRST = -1
+"""That reply to a node with memos that is no member, and so may have missed a purge."""
 FORMER_NAME = Rpc("former-name", NodeInfo, str)
 """How the names start that a machine's nodes had at this address, before its disk was emptied; or ""."""
 IS_DISPLACED = Rpc("is-displaced", Join, bool, is_rare=True)
