@@ -5,7 +5,7 @@ PYTHONS ?= 3.11 3.12 3.13 3.14
 WORKERS ?= $(shell echo $$(( (3 * $$(nproc) + 3) / 4 )))
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: setup s3-server demo test lint pytest durations lock wheels release-checks sanitize oldest-etcd
+.PHONY: setup s3-server demo test lint pytest durations lock wheels release-checks sanitize oldest-etcd slurm-check chart-check
 
 setup: .venv/installed-$(EXTRAS)
 	@command -v etcd >/dev/null || sh scripts/fetch-etcd.sh .tools/bin
@@ -69,6 +69,15 @@ sanitize: sanitize-thread sanitize-address
 sanitize-thread: LEFT_OUT = -k 'not core-sets-and-edges'
 sanitize-%: .venv/bin/uv
 	sh scripts/sanitized.sh $* -m pytest -q -n $$(( ($$(nproc) + 1) / 2 )) --capture=sys --timeout=0 $(LEFT_OUT) $(SANITIZED)
+
+# `medoid run` under a real Slurm. It needs root, and Debian's slurmctld, slurmd, slurm-client and munge.
+slurm-check: setup
+	sh scripts/own-network.sh .venv/bin/pytest -q --durations 0 tests/deploying/check_slurm.py
+
+# The chart against a real API server, and its pods as processes. It needs root, and on PATH conda-forge's
+# kubernetes-server, kubernetes-client and kubernetes-helm.
+chart-check: setup
+	sh scripts/own-network.sh .venv/bin/pytest -q --durations 0 tests/deploying/check_chart.py
 
 # Upgrades from earlier releases, the last one's examples, and installs from a fresh clone of HEAD.
 release-checks: setup

@@ -91,7 +91,7 @@ async def run_store(config: NodeConfig, listener: socket.socket, board: Board) -
         serve_line(app, LINE, listen)
         await (runner := web.AppRunner(app, access_log=None)).setup()
         await web.SockSite(runner, listener, ssl_context=config.security.server_tls).start()
-        await joining.stay_joined(config, peers, config.name, crew.unasked_for)
+        await joining.stay_joined(config, peers, config.name, crew.unasked_for, asyncio.Event())
 
 
 def host_of(number: int) -> str:

@@ -23,5 +23,5 @@ for python in "$@"; do
         $platforms --platform "manylinux2014_$(uname -m)" --requirement "$work/pins"
 done
 install "$(command -v etcd)" "$target/etcd"
-cp deploy/* "$target/"
+cp deploy/*.service deploy/settings "$target/"
 echo "Built $wheel"

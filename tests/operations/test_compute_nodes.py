@@ -8,6 +8,7 @@ import pytest
 
 import medoid
 from medoid.catalog.segment_names import is_anothers_segment
+from medoid.client.discovery import connect
 from medoid.protocol.compute import FORGOTTEN_AFTER
 from tests.support.backups import back_up
 from tests.support.cluster import eventually
@@ -177,3 +178,17 @@ def test_they_are_passed_over_for_as_long_as_they_cannot_reach_the_holders(world
     world.heal()
     time.sleep(20)
     assert not retries() and cached(cluster)
+
+
+def test_the_metric_for_scaling_counts_a_jobs_unfinished_tasks(cluster, points):
+    def waiting():
+        pages = (connect(url, cluster.token).request("GET", "/metrics").data.decode() for url in cluster.urls)
+        return sum(float(page.partition("\nmedoid_tasks_waiting ")[2].split()[0]) for page in pages)
+
+    select(points, snapshot="v1")
+    assert waiting() == 0
+    cluster.pause("compute-0", "compute-1")  # whose tasks then wait
+    job = points.submit(K, snapshot="v1", seed=1)
+    assert 0 < eventually(waiting) <= 8
+    job.wait()
+    eventually(lambda: waiting() == 0)

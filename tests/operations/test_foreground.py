@@ -142,3 +142,15 @@ def test_adding_a_host_keeps_the_secret_and_the_authority(tmp_path):
         first, second = ((tmp_path / host / name).read_bytes() for host in ("first", "second"))
         assert (first == second) == shared
     assert not (tmp_path / "first/ca-key.pem").exists()
+
+
+def test_a_pod_signs_its_own_certificate_with_an_authority_that_it_only_reads(tmp_path):
+    secret, pod = tmp_path / "secret", tmp_path / "pod"
+    words = "certs", pod, "10.0.0.7", "--authority", secret
+    assert "lacks" in run_medoid(*words, env=clean_env(), code=2).stderr and not secret.exists()
+    run_medoid("certs", secret, env=clean_env())
+    before = {file.name: file.read_bytes() for file in secret.iterdir()}
+    run_medoid(*words, env=clean_env())
+    assert {file.name: file.read_bytes() for file in secret.iterdir()} == before
+    assert load_security(pod / "10.0.0.7", tls=True).secret.encode() == before["secret"]
+    assert (pod / "10.0.0.7/ca.pem").read_bytes() == before["ca.pem"] and not list(pod.rglob("ca-key.pem"))

@@ -4,16 +4,20 @@ import socket
 import stat
 import subprocess
 import sys
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import msgspec
 import psutil
 import pytest
 
 from medoid.api.operations import Process, Status
-from medoid.cli.launcher import pids
+from medoid.cli.launcher import lifecycle, pids
 from medoid.cli.launcher.planning import Wishes, plan, record
 from medoid.cli.status import describe
-from medoid.client.layout import Home
+from medoid.client.layout import Home, Layout, Slot
 from tests.support.cluster import Cluster
 
 
@@ -152,3 +156,41 @@ def test_a_replacement_gets_the_label_that_lacks_a_node(tmp_path):
     record(home, layout)
     labels = [slot.machine for slot in plan(home, Wishes(nodes=6)).of("node")]
     assert sorted(labels) == ["m0", "m0", "m1", "m1", "m2", "m2"]
+
+
+def test_up_waits_for_a_coordinator_whose_etcd_members_are_late_in_turns(tmp_path, monkeypatch):
+    """As on an overloaded machine: its ping fails, its status is slow, and no look finds all three."""
+    looks = []
+
+    class Slow(BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = b""
+            if is_status := self.path.startswith("/v1/status"):
+                looks.append(late := layout.of("etcd")[len(looks) % 3])
+                time.sleep(0.7)
+                found = [
+                    Process(
+                        name=each.name, role=each.role, machine="m", url=layout.url(each), up=each != late
+                    )
+                    for each in layout.slots
+                ]
+                body = msgspec.json.encode(
+                    Status(healthy=False, problems=[], notes=[], gauges=[], processes=found)
+                )
+            self.send_response(200 if is_status else 503)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    (home := Home(tmp_path)).credentials.mkdir(parents=True)
+    (home.credentials / "secret").write_text("secret")
+    monkeypatch.setattr(lifecycle, "_dead", lambda *_: [])
+    with ThreadingHTTPServer(("127.0.0.1", 0), Slow) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        members = [Slot(f"etcd-{number}", "etcd", "m", number) for number in range(3)]
+        layout = Layout(slots=[*members, Slot("coordinator-0", "coordinator", "m", server.server_port)])
+        try:
+            assert lifecycle._start_until_ready(home, layout, time.monotonic() + 60, 0) == 0
+        finally:
+            server.shutdown()
+    assert len(looks) >= 2

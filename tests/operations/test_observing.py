@@ -1,5 +1,6 @@
 """Metrics, logs and the API's description."""
 
+import contextlib
 import json
 import logging
 import re
@@ -12,6 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from medoid.cli.launcher.logs import JsonLines
 from tests.operations.load import fill
 from tests.support.cluster import eventually
+from tests.support.foreground import Machines
 
 
 def scrape(cluster):
@@ -88,3 +90,23 @@ def test_openapi_describes_every_route_and_its_references_resolve(cluster):
         ("wait", "query"),
         ("after", "query"),
     ]
+
+
+def test_a_process_is_alive_without_the_others_and_ready_only_with_them(tmp_path):
+    def answers(role, path):
+        url = f"https://{machines.host}:{machines.ports[role, 0] + 2 * (role == 'etcd')}{path}"
+        with contextlib.suppress(urllib3.exceptions.HTTPError):
+            return pool.request("GET", url).status
+
+    with Machines(tmp_path) as machines:
+        pool = urllib3.PoolManager(ca_certs=str(machines.credentials / "ca.pem"), retries=False, timeout=60)
+        machines.start("node", 0, "--tls", "--compute-only")
+        machines.start("coordinator", 0, "--tls")
+        machines.start("etcd", 0)
+        eventually(
+            lambda: all(answers(role, "/alive") == 200 for role in ("node", "coordinator", "etcd")), 120
+        )
+        assert answers("node", "/ready") == answers("etcd", "/ready") == 503
+        machines.start("etcd", 1)
+        machines.start("etcd", 2)
+        eventually(lambda: answers("node", "/ready") == answers("etcd", "/ready") == 200, 120)

@@ -95,20 +95,26 @@ def _label(text: str) -> str:
 
 @click.command()
 @click.argument("folder", type=_FOLDER)
-@click.argument("hosts", nargs=-1, required=True)
+@click.argument("hosts", nargs=-1)
 @click.option(
     "--alias", "aliases", multiple=True, help="Another name for all these hosts, such as a load balancer's."
 )
-def certs(folder: Path, hosts: tuple[str, ...], aliases: tuple[str, ...]) -> None:
+@click.option(
+    "--authority", type=_FOLDER, help="Sign with the authority of this earlier FOLDER, and only read it."
+)
+def certs(folder: Path, hosts: tuple[str, ...], aliases: tuple[str, ...], authority: Path | None) -> None:
     """Make a credentials folder, FOLDER/HOST, for each machine.
 
     The first run also makes the cluster's secret and its certificate authority. Keep FOLDER safe, and run
-    this again to add machines.
+    this again to add machines. Pods need no HOSTS: each signs its own certificate, with --authority.
     """
     from medoid.cli.launcher.certificates import issue
 
-    issue(folder, [host.lower() for host in hosts], aliases)
-    click.echo(f"Copy {folder}/HOST to each host. Users need only {folder / AUTHORITY}.")
+    issue(folder, [host.lower() for host in hosts], aliases, authority)
+    made = (
+        f"Copy {folder}/HOST to each host." if hosts else f"{folder} has the cluster's secret and authority."
+    )
+    click.echo(f"{made} Users need only {(authority or folder) / AUTHORITY}.")
 
 
 @click.command()

@@ -33,6 +33,7 @@ USER_COMMANDS = {
 OPERATOR_COMMANDS = {
     "up": ("local:up", "Start a cluster on this box, or restart what is dead."),
     "down": ("local:down", "Stop the cluster on this box, and keep its data."),
+    "run": ("running:run", "Under srun: a cluster for as long as one command takes."),
     "status": ("status:status", "Show what is up, and name what is wrong."),
     "usage": ("usage:usage", "Show each team's jobs, CPU seconds and bytes."),
     "token": ("admin:token", "Create, list or revoke teams' tokens."),

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from medoid.cli import options
+from medoid.cli import loading, options
 from medoid.cli.display import RoundProgress, list_skipped, note, print_json
 from medoid.cli.paths import TakesPaths
 from medoid.cli.results import Destinations, listing
@@ -129,10 +129,12 @@ def _run(values: dict[str, Any]) -> None:
     target, paths, reading = take_files(values, FOR_OTHER_FILES if has_sets else ())
     request = options.chosen(values)
     _check_applies(request, destinations)
-    if paths:
-        _run_here(paths, reading, request, destinations)
-    else:
-        _run_on_cluster(target, reading, request, destinations)
+    if paths and "detach" in request:
+        raise click.UsageError("--detach needs a cluster, so it does not go with --from")
+    if paths and not loading.has_cluster():
+        return _run_here(paths, reading, request, destinations)
+    target = loading.load(paths, reading, destinations.files) if paths else target
+    _run_on_cluster(target, paths, reading, request, destinations)
 
 
 def _check_applies(request: dict[str, Any], destinations: Destinations) -> None:
@@ -176,8 +178,6 @@ def _run_here(
     from medoid.client.options import list_option, with_earlier
     from medoid.jobs.request import ID_LISTS
 
-    if request.pop("detach", False):
-        raise click.UsageError("--detach needs a cluster, so it does not go with --from")
     for without_effect in ("recompute", "partial", "priority"):  # nothing is cached, half imported or shared
         request.pop(without_effect, None)
     with RoundProgress("prepare  read"):
@@ -202,8 +202,13 @@ def _run_here(
 
 
 def _run_on_cluster(
-    target: str, reading: dict[str, Any], request: dict[str, Any], destinations: Destinations
+    target: str,
+    paths: list[str],
+    reading: dict[str, Any],
+    request: dict[str, Any],
+    destinations: Destinations,
 ) -> None:
+    """`paths` are the files that it has just been loaded from, if any."""
     from medoid.client.client import Client
 
     detach = request.pop("detach", False)
@@ -211,7 +216,9 @@ def _run_on_cluster(
         raise click.UsageError("--detach writes no file; give such options to `medoid jobs result` later")
     name, snapshot = options.split_target(target)
     collection = Client().collection(name)
-    if not _open_sets(request, reading, destinations, collection.names_collection, True) and reading:
+    if paths:
+        _open_sets(request, reading, destinations, lambda _: False)
+    elif not _open_sets(request, reading, destinations, collection.names_collection, True) and reading:
         raise click.UsageError(f"--{next(iter(reading)).replace('_', '-')} applies only to files")
     listed_as = listing(request.get("columns", ()), "ids" not in request)
     request["columns"] = (
@@ -222,7 +229,7 @@ def _run_on_cluster(
         job = submit(**request, snapshot=snapshot)
     if detach:
         return print_json(job.info) if destinations.as_json else click.echo(job.id)
-    wait_or_cancel(job, lambda result: destinations.deliver(result, job.assignments, listed_as))
+    wait_or_cancel(job, lambda result: destinations.deliver(result, job.assignments, listed_as, paths))
 
 
 def wait_or_cancel(job: "Job", deliver: Callable[[Any], None]) -> None:

@@ -5,7 +5,7 @@ from typing import Any
 
 import click
 
-from medoid.cli import options
+from medoid.cli import loading, options
 from medoid.cli.display import RoundProgress, list_skipped, note, print_json
 from medoid.cli.paths import TakesPaths
 from medoid.cli.selecting import FOR_OTHER_FILES, FROM, TARGET, take_files, wait_or_cancel
@@ -77,16 +77,19 @@ def _run(kind: str, values: dict[str, Any]) -> None:
         raise click.UsageError("--detach goes with neither --from nor --out; see `medoid jobs result`")
     if out:
         writers.check_table_path(out)
-    if paths:
+    if paths and not loading.has_cluster():
         for without_effect in ("recompute", "priority"):
             request.pop(without_effect, None)
         return deliver(_run_here(kind, paths, reading, request, out), out, as_json)
     from medoid.client.client import Client
 
+    if paths:
+        _open_against(request, reading, out)
+        target, reading = loading.load(paths, reading, [out] if out else []), {}
     name, snapshot = options.split_target(target)
     with RoundProgress("prepare  snapshot"):
         collection = Client().collection(name)
-        if kind == "match" and not collection.names_collection(request["against"]):
+        if kind == "match" and not paths and not collection.names_collection(request["against"]):
             request["against"] = open_against(request["against"], reading)
             _spare(request["against"].files_read, out)
         elif reading:
@@ -105,13 +108,17 @@ def _run_here(
     request.pop("partial", None)
     with RoundProgress("prepare  read"):
         points = Points.read(paths, **reading)
-        if kind == "match":
-            request["against"] = open_like_rows(request["against"], reading)
-            _spare(request["against"].files_read, out)
+        _open_against(request, reading, out)
     _spare(points.files, out)
     list_skipped(points.skipped)
     with RoundProgress() as progress:
         return getattr(points, kind)(**request, progress=progress.show_stages)
+
+
+def _open_against(request: dict[str, Any], reading: dict[str, Any], out: str | None) -> None:
+    if "against" in request:
+        request["against"] = open_like_rows(request["against"], reading)
+        _spare(request["against"].files_read, out)
 
 
 def _spare(inputs: list[File], out: str | None) -> None:

@@ -27,7 +27,7 @@ from medoid.coordinator.transfers.service import Transfers
 from medoid.keeper.originals import open_catalog
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers
-from medoid.net.server import make_app, run_until_signalled, serve
+from medoid.net.server import make_app, run_until_signalled, serve, serve_probes
 from medoid.protocol.compute import IS_MEMBER, JOIN_COMPUTE
 from medoid.protocol.coordinators import DRIVEN, NAME
 from medoid.protocol.nodes import FORMER_NAME, IS_DISPLACED, JOIN
@@ -57,6 +57,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         peers.caller = standing.caller
         app = make_app(config.security)
         app.middlewares.append(standing.admit)
+        serve_probes(app)
         serve(app, NAME, name)
         serve(app, WHICH_RELEASE, tell_release)
         serve(app, JOIN, members.join)

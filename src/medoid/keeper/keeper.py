@@ -66,7 +66,7 @@ from medoid.net.addresses import Address
 from medoid.net.loops import every, first_of, running
 from medoid.net.peers import Peers, open_session
 from medoid.net.security import load_security
-from medoid.net.server import make_app, run_until_signalled, serve
+from medoid.net.server import make_app, run_until_signalled, serve, serve_probes
 
 log = logging.getLogger(__name__)
 Way = Literal["found", "start", "rejoin", "learn", "stand by"]
@@ -93,6 +93,7 @@ async def run_member(config: MemberConfig, on_pid: Callable[[int | None], None] 
     async with Peers(security) as peers, open_session(security) as session:
         keeper = _Keeper(config, peers, session, on_pid)
         app = make_app(security)
+        serve_probes(app, keeper.is_ready)
         serve(app, STANCE, keeper.tell_stance)
         serve(app, REACH, keeper.tell_reach)
         serve(app, TELL, keeper.memory.hear)
@@ -125,10 +126,13 @@ class _Keeper:
         self._vetting = Vetting(config, self._seat, others, self._disk)
         self._witness = Witness(config.address, self._vetting, self._disk, session)
         self._token = ""
-        self._has_served = False
+        self._has_served = self._stands_by = False
         if self._seat.has_strange_disk:
             log.warning("%s is the folder of a cluster on other machines", config.data_dir)
         self._wait_with(self._read_disk())
+
+    def is_ready(self) -> bool:
+        return self._stands_by or self._stance.phase == "voting"
 
     async def tell_stance(self, _: None, __: memoryview) -> Stance:
         return self._told()
@@ -194,7 +198,9 @@ class _Keeper:
         self._erase(untrusted=True)
         log.info("standing by as a spare")
         spare = Spare(config, self._others, self._seat, self.memory, self._stance_of)
+        self._stands_by = True
         await spare.until_seated(self._replaces)
+        self._stands_by = False
         return "learn"
 
     def _erase(self, untrusted: bool) -> None:

@@ -88,9 +88,10 @@ def _locate() -> str:
         if found := shutil.which(chosen):
             return os.path.abspath(found)
         raise BadRequest(f"MEDOID_ETCD is {chosen}, which is not a program")
-    # `make setup` puts its copy beside the virtual environment.
-    if found := shutil.which("etcd") or shutil.which(Path(sys.prefix).parent / ".tools/bin/etcd"):
-        return os.path.abspath(found)
+    # In the virtual environment, or beside it, where `make setup` puts its copy.
+    for place in "etcd", Path(sys.prefix) / "bin/etcd", Path(sys.prefix).parent / ".tools/bin/etcd":
+        if found := shutil.which(place):
+            return os.path.abspath(found)
     raise BadRequest(
         f"a cluster needs etcd, and {_WANTED}: install it (Debian: etcd-server), or name it in MEDOID_ETCD"
     )

@@ -22,6 +22,7 @@ from medoid.net.wire import SLICE, UNREADABLE, Arriving, Body, M, R, Rpc, WithBu
 log = logging.getLogger(__name__)
 
 PING = Rpc("ping", type(None), type(None))
+ALIVE = "/alive"
 _LONGEST_CALL = 32 << 30  # bytes; twice what a task may hold
 HELD_WHOLE = 16 << 20
 _FIRST_HEADERS = 60.0  # seconds, at the least
@@ -49,6 +50,20 @@ def make_app(security: Security, node: str = "") -> web.Application:
     app.router.add_post(app[_ROOT] + any_call, unknown)
     app.router.add_route("*", "/{other:.*}" if node else "/{other}" + any_call, _hang_up)
     return app
+
+
+def serve_probes(app: web.Application, is_ready: Callable[[], bool] | None = None) -> None:
+    """For a scheduler, which has no secret. `/alive` answers whenever the event loop runs."""
+
+    def probe(passes: Callable[[], bool]) -> Handler:
+        async def answer(_: web.Request) -> web.Response:
+            return web.Response(status=200 if passes() else Unavailable.status)
+
+        return answer
+
+    app.router.add_get(ALIVE, probe(lambda: True))
+    if is_ready:
+        app.router.add_get("/ready", probe(is_ready))
 
 
 async def _hang_up(request: web.Request) -> web.StreamResponse:

@@ -36,10 +36,11 @@ _SKIPPED = 30  # checks in a row, while surveys show that it is on record. Its r
 
 
 async def stay_joined(
-    config: NodeConfig, peers: Peers, process: str, unasked_for: Callable[[], float]
+    config: NodeConfig, peers: Peers, process: str, unasked_for: Callable[[], float], joined: asyncio.Event
 ) -> None:
     """It may be removed while it is silent, and another may get its name. Either way it asks again."""
     await _join(config, process)
+    joined.set()
     message, allowed = _introduction(config, process), 1.5 * _CHECK_EVERY
     answered = time.monotonic()
     while True:
@@ -66,7 +67,11 @@ async def stay_joined(
 
 
 async def stay_a_compute_node(
-    config: NodeConfig, peers: Peers, process: str, drop_rows: Callable[[], Awaitable[None]]
+    config: NodeConfig,
+    peers: Peers,
+    process: str,
+    drop_rows: Callable[[], Awaitable[None]],
+    joined: asyncio.Event,
 ) -> None:
     """A purge reaches only members, so it drops all rows whenever it may have ceased to be one."""
     fields = {name: getattr(config, name) for name in ("name", "machine", "box", "cores", "memory", "url")}
@@ -81,6 +86,7 @@ async def stay_a_compute_node(
                     await drop_rows()
                     await _ask_any(config, lambda url: peers.call(url, JOIN_COMPUTE, own))
             is_member = True
+            joined.set()
         except (Conflict, TimeoutError) as error:
             await drop_rows()
             is_member = False

@@ -1,5 +1,6 @@
 """The node process: its parts, wired together."""
 
+import asyncio
 import secrets
 import socket
 import sys
@@ -9,7 +10,7 @@ from aiohttp import web
 
 from medoid.net.loops import every, running
 from medoid.net.peers import Peers
-from medoid.net.server import make_app, run_until_signalled, serve, serve_line
+from medoid.net.server import make_app, run_until_signalled, serve, serve_line, serve_probes
 from medoid.node.box.board import Board
 from medoid.node.config import NodeConfig
 from medoid.node.crew import Crew
@@ -43,6 +44,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
 
     async with Peers(config.security, _KEEP_CONNECTIONS) as peers:
         app = make_app(config.security, config.name)
+        serve_probes(app, (joined := asyncio.Event()).is_set)
         serve(app, WHO, who)
         serve(app, WHICH_RELEASE, tell_release)
         board = Board(config.box_dir, config.cores, config.memory)
@@ -60,7 +62,11 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         if config.cache is None:
             _serve_files(app, config, files, board)
             notebook.add_routes(app)
-            own = [files.background(), notebook.run(), stay_joined(config, peers, process, crew.unasked_for)]
+            own = [
+                files.background(),
+                notebook.run(),
+                stay_joined(config, peers, process, crew.unasked_for, joined),
+            ]
         else:
             files.shelf.cache = fetched = Fetched(peers, config.cache)
             serve(app, EVICT, fetched.evict)
@@ -69,7 +75,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
                 runner.release_all()
                 await fetched.clear()
 
-            own = [every(60, fetched.expire), stay_a_compute_node(config, peers, process, drop_rows)]
+            own = [every(60, fetched.expire), stay_a_compute_node(config, peers, process, drop_rows, joined)]
         async with running(board.run(), runner.background(), neighbours.run(), *own):
             await run_until_signalled(app, listener)
 

@@ -123,11 +123,13 @@ class ShardHeader(msgspec.Struct, frozen=True, array_like=True, tag=True):
     left_out: LeftOut | None = None
     stem: str | None = None
     """None from release 0.5.0, which decoded no name."""
+    first_row: int = 0
+    """Its place in the input, for rows that are numbered."""
 
     @classmethod
-    def of(cls, shard: Shard) -> Self:
+    def of(cls, shard: Shard, first_row: int = 0) -> Self:
         metadata = ReaderHeader.of(shard.metadata) if shard.metadata else None
-        return cls(ReaderHeader.of(shard.vectors), metadata, shard.left_out, shard.stem)
+        return cls(ReaderHeader.of(shard.vectors), metadata, shard.left_out, shard.stem, first_row)
 
     @property
     def files(self) -> list[FileHeader]:

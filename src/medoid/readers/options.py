@@ -34,7 +34,7 @@ def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOpt
     same = "id_column", "vector_column", "metadata", "attributes", "id_from_path"
     return ReadOptions(
         **{name: given.get(name) for name in same},
-        row_numbers=row_numbers,
+        row_numbers=row_numbers or given.get("row_numbers", False),
         skip_bad_rows=on_bad_row == "skip",
         as_given=given.get("as_given", False),
         is_share=given.get("expected_rows") is not None,

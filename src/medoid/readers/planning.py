@@ -81,7 +81,7 @@ def plan_import(
         )
     # The key says whose rows it deletes, which a run that was given other options must not inherit.
     name = digest([*marks.values(), *([table.new.table, table.new.key] if table else [])])
-    may_pass = earlier.skip_known
+    may_pass = earlier.skip_known and not options.row_numbers
     begun = [each for each in earlier.plans if each.input == name and (may_pass or not each.passed)]
     plan = begun[-1] if begun else None
     source = checked_source(layout, options, plan.schema if plan else earlier.schema, pool)

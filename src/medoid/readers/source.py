@@ -118,7 +118,7 @@ class Source:
         for shard in files if self.id_column is None else ():
             shard.number_rows(on_into_the_next=options.id_from_path is None and shard is not files[-1])
         self.expected_rows = sum(shard.rows for shard in files)
-        self._first_rows = [0, *accumulate(shard.rows for shard in files)]
+        self.first_rows = [0, *accumulate(shard.rows for shard in files)]
         names = list(
             dict.fromkeys(name for shard in shards for name in shard.columns if name != self.id_column)
         )
@@ -268,7 +268,7 @@ class Source:
     def _checks(self, file_index: int) -> Iterator[Callable[[], Batch]]:
         if (shard := self.files[file_index]).rows:
             doubt = log.warning if shard is next(each for each in self.files if each.rows) else None
-            yield from self.recipe.checks(shard, self._first_rows[file_index], doubt)
+            yield from self.recipe.checks(shard, self.first_rows[file_index], doubt)
 
     def _read_file(self, file_index: int) -> list[Batch]:
         """Each batch is checked while the next is read."""

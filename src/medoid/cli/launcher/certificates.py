@@ -18,20 +18,28 @@ from medoid.net.security import AUTHORITY, CERTIFICATE, KEY, SECRET
 from medoid.storage.private import make_folder_for_secrets, make_private_folder, write_private
 
 AUTHORITY_KEY = "ca-key.pem"
+AUTHORITY_FILES = SECRET, AUTHORITY_KEY, AUTHORITY
 _LIFETIME = datetime.timedelta(days=3650)
 _SKEW = datetime.timedelta(days=2)
 _HOST_NAME = re.compile(r"[A-Za-z0-9]([A-Za-z0-9_.-]{0,251}[A-Za-z0-9])?")
 _PEM = serialization.Encoding.PEM
 
 
-def issue(folder: Path, hosts: Sequence[str], aliases: Sequence[str] = ()) -> None:
-    """Make `folder/HOST` for each host, and the authority if `folder` has none. `aliases` name them all."""
+def issue(
+    folder: Path, hosts: Sequence[str], aliases: Sequence[str] = (), source: Path | None = None
+) -> None:
+    """Make `folder/HOST` for each host. `aliases` name them all.
+
+    The authority is the one in `source`. Without that it is in `folder`, and made if need be.
+    """
     names = {host: _name(host) for host in (*hosts, *aliases, "localhost", LOOPBACK)}
+    if source and (missing := [name for name in AUTHORITY_FILES if not (source / name).exists()]):
+        raise BadRequest(f"{source} lacks {' and '.join(missing)}: `medoid certs FOLDER` makes such a folder")
     make_folder_for_secrets(folder)
-    if not (folder / AUTHORITY).exists():
-        _found_authority(folder)
-    authority = x509.load_pem_x509_certificate((folder / AUTHORITY).read_bytes())
-    signer = serialization.load_pem_private_key((folder / AUTHORITY_KEY).read_bytes(), None)
+    if not ((source := source or folder) / AUTHORITY).exists():
+        _found_authority(source)
+    authority = x509.load_pem_x509_certificate((source / AUTHORITY).read_bytes())
+    signer = serialization.load_pem_private_key((source / AUTHORITY_KEY).read_bytes(), None)
     assert isinstance(signer, ec.EllipticCurvePrivateKey)
     usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
     for host in hosts:
@@ -47,7 +55,7 @@ def issue(folder: Path, hosts: Sequence[str], aliases: Sequence[str] = ()) -> No
         )
         make_private_folder(folder / host)
         for shared in (SECRET, AUTHORITY):
-            write_private(folder / host / shared, (folder / shared).read_bytes())
+            write_private(folder / host / shared, (source / shared).read_bytes())
         write_private(folder / host / KEY, _key_bytes(key))
         write_private(folder / host / CERTIFICATE, certificate.public_bytes(_PEM))
 

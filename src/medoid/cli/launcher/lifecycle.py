@@ -1,18 +1,20 @@
 """Bring a local cluster up, and take it down."""
 
 import contextlib
-import json
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 
 from medoid.api.operations import Status
 from medoid.cli.launcher import pids
+from medoid.cli.launcher.logs import last_words
 from medoid.cli.launcher.planning import Wishes, plan, record
 from medoid.cli.launcher.ports import is_free, span
 from medoid.client.discovery import connect_local
 from medoid.client.layout import Home, Layout, Slot
+from medoid.client.transport import Transport
 from medoid.errors import Conflict, Unavailable
 from medoid.keeper.program import find_etcd
 from medoid.net.addresses import LOOPBACK
@@ -94,6 +96,7 @@ def start(home: Home, slots: Sequence[Slot], lock: int | None = None) -> None:
 
 def _start_until_ready(home: Home, layout: Layout, deadline: float, lock: int) -> int:
     started: set[Slot] = set()
+    seen = defaultdict[Slot, set[str]](set)
     while True:
         # Look again on every turn: a process that was killed a moment ago may take a while to go.
         dead = _dead(home, layout)
@@ -103,11 +106,13 @@ def _start_until_ready(home: Home, layout: Layout, deadline: float, lock: int) -
             _require_ports(dead)
             start(home, dead, lock)
             started.update(dead)
-        if not (awaited := _awaited(home, layout)):
+            seen.clear()
+        began = time.monotonic()
+        if not (awaited := _awaited(home, layout, seen)):
             return len(started)
         if time.monotonic() > deadline:
             raise Unavailable(f"the cluster is not ready: {awaited}. Its logs are in {home.folder / 'logs'}")
-        time.sleep(0.1)
+        time.sleep(min(max(0.1, time.monotonic() - began), 1))  # a slow look means a busy machine
 
 
 def _require_ports(slots: Sequence[Slot]) -> None:
@@ -128,28 +133,32 @@ def _dead(home: Home, layout: Layout) -> list[Slot]:
     return [slot for slot in layout.slots if not pids.pids_of(home, slot)]
 
 
-def _awaited(home: Home, layout: Layout) -> str | None:
-    """What is not ready yet: every coordinator must see every process that is not paused."""
+def _awaited(home: Home, layout: Layout, seen: dict[Slot, set[str]]) -> str | None:
+    """What is not ready yet: every coordinator must have `seen` every process that is not paused.
+
+    That may be in different looks, since on a busy machine some etcd member is late for nearly every one.
+    """
     expected = [slot for slot in layout.slots if not any(map(pids.is_paused, pids.pids_of(home, slot)))]
     for coordinator in (slot for slot in expected if slot.role == "coordinator"):
         only_this = Layout(slots=[coordinator], tls=layout.tls)
         try:
             with contextlib.closing(connect_local(home, only_this)) as transport:
-                status = transport.call(
-                    "GET", "/v1/status", Status, query={"brief": True}, patience=0, limit=20
-                )
+                status = look(transport)
         except Unavailable as error:
             return str(error)
-        answering = {process.url for process in status.processes if process.up}
-        if silent := [slot.name for slot in expected if layout.url(slot) not in answering]:
+        seen[coordinator] |= {process.url for process in status.processes if process.up}
+        if silent := [slot.name for slot in expected if layout.url(slot) not in seen[coordinator]]:
             return f"{len(silent)} of its processes do not answer, first {silent[0]}"
     return None
 
 
+def look(transport: Transport) -> Status:
+    """Without patience the call would end as soon as the coordinator said that etcd was slow."""
+    return transport.call("GET", "/v1/status", Status, query={"brief": True}, patience=2, limit=20)
+
+
 def _last_words(home: Home, slot: Slot) -> str:
     for path in (home.log_file("launcher"), home.log_file(slot.name)):
-        if path.exists() and (lines := path.read_text(errors="replace").splitlines()):
-            with contextlib.suppress(ValueError, KeyError, TypeError):
-                return f"{json.loads(lines[-1])['message']} (see {path})"
-            return f"{lines[-1]} (see {path})"
+        if words := last_words(path):
+            return f"{words} (see {path})"
     return "it left no log"

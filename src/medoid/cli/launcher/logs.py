@@ -1,5 +1,6 @@
 """Logs as one JSON object a line."""
 
+import contextlib
 import datetime
 import json
 import logging
@@ -42,6 +43,13 @@ class _RotatingFile(logging.handlers.RotatingFileHandler):
         for descriptor in (1, 2):
             os.dup2(stream.fileno(), descriptor)
         return stream
+
+
+def last_words(log: Path) -> str:
+    lines = log.read_text(errors="replace").splitlines() if log.exists() else []
+    with contextlib.suppress(ValueError, LookupError, TypeError):
+        return str(json.loads(lines[-1])["message"])
+    return "".join(lines[-1:])
 
 
 def start_logging(process: str, file: Path | None = None) -> None:

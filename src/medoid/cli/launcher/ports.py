@@ -32,9 +32,10 @@ class Ports:
         start = random.SystemRandom().randrange(len(candidates))
         self._candidates = iter(candidates[start:] + candidates[:start])
 
-    def take(self, role: str) -> int:
+    def take(self, role: str, count: int = 1) -> int:
+        """The first port of so many processes in a row."""
         for first in self._candidates:
-            ports = range(first, first + span(role))
+            ports = range(first, first + count * span(role))
             if self._taken.isdisjoint(ports) and all(map(is_free, ports)):
                 self._taken.update(ports)
                 return first

@@ -22,7 +22,7 @@ from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import Unavailable
 from medoid.net.hedging import Hedges
 from medoid.net.loops import Lingering, SingleFlight, every, running
-from medoid.net.server import PING
+from medoid.net.server import ALIVE, PING
 from medoid.protocol.coordinators import NAME
 from medoid.protocol.generations import GIVEN_UP
 from medoid.protocol.nodes import NodeInfo
@@ -35,7 +35,16 @@ _ASK_LOCATION_EVERY = 10.0  # a bucket charges for each call
 _RETELL = 60.0
 _STALE = 10.0
 _LOCATION_STALE = _ASK_LOCATION_EVERY + 3 * PATIENCE  # so that no write waits for one that hangs
-_NEVER_WAIT = PING.path, NAME.path, WHICH_RELEASE.path, "/ping", "/openapi.json", "/v1/status", "/metrics"
+_NEVER_WAIT = (
+    PING.path,
+    NAME.path,
+    WHICH_RELEASE.path,
+    ALIVE,
+    "/ping",
+    "/openapi.json",
+    "/v1/status",
+    "/metrics",
+)
 """These must answer while etcd or the nodes do not."""
 _ASK_MACHINES_AFTER = 0.1  # of the location's silence
 _A_CALL = 0.0005  # seconds more for each node, which is what asking it costs
@@ -110,7 +119,7 @@ class Standing:
             await self._after_the_earliest()
             await self._nodes.word(_STALE)
             await self._location_word(_LOCATION_STALE)
-        if self._outdated.is_set():
+        if self._outdated.is_set() and request.path != ALIVE:
             raise Unavailable(GIVEN_UP)
         request[CONFIRM] = self._confirm
         if request.method == "GET" or not request.path.startswith("/v1/") or request.path == _REMOVE:

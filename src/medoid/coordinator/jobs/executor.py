@@ -47,6 +47,11 @@ class Executor:
         self.crews = Crews(context)
         self.frame = Frames(data, partial(self._all, _SYSTEM, "frame")).of
 
+    def tasks_waiting(self) -> int:
+        """Those that run too, or the figure would fall just because there are enough machines."""
+        stages = (stage for execution in self._driven for stage in execution.driver.trace)
+        return len(self.queued) + sum(stage.tasks - stage.done for stage in stages)
+
     async def driven(self, *_: object) -> list[str]:
         return list(self._driven.values())
 

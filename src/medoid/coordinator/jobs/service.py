@@ -270,7 +270,10 @@ class Jobs:
         busiest = ", ".join(f"{team} {count}" for team, count in teams.most_common(8))
         return Health(
             notes=[f"{teams.total()} jobs are queued or running: {busiest}"] if teams else [],
-            gauges=[Gauge("jobs_running", count, {"team": team}) for team, count in teams.items()],
+            gauges=[
+                Gauge("tasks_waiting", self._executor.tasks_waiting()),
+                *(Gauge("jobs_running", count, {"team": team}) for team, count in teams.items()),
+            ],
         )
 
     async def _gone(self, drivers: set[str]) -> set[str]:

@@ -102,7 +102,7 @@ def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[
         if shard.vectors.is_text:
             raise _left_to_client(shard.name)
     new = Input(
-        shards=list(map(ShardHeader.of, source.files)),
+        shards=list(map(ShardHeader.of, source.files, source.first_rows)),
         recipe=source.recipe,
         fingerprint=source.fingerprint,
         made_ids=planned.made_ids,

@@ -86,7 +86,9 @@ def _parts(order: ReadPart, confinement: Confinement, first_row: int = 0) -> _Pa
         for shard in order.shards:
             doubt = doubts.append if order.starts_input and shard is order.shards[0] else None
             own = shard.on(confinement.at)
-            yield from order.recipe.batches(own.from_row(first_row) if first_row else own, doubt=doubt)
+            yield from order.recipe.batches(
+                own.from_row(first_row) if first_row else own, shard.first_row, doubt
+            )
 
     def described(batch: Batch, is_last: bool) -> tuple[Part, pa.Table]:
         rows, skipped = batch

@@ -1,0 +1,66 @@
+# A cluster for one command, under Slurm
+
+A lab that has only Slurm could not use more than one machine: installing took root, systemd and a step for each host.
+
+## What runs where
+
+| Option | |
+|---|---|
+| Three coordinators and etcd members on three machines, as when installed | The command runs on one task, and dies with it. More of them would save nothing, and would need a shared recovery location, which then lies about |
+| **Chosen:** etcd, the coordinator and the recovery folder on the first task | Only one machine is fatal, and etcd listens on loopback alone. The others may die, since rows have three copies |
+| Compute-only nodes that read the files for each stage | No copies to write, but rows must be dealt at random, so each stage would read every file on every machine |
+
+The servers are the foreground commands, started as children. With under three machines the first takes the missing labels, so that the second may still die.
+One task runs `--from` in process, since a cluster there would only add an import.
+
+`--from` becomes an import by the nodes. Files without IDs are numbered in process, and an import refused them, so imports gained `row_numbers`.
+Fourteen commands (Parquet, arrays, Lance, JSON, patterns, repeated IDs, skipped rows, 600,000 rows with default partitions, refusals) gave the same output both ways, but for absolute paths in errors.
+A path with `..` was quietly read by the client alone, and is now resolved first.
+
+## Meeting
+
+Slurm gives the tasks no secret. PMI needs a flag of `srun`, munge is not everywhere, and a port derived from the job's ID would let in any user of the network.
+So the first task writes a file with mode 600 into a shared folder, and deletes it once all have called. The others check its owner and mode, since that folder may be open to all.
+
+## Who clears up
+
+I guessed that Slurm always sends SIGTERM first. On Slurm 22.05, tasks that ignored signals and counted for 5 s showed otherwise:
+
+| After 1.5 s | The step's tasks | Those of a second, overlapping step |
+|---|---|---|
+| `scancel JOB`, even with `-s KILL` | count to the end | count to the end |
+| `scancel JOB.STEP` | killed at once | count to the end |
+| Ctrl-C twice | killed at once | count to the end |
+
+When a task dies, Slurm also kills what it has started. So neither a handler nor a child can be relied on.
+
+| Option | |
+|---|---|
+| Files in a tmpfs of a private namespace | They vanish with the processes, but take up to five times the rows in memory, and many sites forbid such namespaces |
+| Files without names | etcd and the nodes need folders |
+| `--task-epilog` | The user would have to give it |
+| **Chosen:** a lock on each folder, and *sweepers* that wait for it | One beside each task, which also serves without Slurm, and one on each machine in a second step. If that step cannot start, the run goes on. The next run removes what both have missed |
+
+The first sweeper slept half a second between passes, for servers that were still dying, and so outlived its job. Now the servers share the lock.
+
+## Figures
+
+FIGURES
+
+## `medoid up` on a busy machine
+
+It had failed once in a test, with etcd timing out. That log was gone. Pausing all members for 25 s, at seven moments of a start, ended no process, and `up` succeeded each time.
+Its wait had three faults, which `run` would have copied:
+
+- With no patience, a look was given up after half a second if the coordinator's ping said that etcd was slow, although the answer was on its way.
+- All members had to answer each coordinator within 1.5 s, in one and the same round of looks. Now each must have been seen once.
+- It asked ten times a second, which added to the load.
+
+A stand-in coordinator shows the first two in `test_launcher.py`. Whether they caused that one failure is not known.
+With the members paused for 1.5 to 3 s in turns, and awake for 0.4 s between, the old code took 65 s and the new 58 s. Awake for 0.2 s or less, both ran out of their 120 s.
+
+## What stands in the way
+
+- The import writes three copies that a single job hardly needs.
+- A step waits for all its tasks to call, so one machine that is slow to start Python holds up the rest.
+- If the first task dies, `srun`'s helper process may end the sweepers' step before it has swept. That was not seen, and the check cannot use Slurm's cgroup plugins.

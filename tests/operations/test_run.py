@@ -1,0 +1,158 @@
+"""`medoid run`, as tasks with the environment that srun gives. tests/deploying/check_slurm.py uses Slurm."""
+
+import json
+import os
+import signal
+import socket
+import ssl
+import subprocess
+import sys
+
+import pytest
+
+from medoid.cli.launcher import slurm
+from medoid.keeper.program import find_etcd
+from tests.support.cluster import MEDOID, clean_env, eventually, run_medoid
+from tests.support.steps import WAITS, left_over, write_shards
+
+
+class Step:
+    def __init__(self, folder):
+        self.shared, self.scratch = folder / "shared", folder / "scratch"
+        self.shared.mkdir()
+        self.scratch.mkdir()
+        self.tasks = {}
+        self.invitation = self.shared / f".medoid-run-{os.getuid()}-0.7.0.0"
+
+    def start(self, count, *words, only=None, timeout=120):
+        env = clean_env() | {
+            "PATH": "",  # without srun
+            "MEDOID_ETCD": find_etcd().path,
+            "TMPDIR": str(self.scratch),
+            "SLURM_JOB_ID": "7",
+            "SLURM_STEP_ID": "0",
+            "SLURM_STEP_NUM_TASKS": str(count),
+            "SLURM_CPUS_ON_NODE": "1",
+        }
+        command = [*MEDOID, "run", "--interface=lo", f"--timeout={timeout}", "--", *map(str, words)]
+        for rank in range(count) if only is None else only:
+            own = env | {"SLURM_PROCID": str(rank), "SLURMD_NODENAME": f"n{rank}"}
+            pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+            self.tasks[rank] = subprocess.Popen(command, env=own, cwd=self.shared, **pipes)
+
+    def ends(self):
+        """Each task's exit code, and all their output."""
+        said = [task.communicate(timeout=300) for _, task in sorted(self.tasks.items())]
+        return [task.returncode for _, task in sorted(self.tasks.items())], *map(
+            "".join, zip(*said, strict=True)
+        )
+
+    def left_over(self):
+        return left_over(self.scratch, self.shared)
+
+
+@pytest.fixture
+def step(tmp_path):
+    yield (step := Step(tmp_path))
+    for task in step.tasks.values():
+        task.kill()
+        task.communicate()
+
+
+def test_two_tasks_pick_what_one_process_does_and_leave_nothing(step):
+    rows = write_shards(step.shared / "rows") / "../rows"
+    select = "select", "--from", rows, "-k", 40, "--partitions", 5, "--json"
+    step.start(2, *select)
+    codes, out, errors = step.ends()
+    assert codes == [0, 0], errors
+    assert not step.left_over()
+    found, expected = json.loads(out), json.loads(run_medoid(*select, env=clean_env()).stdout)
+    assert not found["job"].startswith("local") and "itself" not in errors
+    for name in "ids", "gains", "value", "snapshot_digest":
+        assert found[name] == expected[name]
+
+
+_SCRIPT = """
+import os, pathlib, subprocess, sys, time
+import medoid
+pathlib.Path("began").touch()
+while not pathlib.Path("killed").exists():
+    time.sleep(0.1)
+for words in ["dedup", "--threshold=0.7"], ["match", "--against=rows/part-1.npy", "--top=9"]:
+    subprocess.check_call([sys.executable, "-m", "medoid", *words, "--from=rows", f"--out={words[0]}.csv"])
+print("collections:", medoid.Client().collections(), "umask:", os.umask(0))
+subprocess.Popen([sys.executable, "-c", "import time; time.sleep(600)"], start_new_session=True)
+sys.exit(7)
+"""
+
+
+def test_a_script_outlives_a_killed_task_and_its_exit_code_is_passed_on(step, tmp_path):
+    rows = write_shards(step.shared / "rows")
+    os.umask(umask := os.umask(0o077))
+    step.start(4, sys.executable, "-c", _SCRIPT)
+    eventually((step.shared / "began").exists, 200)
+    step.tasks[2].kill()
+    (step.shared / "killed").touch()
+    codes, out, errors = step.ends()
+    assert codes == [7, 0, -signal.SIGKILL, 0], errors
+    assert f"collections: [] umask: {umask}" in out
+    eventually(lambda: not step.left_over())
+    for words in ["dedup", "--threshold=0.7"], ["match", f"--against={rows}/part-1.npy", "--top=9"]:
+        run_medoid(*words, "--from", rows, "--out", tmp_path / "own.csv", env=clean_env())
+        found = (step.shared / f"{words[0]}.csv").read_text()
+        assert sorted(found.splitlines()) == sorted((tmp_path / "own.csv").read_text().splitlines())
+
+
+@pytest.mark.parametrize(("number", "code"), [(signal.SIGTERM, 143), (signal.SIGKILL, -signal.SIGKILL)])
+def test_all_ends_with_the_first_task(step, number, code):
+    step.start(2, sys.executable, "-c", WAITS)
+    eventually((step.shared / "began").exists, 200)
+    step.tasks[0].send_signal(number)
+    assert step.ends()[0] == [code, 0]
+    eventually(lambda: not step.left_over())
+
+
+def test_a_stranger_cannot_join_and_a_bad_command_is_refused_once(step):
+    step.start(2, "select", "--nonsense", only=[0])
+    invited = json.loads(eventually(lambda: step.invitation.exists() and step.invitation.read_text()))
+    assert step.invitation.stat().st_mode & 0o777 == 0o600
+    tls = ssl.create_default_context(cadata=invited["authority"]["ca.pem"])
+    with tls.wrap_socket(
+        socket.create_connection(("127.0.0.1", invited["port"])), server_hostname="localhost"
+    ) as line:
+        line.sendall(b'["Bearer guess", {"rank": 1, "machine": "other", "cores": 1}]\n')
+        assert line.recv(1) == b""
+    assert step.tasks[0].poll() is None
+    step.start(2, "select", "--nonsense", only=[1])
+    codes, _, errors = step.ends()
+    assert codes == [2, 0] and errors.count("--nonsense") == 1
+    assert not step.left_over()
+
+
+def test_an_invitation_that_others_can_read_is_not_followed(step):
+    step.invitation.touch()
+    step.invitation.chmod(0o644)
+    step.start(2, "status", only=[1])
+    codes, _, errors = step.ends()
+    assert codes == [2] and "cannot hold a secret" in errors
+
+
+@pytest.mark.parametrize(("rank", "cause"), [(0, "1 of 2 tasks have not called"), (1, "set --shared")])
+def test_a_task_that_stays_alone_says_why(step, rank, cause):
+    step.start(2, "status", only=[rank], timeout=0.5)
+    codes, _, errors = step.ends()
+    assert codes == [3] and cause in errors
+    assert not step.left_over()
+
+
+def test_one_task_reads_files_in_process(step):
+    step.start(1, "select", "--from", write_shards(step.shared / "rows"), "-k", 3, "--json")
+    assert json.loads(step.ends()[1])["job"].startswith("local")
+
+
+def test_a_task_takes_only_its_part_of_what_slurm_has_granted(monkeypatch):
+    monkeypatch.setattr(slurm.box, "default_cores", lambda: 64)
+    monkeypatch.setattr(slurm.box, "default_memory", lambda: 256 << 30)
+    for name, value in {"CPUS_ON_NODE": "8", "GTIDS": "2,3", "MEM_PER_CPU": "1024"}.items():
+        monkeypatch.setenv(f"SLURM_{name}", value)
+    assert slurm.Task.of_this_process() == slurm.Task(cores=4, memory=2 << 30)
