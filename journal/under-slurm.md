@@ -45,7 +45,13 @@ The first sweeper slept half a second between passes, for servers that were stil
 
 ## Figures
 
-FIGURES
+One run each, under Slurm on one overloaded machine, of 200,000 x 768 rows in 20 files, with k = 1,000. They show that it works, and say nothing of speed on real machines.
+
+| | Whole command | Its job | Picks and value |
+|---|---|---|---|
+| in process | 14 s | | |
+| 20 nodes of one core | 45 s | 13 s | the same |
+| 6 nodes, of which one was killed during the import | 37 s | 15 s | the same |
 
 ## `medoid up` on a busy machine
 
