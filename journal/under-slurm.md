@@ -64,6 +64,7 @@ Its wait had three faults, which `run` would have copied:
 
 A stand-in coordinator shows the first two in `test_launcher.py`. Whether they caused that one failure is not known.
 With the members paused for 1.5 to 3 s in turns, and awake for 0.4 s between, the old code took 65 s and the new 58 s. Awake for 0.2 s or less, both ran out of their 120 s.
+Four clusters started at once on two busy cores took 30 to 47 s before and 39 to 43 s after, eight times each, and none failed.
 
 ## What stands in the way
 

@@ -4,7 +4,9 @@ import contextlib
 import os
 import re
 import secrets
+import signal
 import stat
+import sys
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -38,6 +40,7 @@ def load(paths: list[str], reading: dict[str, Any], outputs: Sequence[str]) -> s
         with contextlib.suppress(Error):
             Client(patience=2).drop_collection(name)
 
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # so a half-written file goes
     writers.refuse_inputs(outputs, inputs())
     client, name = Client(), f"files-{secrets.token_hex(4)}"
     paths = list(map(_without_dots, paths))

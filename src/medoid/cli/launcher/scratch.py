@@ -17,7 +17,8 @@ from collections.abc import Sequence
 from pathlib import Path
 
 _SWEEPERS_END_WITHIN = 10.0  # seconds
-STOPS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
+STOPS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
+"""Slurm warns of a time limit with any of them."""
 
 
 class Scratch:
