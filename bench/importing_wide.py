@@ -104,6 +104,7 @@ class StandIn:
         totals["MB of orders"] += (request.content_length or 0) / 1e6
 
     async def work(self, seconds: float) -> None:
+        seconds *= self.options.slower if self.config.name == "m1" else 1
         async with self.core:
             await asyncio.sleep(seconds / self.options.speed)
         totals["seconds of work"] += seconds / self.options.speed
@@ -261,6 +262,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--disk", type=float, default=7, help="free GB on each node")
     parser.add_argument("--speed", type=float, default=1, help="of a stand-in's core")
+    parser.add_argument("--slower", type=float, default=1, help="times, which one of them is")
     parser.add_argument("--lag", type=float, default=0, help="seconds until one sends a part's IDs")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, local_cluster(3, "--tls", "--coordinators", "3"):

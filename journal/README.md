@@ -52,6 +52,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [imports-by-the-nodes.md](imports-by-the-nodes.md), [wide-imports.md](wide-imports.md) | loading with no coordinator in the way; seals in two hops |
 | [overload.md](overload.md), [etcd-trips.md](etcd-trips.md) | group commit and admission; fewer trips, and a sick member |
 | [three-copies.md](three-copies.md), [accepting-loss.md](accepting-loss.md) | the third copy before the answer, and where copies lie; going on after all are gone |
+| [many-parts.md](many-parts.md) | an import by 496 machines: the coordinators' memory, the last files, the first minute, and the bytes sent |
 | [checking-rows.md](checking-rows.md), [import-speed.md](import-speed.md) | the speed of a write |
 | [late-requests.md](late-requests.md), [etcd-members.md](etcd-members.md) | fences; a member that has forgotten |
 | [purge.md](purge.md), [reading-purges.md](reading-purges.md) | erasing rows, also from backups |

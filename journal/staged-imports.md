@@ -101,6 +101,8 @@ importers, as it did while each stage had its own backlog. At 1 GB three epochs 
 
 ## Not done: the slow tail
 
+*It has since been done, and the timing above repeated: see [many-parts.md](many-parts.md).*
+
 Parts are still addressed by feed, so `transfers/pace.py` stays: without it one stalled node would hold an import up. The driver now logs a transfer's
 five slowest reads and seals, so the next large run can show the cause.
 

@@ -105,7 +105,7 @@ It had been fine on 50 machines. On 496 it crawled, and after 255 s it gave up w
    So a queue made every commit slow, and the queue longer, until waiting batches were collected as garbage. A part now takes its turn only once its batch is ready. That gave 2.8M rows a second, for a while.
 2. **The write leader compared each part's 87,000 IDs with those of the other 15.** That was two thirds of its core, and the rate fell to 1.5M. Parts of one import count by their numbers, so they are no longer compared.
    On the machines we went further, and sent no IDs at all, which is safe only while nobody else writes. That gave 5M rows a second at first. The product's fix has not run at this size.
-3. The coordinators grew to 8.5, 4.4 and 3.6 GB while the IDs passed through them, and to 2.7, 0.4 and 0.4 without. They also timed out on etcd while they were that busy. **That is still open.**
+3. The coordinators grew to 8.5, 4.4 and 3.6 GB while the IDs passed through them, and to 2.7, 0.4 and 0.4 without. They also timed out on etcd while they were that busy. [That has since been mended.](many-parts.md)
 4. Then the seals bound it, at 133 GB in 25 to 40 s. [Overlapping epochs](import-passes.md) had not landed in that build.
 
 Examining the 1,984 files takes a minute before the first row, and the last hundredth took 100 s. A machine sent about 60 GB for its 6.2 GB of rows.

@@ -34,16 +34,20 @@ async def race(monkeypatch, behave, can_skip=True):
     vectors = SimpleNamespace(facts=facts)
     shard = SimpleNamespace(rows_kept=PARTS, files=files, vectors=vectors, metadata=None, left_out=None)
     first = ReadPart(reach=None, recipe=None, shards=[shard], starts_input=True, part_bytes=1, feed="first")
-    readers, counted, orders = {}, [], []
+    readers, counted, orders, at_nodes = {}, [], [], set()
 
     async def make(_url, order):
         orders.append(order)
-        await behave(readers.setdefault(order.feed, len(readers)), order.number)
+        at_nodes.add(order.feed)  # only a reader that waits is ever seen there
+        try:
+            await behave(readers.setdefault(order.feed, len(readers)), order.number)
+        finally:
+            at_nodes.discard(order.feed)
         return Part(rows=1, name="", skipped_rows=0, skipped=[], doubts=[], is_last=order.number == PARTS - 1)
 
     dealer = Dealer(SimpleNamespace(answers=bool), lambda: {"http://a": 2, "http://b": 2})
     feed = racing.Feed(dealer, first, make, lambda order, _: counted.append(order))
-    await asyncio.wait_for(racing.read_all([feed], readers), 60)
+    await asyncio.wait_for(racing.read_all([feed], at_nodes), 60)
     assert [(each.number, each.first_row) for each in counted] == [(n, n) for n in range(PARTS)]
     return [readers[each.feed] for each in counted], orders
 
