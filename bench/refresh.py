@@ -1,6 +1,6 @@
-"""A refresh beside the cold job on the same rows, in process.
+"""A refresh beside the cold job on the same rows, on a new cluster on this box.
 
-    python -m bench.refresh [--rows N] [--dim D] [-k K] [--partitions P] [--file ROWS.npy] [CASE ...]
+    python -m bench.refresh [--rows N] [--dim D] [-k K] [--partitions P] [--nodes N] [--file F] [CASE ...]
 
 added, replaced, deleted   1% of the rows
 topic                      1% more rows, all of topics that were not there
@@ -13,18 +13,19 @@ of 64 rows, and some topics are held back for later.
 """
 
 import argparse
-import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 import medoid
+from bench.cluster import local_cluster
 from bench.corpus import SOURCES, Corpus
 from bench.generators.stream import unit
 
 CASES = "added", "replaced", "deleted", "topic", "hubs", "smaller", "month"
-DAYS, STAR = 30, 200
+DAYS, STAR, _BATCH = 30, 200, 65_536
 
 
 class Drifting(Corpus):
@@ -65,61 +66,88 @@ def stars(count: int, like: np.ndarray, seed: int) -> np.ndarray:
     return unit(hubs + spread * unit(random.normal(size=(count, dim)))).astype(like.dtype)
 
 
-def changes(case: str, data: tuple[np.ndarray, ...], seed: int) -> Iterator[tuple[np.ndarray, np.ndarray]]:
-    """The IDs and the vectors before each refresh."""
+class Change(NamedTuple):
+    gone: np.ndarray
+    ids: np.ndarray
+    vectors: np.ndarray
+
+
+def changes(case: str, data: tuple[np.ndarray, ...], seed: int) -> Iterator[Change]:
+    """What is deleted and written before each refresh."""
     (rows, alike, strangers, month), random = data, np.random.default_rng(seed)
     ids, step = np.arange(len(rows)), len(alike)
     for day in range(DAYS if case == "month" else 1):
         gone = random.permutation(len(ids))[: step * (case in ("replaced", "deleted", "month"))]
         new = {"deleted": alike[:0], "topic": strangers, "month": month[day * step :][:step]}.get(case, alike)
         new = stars(step, rows, seed) if case == "hubs" else new
-        names = ids[gone] if case == "replaced" else len(data[0]) + day * step + np.arange(len(new))
-        ids, rows = np.append(np.delete(ids, gone), names), np.concatenate([np.delete(rows, gone, 0), new])
-        yield ids, rows
+        names = ids[gone] if case == "replaced" else len(rows) + day * step + np.arange(len(new))
+        yield Change(ids[gone], names, new)
+        ids = np.append(np.delete(ids, gone), names)
 
 
-def timed(points: medoid.Points, *arguments: object, **options: object) -> tuple[medoid.Result, float]:
-    began = time.process_time()
-    result = points.select(*arguments, **options)  # type: ignore[arg-type]
-    return result, time.process_time() - began
+def write(collection: medoid.Collection, ids: np.ndarray, vectors: np.ndarray) -> None:
+    for start in range(0, len(ids), _BATCH):
+        collection.insert(ids[start : start + _BATCH], vectors[start : start + _BATCH])
+
+
+def cpu_seconds(result: medoid.Result) -> float:
+    return sum(stage.cpu_seconds for stage in result.trace)
+
+
+def compare(
+    case: str, collection: medoid.Collection, data: tuple[np.ndarray, ...], k: int, seed: int
+) -> None:
+    """It leaves the collection as it was."""
+    result, size = collection.select(k, recompute=True), k // 2 if case == "smaller" else k
+    ids, stayed, costs = np.arange(len(data[0])), list[float](), list[float]()
+    touched = [ids[:0]]
+    for day, change in enumerate(changes(case, data, seed), 1):
+        if len(gone := np.setdiff1d(change.gone, change.ids)):
+            collection.delete(gone)
+        write(collection, change.ids, change.vectors)
+        ids = np.union1d(np.setdiff1d(ids, gone), change.ids)
+        touched += change.gone, change.ids
+        result = collection.select(size, refresh=result.job)
+        stayed.append((result.unchanged or 0) / size)
+        costs.append(cpu_seconds(result))
+        if result.ran_cold:
+            print(f"{case} {day} ran cold, as {result.ran_cold}")
+    cold = collection.select(size)
+    draws = (np.random.default_rng(each).choice(ids, size, False) for each in range(1 + 1000 // size))
+    chance, hubs = np.mean([collection.score(each).value for each in draws]), ids[len(data[0]) :: STAR]
+    stages = ", ".join(f"{each.name} {each.cpu_seconds:.1f}" for each in result.trace)
+    print(
+        f"{case}: gain {(result.value - chance) / (cold.value - chance):.4f}; at least {min(stayed):.1%} stay; "
+        f"{np.mean(costs):.1f} of {cpu_seconds(cold):.1f} CPU s, and {result.seconds:.1f} of {cold.seconds:.1f} s",
+        "; hubs {} and {}".format(*(np.isin(hubs, each.ids).sum() for each in (result, cold)))
+        * (case == "hubs"),
+        f" ({stages})",
+        sep="",
+        flush=True,
+    )
+    old, new = np.split(every := np.unique(np.concatenate(touched)), [every.searchsorted(len(data[0]))])
+    write(collection, old, data[0][old])
+    if len(new := np.intersect1d(new, ids)):
+        collection.delete(new)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cases", nargs="*", default=CASES)
-    parser.add_argument("--rows", type=int, default=3_200_000)
-    parser.add_argument("--dim", type=int, default=768)
-    parser.add_argument("-k", type=int, default=50_000)
-    parser.add_argument("--partitions", type=int, default=16)
-    parser.add_argument("--seed", type=int, default=0)
+    sizes = {"rows": 3_200_000, "dim": 768, "k": 50_000, "partitions": 16, "nodes": 32, "seed": 0}
+    for name, default in sizes.items():
+        parser.add_argument("-k" if name == "k" else f"--{name}", type=int, default=default)
     parser.add_argument("--file", type=Path)
     asked = parser.parse_args()
-    seed, k = asked.seed, asked.k
-    data = from_file(asked.file, asked.rows, seed) if asked.file else generated(asked.rows, asked.dim, seed)
-    first = medoid.Points(data[0], partitions=asked.partitions).select(k)
-    for case in asked.cases:
-        result, size = first, k // 2 if case == "smaller" else k
-        stayed = list[float]()
-        for day, (ids, rows) in enumerate(changes(case, data, seed), 1):
-            points = medoid.Points(rows, ids, partitions=asked.partitions)
-            result, seconds = timed(points, size, refresh=result)
-            stayed.append((result.unchanged or 0) / size)
-            if case == "month" and day % 10:
-                continue
-            cold, cold_seconds = timed(points, size)
-            draws = (np.random.default_rng(each).choice(ids, size, False) for each in range(1 + 1000 // size))
-            chance = np.mean([points.score(each).value for each in draws])
-            hubs = np.arange(len(data[0]), len(ids), STAR)
-            found = (np.isin(hubs, each.ids).sum() for each in (result, cold))
-            stages = ", ".join(f"{each.name} {each.cpu_seconds:.1f}" for each in result.trace)
-            print(
-                f"{case} {day}: gain {(result.value - chance) / (cold.value - chance):.4f}; "
-                f"{min(stayed):.1%} stay; {seconds:.1f} of {cold_seconds:.1f} CPU s ({stages})",
-                "; hubs {} and {}".format(*found) * (case == "hubs"),
-                f"; ran cold, as {result.ran_cold}" * bool(result.ran_cold),
-                sep="",
-                flush=True,
-            )
+    rows, seed = asked.rows, asked.seed
+    data = from_file(asked.file, rows, seed) if asked.file else generated(rows, asked.dim, seed)
+    with local_cluster(asked.nodes):
+        collection = medoid.Client().create_collection(
+            "rows", data[0].shape[1], vector_type=str(data[0].dtype), partitions=asked.partitions
+        )
+        write(collection, np.arange(len(data[0])), data[0])
+        for case in asked.cases:
+            compare(case, collection, data, asked.k, seed)
 
 
 if __name__ == "__main__":

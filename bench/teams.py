@@ -5,9 +5,13 @@
     python -m bench.teams big@v1 --seconds 90 --burst 50 --hubs 5   of which five search for hubs
     python -m bench.teams big@v1 --at-once 8 --seconds 120          the most jobs an hour: 8 are always open
     python -m bench.teams big@v1 --at-once 8 --mix varied           half of the unfiltered jobs have an option
+    python -m bench.teams big@v1 --at-once 8 --mix refresh          the unfiltered jobs are refreshes
 
 It needs an admin's token. Each job has its own seed, so none shares work with another. The job in the middle
 of a burst has the ID "the-peak-SEED", at which `bench.scale strike` can aim.
+
+The figures of `--mix refresh` are warm. It first runs a cold job for each k, and then gives 1% of the rows
+new vectors for good. Each refresh starts from one of those results.
 """
 
 import argparse
@@ -65,6 +69,20 @@ class Load:
             for team in range(TEAMS)
         ]
         self.teams = [medoid.Client(token=token).collection(self.name) for token in tokens]
+        self.earlier = self.before_refreshes(options) if options.mix == "refresh" else {}
+
+    def before_refreshes(self, options: argparse.Namespace) -> dict[int, medoid.Result]:
+        """The cold result for each k. The named snapshot is then one with the new vectors."""
+        collection, sizes = medoid.Client().collection(self.name), KINDS["small"][1] + KINDS["main"][1]
+        earlier = {k: collection.select(k, snapshot=self.snapshot) for k in sizes}
+        for result in earlier.values():
+            self.note("cold", result, result.seconds, fresh=False)
+        others = Corpus(2 * options.points, options.dim, dtype=collection.schema.vector_type)
+        ids = np.random.default_rng(options.seed).choice(options.points, options.points // 100, False)
+        for some in np.array_split(ids, len(ids) // 50_000 + 1):
+            collection.insert(some, others[2 * some + 1], **self.data.attributes(some))
+        self.snapshot = collection.snapshot().name
+        return earlier
 
     def draw_team(self) -> medoid.Collection:
         return self.random.choices(self.teams, [1 / rank for rank in range(1, TEAMS + 1)])[0]
@@ -89,7 +107,12 @@ class Load:
             given = draw.sample(range(len(self.data)), min(k, 5_000) * draw.randint(1, 3))
         weight = "day" if option == "weight" else None
         started = time.perf_counter()
-        result = select(team, job, k=k, snapshot=snapshot, where=where, given=given, weight=weight, seed=seed)
+        more = {"refresh": self.earlier[k]} if self.earlier and not (rule or job) else {}
+        result = select(
+            team, job, k=k, snapshot=snapshot, where=where, given=given, weight=weight, seed=seed, **more
+        )
+        if more:
+            option = "cold refresh" if result.ran_cold else "refresh"
         self.waits[kind].append(seconds := time.perf_counter() - started)
         if kind.startswith("small"):
             self.waits[f"k <= 1,000, {'named' if snapshot else 'fresh'}"].append(seconds)
@@ -179,7 +202,7 @@ def main() -> None:
     parser.add_argument("--burst", type=int, default=0)
     parser.add_argument("--hubs", type=int, default=0)
     parser.add_argument("--at-once", type=int, default=0)
-    parser.add_argument("--mix", choices=("plain", "varied"), default="plain")
+    parser.add_argument("--mix", choices=("plain", "varied", "refresh"), default="plain")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     load, lock = Load(options), threading.Lock()

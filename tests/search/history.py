@@ -31,6 +31,7 @@ _USERS = {
 _OPERATORS = {"strike": 3, "wait": 3, "add_node": 0.5, "replace_node": 0.7, "back_up": 1.5, "restore": 1.5}
 _COMING_AND_GOING = {"add_compute_node": 1, "lose_compute_nodes": 1, "neglect_node": 0.7, "select": 4}
 _FIRST_SEED = 1_000  # that has those. The fixed seeds below it keep their histories
+_FIRST_WITH_REFRESHES = 2_000
 _LATE_FILES = 70  # seconds, within which a file that a late request has written is deleted
 
 
@@ -46,6 +47,8 @@ def play(seed, folder, steps=60, tell=lambda _: None, bug=None):
             usual_weights |= _COMING_AND_GOING
             options = {"compute_nodes": draw.randint(0, 2), "remove_after": 60, "cores": 1}
             offload_any_task(world, patch)
+        if seed >= _FIRST_WITH_REFRESHES:
+            usual_weights["refresh"] = 6
         fetched = note_fetches(world, patch)
         cluster.up(nodes=draw.randint(4, 5), coordinators=draw.randint(2, 3), **options)
         users = [User(cluster, name, draw, 10**6 * (at + 1)) for at, name in enumerate(("busy", "quiet"))]
@@ -54,7 +57,7 @@ def play(seed, folder, steps=60, tell=lambda _: None, bug=None):
         weights = {name: usual * draw.choice([0, 1, 1, 1, 3]) for name, usual in usual_weights.items()}
         weights["insert"] += 1
         for name in draw.choices(list(weights), list(weights.values()), k=steps):
-            actor = draw.choices(users, [4, 1])[0] if name in _USERS else operator
+            actor = draw.choices(users, [4, 1])[0] if name in (*_USERS, "refresh") else operator
             tell(f"{time.monotonic():9.3f} {getattr(actor, 'name', 'operator')}: {name}")
             getattr(actor, name)()
         tell(f"{time.monotonic():9.3f} the last checks")

@@ -8,7 +8,7 @@ import time
 import pyarrow as pa
 import pytest
 
-from medoid import NotFound, Unavailable
+from medoid import Conflict, NotFound, Points, Unavailable
 from medoid.api.collections import BeginImport, Delete, Deleted
 from medoid.api.purges import PurgeInfo
 from medoid.client.collection import new_id
@@ -18,6 +18,7 @@ from tests.search.model import DIM, Change, Model, cosine_value, vectors
 from tests.support.cluster import eventually
 
 _PATIENCE = 300  # seconds. Only one machine fails at a time, so service must go on
+_REFRESHED = 20  # picks
 
 
 def patiently(call):
@@ -38,6 +39,7 @@ class User:
         self._sent = {}
         """Every version of each ID, whatever became of it."""
         self._purges = []
+        self._earlier = None
         self._meant = {}
         """The rows for which each snapshot's name has stood, also in a lost catalog."""
         self.purged_versions = set()
@@ -134,6 +136,27 @@ class User:
             assert (len(set(result.ids) & rows.keys()), result.points) == (3, len(rows))
             expected = cosine_value(rows.values(), map(rows.get, result.ids))
             assert math.isclose(result.value, expected, rel_tol=1e-9)
+
+    def refresh(self):
+        """It deletes a pick first. A purge or a restore may have taken the earlier job, but not its result."""
+        if len(self.model.rows()) <= _REFRESHED + 1:
+            return self.insert()
+        earlier = self._earlier or patiently(lambda: self._points.select(_REFRESHED))
+        gone = self._one_of(earlier.ids)
+        patiently(lambda: self._points.delete(gone))
+        self.model.changes.append(Change([dict.fromkeys(gone)]))
+        try:
+            result = patiently(lambda: self._points.select(refresh=earlier.job))
+        except (NotFound, Conflict):
+            result = patiently(lambda: self._points.select(refresh=earlier))
+        rows, self._earlier = self.model.rows(), result
+        assert (len(set(result.ids) & rows.keys()), result.points) == (_REFRESHED, len(rows))
+        assert math.isclose(
+            result.value, cosine_value(rows.values(), map(rows.get, result.ids)), rel_tol=1e-9
+        )
+        assert result.unchanged == len(set(result.ids) & set(earlier.ids))
+        here = Points(vectors(rows.values()), list(rows), partitions=result.partitions)
+        assert here.select(refresh=earlier).ids == result.ids
 
     def restored(self, backup):
         """A backup has no staged rows, nor the purges that have ended since."""
