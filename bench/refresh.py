@@ -116,9 +116,10 @@ def compare(
     draws = (np.random.default_rng(each).choice(ids, size, False) for each in range(1 + 1000 // size))
     chance, hubs = np.mean([collection.score(each).value for each in draws]), ids[len(data[0]) :: STAR]
     stages = ", ".join(f"{each.name} {each.cpu_seconds:.1f}" for each in result.trace)
+    gain = (result.value - chance) / (cold.value - chance)
     print(
-        f"{case}: gain {(result.value - chance) / (cold.value - chance):.4f}; at least {min(stayed):.1%} stay; "
-        f"{np.mean(costs):.1f} of {cpu_seconds(cold):.1f} CPU s, and {result.seconds:.1f} of {cold.seconds:.1f} s",
+        f"{case}: gain {gain:.4f}; at least {min(stayed):.1%} stay; {np.mean(costs):.1f} of "
+        f"{cpu_seconds(cold):.1f} CPU s, and {result.seconds:.1f} of {cold.seconds:.1f} s",
         "; hubs {} and {}".format(*(np.isin(hubs, each.ids).sum() for each in (result, cold)))
         * (case == "hubs"),
         f" ({stages})",

@@ -11,10 +11,16 @@ from bench.generators.stream import unit
 from bench.planted import plant
 from bench.refresh import STAR, stars
 from medoid.errors import BadRequest
+from medoid.tree import refresh
 
 ROWS, K, DIM = 24_000, 300, 32
 DATA = Corpus(ROWS + 240, DIM, seed=3)[:][np.random.default_rng(0).permutation(ROWS + 240)]
 IDS = np.arange(len(DATA))
+
+
+@pytest.fixture(params=["few", "many"])
+def either_search(request, monkeypatch):
+    monkeypatch.setattr(refresh, "_FEW_PICKS", K * (request.param == "few"))
 
 
 def points(rows=slice(ROWS), vectors=DATA, partitions=4, **options):
@@ -44,7 +50,7 @@ def gain(rows, result, **options):
     ],
     ids=str,
 )
-def test_most_picks_stay_and_the_value_is_exact(options):
+def test_most_picks_stay_and_the_value_is_exact(either_search, options):
     earlier = first(**options)
     gone = [*earlier.ids[5:200:40], *range(200)]
     rows = points(np.setdiff1d(IDS, gone))
@@ -65,12 +71,20 @@ def test_a_pick_that_was_written_again_makes_way():
 
 
 @pytest.mark.parametrize("partitions", [4, 100])
-def test_new_hubs_are_found(partitions):
+def test_new_hubs_are_found(either_search, partitions):
     wide = np.pad(DATA[:ROWS], ((0, 0), (0, 96)))
     earlier = points(vectors=wide).select(K)
     vectors = np.concatenate([wide, stars(2 * STAR, wide, 0)])
     result = points(slice(None), vectors, partitions).select(refresh=earlier)
     assert not result.ran_cold and {ROWS, ROWS + STAR} <= set(result.ids[: K // 2])
+
+
+def test_a_new_pile_that_every_leaf_sends_gets_few_picks(either_search, monkeypatch):
+    monkeypatch.setattr(refresh, "_EDGES", (4, 0))
+    monkeypatch.setattr(refresh, "_CROWD", 16)
+    pile = unit(np.random.default_rng(0).normal(size=(500, DIM)) * 0.05 - DATA[:ROWS].mean(axis=0) * 8)
+    result = points(slice(None), np.concatenate([DATA[:ROWS], pile]), 50).select(refresh=first())
+    assert not result.ran_cold and 1 <= sum(each >= ROWS for each in result.ids) <= 3
 
 
 def test_where_hubs_may_hide_it_runs_cold():

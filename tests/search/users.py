@@ -138,7 +138,7 @@ class User:
             assert math.isclose(result.value, expected, rel_tol=1e-9)
 
     def refresh(self):
-        """It deletes a pick first. A purge or a restore may have taken the earlier job, but not its result."""
+        """It deletes a pick first. A purge or a restore may have taken the earlier job."""
         if len(self.model.rows()) <= _REFRESHED + 1:
             return self.insert()
         earlier = self._earlier or patiently(lambda: self._points.select(_REFRESHED))

@@ -80,7 +80,6 @@ def edges_within(
     room: int,
     search: Search,
     hubs: Hubs,
-    only_crowds: bool = False,
 ) -> tuple[Demand, Graph]:
     """The sites' edges, and the rows with the weights that go with them.
 
@@ -99,8 +98,7 @@ def edges_within(
             beyond = search.top(candidates[sites], count + 1)[1][:, -1]
             radius, is_cut = np.maximum(beyond, np.float32(hubs.radius)), True
         else:
-            is_even = demand.objective.smooth and not only_crowds
-            halved = is_even or _crowded(candidates, sites, demand, room, search)
+            halved = demand.objective.smooth or _crowded(candidates, sites, demand, room, search)
             times <<= np.uint64(halved)
             weight = np.where(halved, 2 * demand.weight, demand.weight)
             demand = replace(demand, weight=np.where(scramble(numbers) % times == 0, weight, 0))

@@ -10,28 +10,40 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from medoid.greedy.cells import Search, near
+from medoid.greedy.cells import Search, k_means, near
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Hubs
 from medoid.greedy.graph import ROUGH, Graph
-from medoid.greedy.settle import edges_within
-from medoid.greedy.shortlist import sampled_graph
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, scramble, spread, total
 from medoid.kernels.objectives import Objective
 from medoid.kernels.resolution import TRIAL_ROWS, fit_space
+from medoid.kernels.search import Probes
 from medoid.tree.problem import Problem
 
 MOST_CHANGE = 0.1
 """Of the picks, or of the rows."""
 _MOST_SHIFT = 0.03  # of the mean loss, beyond the noise of its estimate
-_LEAF_PAIRS, _CEILING_PAIRS, _EDGE_PAIRS = 300, 1000, 2000  # for each row
-_LEAF_ROWS = 4, 2048  # of its demand: for each pick, and the least
-_WORST = 0.03  # of a share
+
+_FEW_PICKS, _FEW_PAIRS = 12_000, 2000
+"""Up to here the cold job misses few pairs, and the index's would lose 0.03 of the gain in a month. So each
+sampled row gets a search of its own, of so many pairs."""
+_CELL, _CELLS = (64, 16), (64, 4096)
+"""The survivors in a cell, up to there and beyond; the least cells, and the most."""
+_LEAF_PAIRS = 256  # for each row
+_VISITS = 8  # of a sampled row
+_WORST, _STRAYS = (0.03, 0.1), 2048
+"""The shares of the rows, worst served first, that challenge each other, and that meet the best of those."""
 _CROWD, _CROWD_TRIAL = 512, 2048
 _EDGES = 16, 1 << 21  # for each sampled row, and for a few rows together
-_PRICE = 0.1  # of a weak survivor's gain: what a swap must gain
-_NOISE = 2  # times that gain, over the root of the sampled rows for each pick
+
+_PRICE, _NOISE = 0.1, 2
+"""What a swap must gain, in gains of a weak survivor: always, and over the root of a pick's sampled rows."""
+_USUAL_SWAPS, _DEAR = (0.005, 64), 8
+"""Of k, and the least. Each 1% costs a tenth of a cold scoring, so for more the price rises so many times."""
+
+CHALLENGER = np.dtype([("row", "<i4"), ("cell", "<i4"), ("loss", "<f4"), ("gain", "<f4"), ("is_stray", "?")])
+"""Its place and its gain in its share; and whether it was picked for the rows that are served worst."""
 
 
 def losses(objective: Objective, closeness: np.ndarray) -> np.ndarray:
@@ -51,57 +63,113 @@ def doubt(problem: Problem, loss: np.ndarray, earlier: float) -> str | None:
     return None
 
 
-def space_for(problem: Problem, trial: np.ndarray) -> Space:
-    return fit_space(spread(trial, TRIAL_ROWS), problem.objective, problem.k, problem.threads)
+@dataclass(frozen=True)
+class Index:
+    """The survivors lie in small cells. A row's nearest survivor is known, and stands for it in a search."""
+
+    space: Space
+    near: np.ndarray
+    """For each survivor its own cell, and then the next nearest."""
+
+    @staticmethod
+    def of(problem: Problem, trial: np.ndarray, survivors: np.ndarray) -> "Index":
+        space = fit_space(spread(trial, TRIAL_ROWS), problem.objective, problem.k, problem.threads)
+        codes = space.encode(survivors, problem.threads)
+        count = len(survivors) // _CELL[len(survivors) > _FEW_PICKS]
+        centres = k_means(codes, min(max(count, _CELLS[0]), _CELLS[1]), problem.threads)
+        return Index(space, search.top(codes, centres, min(_VISITS, len(centres)), problem.threads)[0])
+
+    @property
+    def cells(self) -> int:
+        return int(self.near.max()) + 1
+
+    def visits(self, nearest: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """As `Probes` has them, for rows with those nearest survivors."""
+        return self.near[nearest].ravel(), np.arange(len(nearest), dtype=np.int32).repeat(self.near.shape[1])
+
+
+@dataclass(frozen=True)
+class _Fixed(Search):
+    fixed: Probes | None = None
+
+    def probes(self, sites: Codes, own: np.ndarray | None = None) -> Probes | None:
+        return self.fixed
 
 
 def _demand(problem: Problem, space: Space, vectors: np.ndarray, loss: np.ndarray) -> Demand:
     return Demand.of(problem.objective, problem.encode(space, vectors), None, loss)
 
 
+def _graph(problem: Problem, sites: Codes, rows: Demand, probes: Probes) -> tuple[Demand, Graph]:
+    """If the edges are too many, the rows that have most are thinned, and the rest of those weigh more."""
+    room, every = _EDGES[0] * len(rows) + _EDGES[1] + len(sites), np.arange(len(sites))
+    times, draw = np.ones(len(rows), np.uint64), scramble(np.arange(len(rows)))
+
+    def listed(some: np.ndarray) -> Graph | None:
+        fixed = _Fixed(rows.codes, problem.threads, fixed=replace(probes, cell=probes.cell[some]))
+        return Graph.of(sites, some, rows, rows.limit, room, fixed, is_sharp=True)
+
+    while not (graph := listed(some := every)):
+        while not (graph := listed(some := some[::8])):
+            pass
+        edges = np.bincount(graph.row, minlength=len(rows)) + (rows.at_stake > 0)
+        times <<= (is_crowded := 2 * edges * edges.sum() >= edges @ edges).astype(np.uint64)
+        weight = np.where(is_crowded, 2 * rows.weight, rows.weight)
+        rows = replace(rows, weight=np.where(draw % times == 0, weight, 0))
+    return rows, graph
+
+
+def _worst(loss: np.ndarray, count: float) -> np.ndarray:
+    """Rows that are far from every survivor fall into cells at random, so they must also meet each other."""
+    return np.sort(np.argsort(-loss, kind="stable")[: int(count)])
+
+
 def challengers(
     problem: Problem,
-    space: Space,
+    index: Index,
     vectors: np.ndarray,
+    nearest: np.ndarray,
     loss: np.ndarray,
     is_survivor: np.ndarray,
     count: int,
     leaves: int,
-) -> tuple[np.ndarray, np.ndarray]:
-    """So many of a share's rows by greedy, with their gains there. The survivors leave the rows that loss."""
-    if len(sites := np.flatnonzero(~is_survivor)) <= count:
-        return sites, loss[sites].astype(np.float64)
-    rows, gain = _demand(problem, space, vectors, loss).paired(1 / leaves), np.zeros(len(vectors))
-    effort, everything = problem.effort(len(rows) * _LEAF_PAIRS), np.arange(len(rows))
+) -> np.ndarray:
+    """So many of a share's rows by greedy, as CHALLENGER. Their `nearest` survivors leave them that loss."""
+    facts, sites = np.zeros(len(vectors), CHALLENGER), np.flatnonzero(~is_survivor)
+    facts["row"], facts["cell"], facts["loss"] = np.arange(len(vectors)), index.near[nearest, 0], loss
+    if len(sites) <= count:
+        return facts[sites]
+    rows, gain = _demand(problem, index.space, vectors, loss).paired(1 / leaves), facts["gain"]
 
-    def greedy(some: np.ndarray, demand: Demand, count: int) -> np.ndarray:
-        if not demand.urn.count:
-            return some[:0]
-        codes = rows.codes if some is everything else rows.codes[some]
-        demand, graph = sampled_graph(codes, np.arange(len(some)), demand, effort)
+    def greedy(some: np.ndarray, rows: Demand, cell: np.ndarray, most: int, count: int) -> np.ndarray:
+        """Each meets at most so many rows, of its own cell."""
+        order, sizes = search.sort_by_cell(cell, index.cells), np.bincount(cell)
+        # A share is in the order of a hash, so the first rows of a cell are a sample.
+        met = np.sort(order[np.arange(len(order)) - (sizes.cumsum() - sizes)[cell[order]] < most])
+        demand = rows.take(met, np.maximum(sizes / most, 1)[cell[met]]) if len(met) < len(rows) else rows
+        probes = Probes(index.cells, cell, cell[met], np.arange(len(met), dtype=np.int32))
+        demand, graph = _graph(problem, rows.codes, demand, probes)
         graph = replace(graph, end=np.where(is_survivor[some] | (gain[some] > 0), graph.begin, graph.end))
         picks = graph.greedy(demand.weight, demand.loss, count, problem.threads, ROUGH)
         gain[some[picks.index]] = picks.gain * demand.unit
         return some[picks.index]
 
-    # Rows that are far from all others fall into cells at random, so the worst served meet each other.
-    worst = np.sort(
-        np.argsort(-loss, kind="stable")[: min(int(_WORST * len(rows)), math.isqrt(int(effort.pairs / 2)))]
-    )
-    found = greedy(worst, rows.take(worst).among(worst, len(rows)), (count + 7) // 8)
-    demand = rows.drawn(int(max(_LEAF_ROWS[0] * problem.k, _LEAF_ROWS[1])), problem.salt(5))
-    found = np.append(found, greedy(everything, demand, count - len(found)))
-    found = np.append(found, sites[~np.isin(sites, found)][: count - len(found)])
-    return found, gain[found]
+    worst, found = _worst(loss, _WORST[0] * len(rows)), sites[:0]
+    if len(worst):
+        among, most = rows.take(worst).among(worst, len(rows)), int(_LEAF_PAIRS / 2 / _WORST[0])
+        found = greedy(worst, among, np.zeros(len(worst), np.int32), most, (count + 7) // 8)
+        facts["is_stray"][found] = True
+    more = greedy(np.arange(len(rows)), rows, facts["cell"].copy(), _LEAF_PAIRS, count - len(found))
+    found = np.append(found, more)
+    return facts[np.append(found, sites[~np.isin(sites, found)][: count - len(found)])]
 
 
-def uncrowded(
-    problem: Problem, space: Space, vectors: np.ndarray, loss: np.ndarray, gain: np.ndarray
-) -> np.ndarray:
+def uncrowded(problem: Problem, space: Space, vectors: np.ndarray, facts: np.ndarray) -> np.ndarray:
     """Many leaves may spend all their challengers on one new topic. Its best stay, and some at random."""
     if len(vectors) <= max(2 * _CROWD, problem.k // 4):
         return np.arange(len(vectors))
-    rows, order = _demand(problem, space, vectors, loss), problem.shuffled(len(vectors))
+    gain = facts["gain"].copy()
+    rows, order = _demand(problem, space, vectors, facts["loss"]), problem.shuffled(len(vectors))
     trial = order[:_CROWD_TRIAL]
     kept, each = [order[:0]], len(rows) / max(len(trial), 1)
     for some in np.array_split(np.arange(len(rows)), len(rows) // 4096 + 1):
@@ -126,51 +194,78 @@ def unlocked(problem: Problem, gain: np.ndarray) -> np.ndarray:
     return marks
 
 
+def cells_of(index: Index, facts: np.ndarray) -> np.ndarray:
+    """The challengers'. The best strays share a further cell, which the worst served rows visit."""
+    cell, strays = facts["cell"].copy(), np.flatnonzero(facts["is_stray"])
+    cell[strays[np.argsort(-facts["gain"][strays], kind="stable")[:_STRAYS]]] = index.cells
+    return cell
+
+
 @dataclass(frozen=True)
 class Sites:
     """The survivors that may go, and then the challengers."""
 
-    space: Space
+    index: Index
+    is_open: np.ndarray
     codes: Codes
+    cell: np.ndarray
     locked: Codes
     """The other survivors."""
-    place: np.ndarray
-    """Of each survivor among the sites, or -1."""
 
     @staticmethod
-    def of(problem: Problem, space: Space, old: np.ndarray, is_open: np.ndarray, new: np.ndarray) -> "Sites":
-        codes = problem.encode(space, np.concatenate([old[is_open], new]))
-        locked = space.encode(old[~is_open], problem.threads)
-        return Sites(space, codes, locked, np.where(is_open, is_open.cumsum() - 1, -1))
+    def of(
+        problem: Problem,
+        index: Index,
+        old: np.ndarray,
+        is_open: np.ndarray,
+        new: np.ndarray,
+        cell: np.ndarray,
+    ) -> "Sites":
+        codes = problem.encode(index.space, np.concatenate([old[is_open], new]))
+        locked = index.space.encode(old[~is_open], problem.threads)
+        return Sites(index, is_open, codes, np.append(index.near[is_open, 0], cell), locked)
 
     def edges(
-        self,
-        problem: Problem,
-        vectors: np.ndarray,
-        nearest: np.ndarray,
-        closeness: np.ndarray,
-        weight: np.ndarray,
+        self, problem: Problem, vectors: np.ndarray, nearest: np.ndarray, loss: np.ndarray, weight: np.ndarray
     ) -> Graph:
         """For some rows, each with its nearest survivor. An edge's loss is minus what it gains its row."""
-        objective, threads, own, sites = problem.objective, problem.threads, self.place[nearest], self.codes
+        index, sites = self.index, self.codes
         if not len(vectors):
             none = np.zeros(len(sites), np.int64)
             return Graph(none, none, np.empty(0, np.int32), np.empty(0, np.float32))
-        codes, ceiling = problem.encode(self.space, vectors), losses(objective, closeness)
-        if len(exposed := np.flatnonzero(own >= 0)) and len(self.locked):
-            distance = near(codes[exposed], self.locked, len(exposed) * _CEILING_PAIRS, threads)[1]
-            ceiling[exposed] = np.maximum(objective.loss(distance), ceiling[exposed])
-        else:
-            ceiling[exposed] = 1
-        rows = Demand.of(objective, codes, weight, ceiling)
-        # A survivor whose edges are missed looks worthless.
-        found = Search.within(rows, rows.limit, sites, len(rows) * _EDGE_PAIRS, threads, Hubs())
-        found = found.meeting(sites, np.maximum(own, 0))
-        room, numbers = _EDGES[0] * len(rows) + _EDGES[1] + len(sites), np.arange(len(rows))
-        rows, graph = edges_within(sites, np.arange(len(sites)), rows, numbers, room, found, Hubs(), True)
+
+        codes, ceiling = problem.encode(index.space, vectors), loss.copy()
+        if len(exposed := np.flatnonzero(self.is_open[nearest])):
+            distance = self._to_locked(codes[exposed], nearest[exposed], problem.threads)
+            ceiling[exposed] = np.maximum(problem.objective.loss(distance), loss[exposed])
+        rows = Demand.of(problem.objective, codes, weight, ceiling)
+        rows, graph = _graph(problem, sites, rows, self._probes(rows, nearest, loss, problem.threads))
         graph = graph.only(np.arange(len(sites)))
         gain = (graph.loss - rows.loss[graph.row]) * (rows.weight * np.float32(rows.unit))[graph.row]
         return replace(graph, loss=np.minimum(gain, 0))
+
+    def _to_locked(self, rows: Codes, nearest: np.ndarray, threads: int) -> np.ndarray:
+        if not len(self.locked):
+            return np.full(len(rows), np.inf, np.float32)
+        if len(self.is_open) <= _FEW_PICKS:
+            return near(rows, self.locked, len(rows) * _FEW_PAIRS / 2, threads)[1]
+        probes = Probes(self.index.cells, self.index.near[~self.is_open, 0], *self.index.visits(nearest))
+        return search.nearest(rows, self.locked, threads, probes)[1]
+
+    def _probes(self, rows: Demand, nearest: np.ndarray, loss: np.ndarray, threads: int) -> Probes:
+        """Each row meets its own survivor, which would otherwise look worthless."""
+        sites, cells = self.codes, self.index.cells
+        if len(self.is_open) <= _FEW_PICKS:
+            found = Search.within(rows, rows.limit, sites, len(rows) * _FEW_PAIRS, threads, Hubs())
+            own, all_ = (
+                np.maximum(self.is_open.cumsum()[nearest] - 1, 0),
+                np.arange(len(rows), dtype=np.int32),
+            )
+            every = Probes(1, np.zeros(len(sites), np.int32), np.zeros_like(all_), all_)
+            return found.meeting(sites, own).probes(sites) or every
+        (visited, visitor), worst = self.index.visits(nearest), _worst(loss, _WORST[1] * len(loss))
+        visited = np.append(visited, np.full(len(worst), cells, np.int32))
+        return Probes(cells + 1, self.cell, visited, np.append(visitor, worst.astype(np.int32)))
 
 
 def swapped(
@@ -200,10 +295,11 @@ def swapped(
     shift, ends = np.minimum(np.arange(len(graph.begin) + 1), len(open_)), graph.end[incumbents]
     own = np.insert(graph.row, ends, rows + incumbents), np.insert(graph.loss, ends, -1)
     priced = Graph(graph.begin + shift[:-1], graph.end + shift[1:], *own)
-    for times in 1, 2, 4, 16, 256:
+    usual, most = lacking + max(_USUAL_SWAPS[0] * k, _USUAL_SWAPS[1]), max(MOST_CHANGE * k, lacking + 1)
+    for times in 1, 2, 4, 8, 32, 1024:
         weight = np.append(ones, np.full(len(open_), max(times * price * scale, 1e-6), np.float32))
         picks = np.sort(priced.swapped(weight, np.zeros(len(weight), np.float32), start, 2, threads))
-        if np.count_nonzero(picks >= len(open_)) <= max(MOST_CHANGE * k, lacking + 1):
+        if np.count_nonzero(picks >= len(open_)) <= min(most, usual if times < _DEAR else most):
             break
 
     stay, new = np.split(picks, [picks.searchsorted(len(open_))])

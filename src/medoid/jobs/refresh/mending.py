@@ -17,10 +17,9 @@ from medoid.jobs.shares import eligible
 from medoid.jobs.sweep import FAN_IN, Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels import exact
-from medoid.kernels.codes import Space
 from medoid.kernels.search import places_of_runs
 from medoid.rows.schema import ID, VECTOR, to_matrix
-from medoid.tree import refresh
+from medoid.tree import refresh, wire
 from medoid.tree.coreset import Candidates, joined
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
@@ -64,7 +63,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
     if CONTEST.end not in reports:
         pool, order = min(each * len(job.rows), found.points), _Order(found.seed, each)
-        leaves = (searching(rows, found.survivors, 0.3) for rows in job.rows)
+        leaves = (searching(rows, found.survivors, 0.2) for rows in job.rows)
         tasks = on_partitions(job, leaves, (recall.OUTPUT,), order, filtered=True)
         memory = (64 << 20) + share_bytes(job, 5 * pool + 2 * found.survivors) + FAN_IN * 40 * found.survivors
         last = task_of(job, 0, [recall.OUTPUT], order, (memory, costs.sending(pool)[1] * 4), is_framed=False)
@@ -82,7 +81,9 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     count = int(np.cumsum(points).searchsorted(sampled)) + 1
     if EDGES not in reports:
         order = _Order(found.seed, share=sampled / sum(points[:count]), of_all=sampled / found.points)
-        leaves = (searching(rows, found.survivors + challengers, order.share) for rows in job.rows[:count])
+        leaves = (
+            searching(rows, found.survivors + challengers, order.share / 2) for rows in job.rows[:count]
+        )
         tasks = on_partitions(job, leaves, (recall.OUTPUT, POOL), order, filtered=True)
         reason = f"{sampled:,} sampled rows meet the challengers, and half of the earlier picks"
         return Stage(name=EDGES, round=2, tasks=tasks, picks=challengers, reason=reason, joins=True)
@@ -94,7 +95,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     return Stage(name="root", round=3, tasks=(task,), picks=challengers, demand=edges)
 
 
-def _ordered(job: Job, task: Task, inputs: Inputs) -> tuple[_Order, Problem, Space, pa.Table]:
+def _ordered(job: Job, task: Task, inputs: Inputs) -> tuple[_Order, Problem, refresh.Index, pa.Table]:
     """With the survivors."""
     order = msgspec.msgpack.decode(task.params, type=_Order)
     problem = replace(problem_of(job, inputs), seed=order.seed)
@@ -109,55 +110,45 @@ def _covered(job: Job, task: Task, inputs: Inputs, survivors: pa.Table) -> tuple
 
 
 def _challenge(job: Job, task: Task, inputs: Inputs) -> Parts:
-    order, problem, space, survivors = _ordered(job, task, inputs)
+    order, problem, index, survivors = _ordered(job, task, inputs)
     points, cover = _covered(job, task, inputs, survivors)
-    loss, is_survivor = (
-        refresh.losses(problem.objective, cover.closeness),
-        eligible.has_id(points, survivors[ID]),
-    )
-    found, gain = refresh.challengers(
-        problem, space, to_matrix(points[VECTOR]), loss, is_survivor, order.count, len(job.rows)
-    )
-    sent = (
-        points.select([ID, VECTOR])
-        .take(found)
-        .append_column("loss", [loss[found]])
-        .append_column("gain", [gain])
-    )
-    sums = pa.table({"gain": totals.column(cover.sums)})
-    return {"sums": sums, "challengers": sent, "points": pa.table({"points": [len(points)]})}
+    rows = to_matrix(points[VECTOR]), cover.nearest, refresh.losses(problem.objective, cover.closeness)
+    is_survivor = eligible.has_id(points, survivors[ID])
+    facts = refresh.challengers(problem, index, *rows, is_survivor, order.count, len(job.rows))
+    return {
+        "sums": pa.table({"gain": totals.column(cover.sums)}),
+        "challengers": points.select([ID, VECTOR]).take(facts["row"].copy()),
+        "facts": pa.table({"facts": wire.blobs(facts, np.array([len(facts)]))}),
+        "points": pa.table({"points": [len(points)]}),
+    }
 
 
 def _pool(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
-    (_, problem, space, _), sent = _ordered(job, task, inputs), replies["challengers"]
-    gain = totals.values(replies["sums"]["gain"])
-    kept = refresh.uncrowded(
-        problem, space, to_matrix(sent[VECTOR]), sent["loss"].to_numpy(), sent["gain"].to_numpy()
+    (_, problem, index, _), sent = _ordered(job, task, inputs), replies["challengers"]
+    gain, facts = (
+        totals.values(replies["sums"]["gain"]),
+        wire.unblob(replies["facts"]["facts"], refresh.CHALLENGER)[0],
     )
+    kept = refresh.uncrowded(problem, index.space, to_matrix(sent[VECTOR]), facts)
     parts = {
-        "challengers": sent.select([ID, VECTOR]).take(kept),
+        "challengers": sent.take(kept).append_column("cell", [refresh.cells_of(index, facts[kept])]),
         "survivors": pa.table({"gain": gain, "is_open": refresh.unlocked(problem, gain)}),
     }
-    return Output(
-        pack(parts), msgspec.msgpack.encode(_Pool(len(kept), replies["points"]["points"].to_pylist()))
-    )
+    report = _Pool(len(kept), replies["points"]["points"].to_pylist())
+    return Output(pack(parts), msgspec.msgpack.encode(report))
 
 
 def _edges(job: Job, task: Task, inputs: Inputs) -> Output:
-    (order, problem, space, survivors), pool = _ordered(job, task, inputs), unpack(inputs.table(POOL.name))
-    is_open, (points, cover) = pool["survivors"]["is_open"].to_numpy(), _covered(job, task, inputs, survivors)
-    old, new = to_matrix(survivors[VECTOR]), to_matrix(pool["challengers"][VECTOR])
-    sites = inputs.once("sites", lambda: refresh.Sites.of(problem, space, old, is_open, new))
+    (order, problem, index, survivors), pool = _ordered(job, task, inputs), unpack(inputs.table(POOL.name))
+    (points, cover), challengers = _covered(job, task, inputs, survivors), pool["challengers"]
+    old = to_matrix(survivors[VECTOR]), pool["survivors"]["is_open"].to_numpy()
+    new = to_matrix(challengers[VECTOR]), challengers["cell"].to_numpy()
+    sites = inputs.once("sites", lambda: refresh.Sites.of(problem, index, *old, *new))
     sample = points[: math.ceil(order.share * len(points))]  # a share is in the order of a hash
-    is_site = eligible.has_id(sample, survivors[ID]) | eligible.has_id(sample, pool["challengers"][ID])
+    is_site = eligible.has_id(sample, survivors[ID]) | eligible.has_id(sample, challengers[ID])
     weight = np.where(is_site, order.of_all, 1)  # such a row would otherwise stand for many
-    graph = sites.edges(
-        problem,
-        to_matrix(sample[VECTOR]),
-        cover.nearest[: len(sample)],
-        cover.closeness[: len(sample)],
-        weight,
-    )
+    loss = refresh.losses(problem.objective, cover.closeness[: len(sample)])
+    graph = sites.edges(problem, to_matrix(sample[VECTOR]), cover.nearest[: len(sample)], loss, weight)
     parts = {
         "rows": pa.table({"rows": [len(sample)]}),
         "sites": pa.table({"edges": (graph.end - graph.begin).astype(np.int32)}),

@@ -12,7 +12,7 @@ from medoid.jobs.options import rescaling
 from medoid.jobs.parts import Parts, pack, unpack
 from medoid.jobs.request import REFRESH, allotted_by, has_target, objective_of
 from medoid.jobs.score.summary import RESULT_COLUMNS
-from medoid.jobs.select.common import problem_of
+from medoid.jobs.select.common import costs_of, problem_of
 from medoid.jobs.shares import eligible, lookup
 from medoid.jobs.sweep import FAN_IN, Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
@@ -66,7 +66,8 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
     trying = _TRIAL_ROWS, listed, job.schema.dim
     memory = share_bytes(job, 3 * listed + 2 * FAN_IN * _TRIAL_ROWS) + cover_bytes(*trying) + list_bytes
-    last_task = Task(index=0, attachments=(REFRESH,), memory=memory, seconds=cover_seconds(*trying))
+    memory += costs_of(job).sending(listed)[0]
+    last_task = Task(index=0, attachments=(REFRESH,), memory=memory, seconds=3 * cover_seconds(*trying))
     return SWEEP.next_stage(job, reports, 0, scan_task, last_task)
 
 
@@ -116,20 +117,23 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     loss = refresh.losses(problem.objective, found.closeness)
     if doubt := refresh.doubt(problem, loss, 1 - math.fsum(head[_GAIN].to_pylist()) / before):
         return declined(doubt)
-    centre = refresh.space_for(problem, trial).centre
+    index = refresh.Index.of(problem, trial, to_matrix(survivors[VECTOR]))
+    centre = np.empty(0, np.float32) if index.space.centre is None else index.space.centre
     parts = {
         "survivors": survivors,
-        "space": pa.table({"centre": np.empty(0, np.float32) if centre is None else centre}),
+        "space": pa.table({"centre": centre}),
+        "cells": pa.table({"near": index.near.ravel()}),
     }
     seed = (job.request.seed + int(total(loss) * 2**20)) % 2**63
     return Output(pack(parts), msgspec.msgpack.encode(Found(None, points, len(survivors), seed)))
 
 
-def received(job: Job, inputs: Inputs) -> tuple[Space, pa.Table]:
-    """The space in which all tasks search, and the survivors in their earlier order."""
+def received(job: Job, inputs: Inputs) -> tuple[refresh.Index, pa.Table]:
+    """With the survivors, in their earlier order."""
     parts = unpack(inputs.table(OUTPUT.name))
-    centre = parts["space"]["centre"].to_numpy()
-    return Space(objective_of(job.request).unit, centre if len(centre) else None), parts["survivors"]
+    centre, near, survivors = parts["space"]["centre"].to_numpy(), parts["cells"]["near"], parts["survivors"]
+    space = Space(objective_of(job.request).unit, centre if len(centre) else None)
+    return refresh.Index(space, near.to_numpy().reshape(len(survivors), -1)), survivors
 
 
 SWEEP = Sweep("recall", _scan, _finish, reducers={"trial": _first}, together=lambda job, task: True)
