@@ -27,6 +27,7 @@ from medoid.tree.tuning import TUNING
 EDGES = "edges"
 _CACHED = 0.1  # of a scoring's time, where the nodes have the rows' records
 _CHALLENGERS = 2, 4096  # for each pick, and the least
+_BASE_BYTES, _GRAPH_BYTES = 128 << 20, 768  # the latter for each row, with room for its edges
 _EDGE_BYTES = 48  # in the root's copies
 
 
@@ -55,17 +56,25 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     each = math.ceil(max(_CHALLENGERS[0] * k / len(job.rows), _CHALLENGERS[1] / len(job.rows), 2))
 
     def searching(rows: int, picks: int, effort: float) -> tuple[int, float]:
-        covering = share_bytes(job, rows + 3 * picks) + exact.cover_bytes(rows, found.survivors, dim)
-        covering += warm.extra_bytes(job, rows, found.survivors)
+        """A share is covered before it is encoded."""
+        covering = exact.cover_bytes(rows, found.survivors, dim) + warm.extra_bytes(
+            job, rows, found.survivors
+        )
+        searched = (rows + picks) * (2 * found.code_bytes + _GRAPH_BYTES)
+        memory = _BASE_BYTES + share_bytes(job, 2 * rows + 3 * picks) + max(covering, searched)
         seconds = _CACHED * exact.cover_seconds(int(passing * rows), found.survivors, dim)
-        memory, search = costs.leaf(rows, k)
-        return covering + memory, seconds + passing * effort * search
+        return memory, seconds + passing * effort * costs.leaf(rows, k)[1]
 
     if CONTEST.end not in reports:
         pool, order = min(each * len(job.rows), found.points), _Order(found.seed, each)
         leaves = (searching(rows, found.survivors, 0.2) for rows in job.rows)
         tasks = on_partitions(job, leaves, (recall.OUTPUT,), order, filtered=True)
-        memory = (64 << 20) + share_bytes(job, 5 * pool + 2 * found.survivors) + FAN_IN * 40 * found.survivors
+        memory = (
+            _BASE_BYTES
+            + share_bytes(job, 5 * pool + 2 * found.survivors)
+            + pool * found.code_bytes
+            + FAN_IN * 40 * found.survivors
+        )
         last = task_of(job, 0, [recall.OUTPUT], order, (memory, costs.sending(pool)[1] * 4), is_framed=False)
         stage = CONTEST.next_stage(job, reports, 1, tasks.__getitem__, last)
         assert stage
@@ -89,7 +98,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
         return Stage(name=EDGES, round=2, tasks=tasks, picks=challengers, reason=reason, joins=True)
     rows, edges = map(sum, zip(*map(msgspec.msgpack.decode, reports[EDGES]), strict=True))
     pulls = Pull(EDGES, (0, count), (0, 1), name=EDGES), recall.OUTPUT, POOL
-    memory = (64 << 20) + share_bytes(job, 3 * (challengers + k)) + _EDGE_BYTES * (edges + rows)
+    memory = _BASE_BYTES + share_bytes(job, 3 * (challengers + k)) + _EDGE_BYTES * (edges + rows)
     order = _Order(found.seed, rows, of_all=rows / found.points, points=found.points)
     task = task_of(job, 0, pulls, order, (memory, edges * 3e-7 + 0.01), is_framed=False)
     return Stage(name="root", round=3, tasks=(task,), picks=challengers, demand=edges)

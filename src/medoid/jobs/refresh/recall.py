@@ -32,6 +32,8 @@ class Found(msgspec.Struct, frozen=True):
     survivors: int = 0
     seed: int = 0
     """It follows the rows too, so that the next refresh tries other swaps."""
+    code_bytes: int = 0
+    """Of an encoded row."""
 
 
 def unserved(job: Job) -> str | None:
@@ -125,7 +127,12 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         "cells": pa.table({"near": index.near.ravel()}),
     }
     seed = (job.request.seed + int(total(loss) * 2**20)) % 2**63
-    return Output(pack(parts), msgspec.msgpack.encode(Found(None, points, len(survivors), seed)))
+    return Output(
+        pack(parts),
+        msgspec.msgpack.encode(
+            Found(None, points, len(survivors), seed, index.space.row_bytes(job.schema.dim, 8))
+        ),
+    )
 
 
 def received(job: Job, inputs: Inputs) -> tuple[refresh.Index, pa.Table]:
