@@ -32,7 +32,7 @@ PARTITION, PAUSED_FOR = 200_000, 10
 def cpu_by_role(processes: list[tuple[str, psutil.Process]]) -> Counter:
     spent, own = Counter(), os.sched_getaffinity(0)
     for role, process in processes:
-        spent[role] += sum(process.cpu_times()[:2])
+        spent["keepers" if role == "etcd" != process.name() else role] += sum(process.cpu_times()[:2])
         if role == "node":
             spent["their system time"] += process.cpu_times().system
             spent["their event loops"] += sum(process.threads()[0][1:])
