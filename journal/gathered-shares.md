@@ -31,4 +31,20 @@ The memory is the price. The shares count against the tasks' room, and all go as
 | Later ones | 0.04 to 0.05 | 3.1 to 3.2 | 2.4 to 2.5 | 0.19 |
 | On a snapshot with some newer rows | 0.15 | 3.7 to 4.0 | 2.9 to 3.1 | |
 
-Machines whose rows do not fit in a fifth of their memory gain only for the part that does.
+## Shares that do not fit
+
+On 50 machines whose rows passed their memory, k = 10 cost a partition 1.0 CPU s in each pass, where a box with cached rows needs 0.5 to 0.6. A read of forty segments takes a third of a second, and those machines pay 0.28 s for a share's fresh pages.
+
+The challengers' pass, scoring with under 4,096 picks, and the stages `sample`, `weigh` and `find` need no order of the rows, or few vectors. Their share now has a number in place of each vector, and they read blocks of 16 MB in the order of the files.
+The numbers stay in the table, so any selection of its rows keeps them right, and a task that forgets to read them fails on their type.
+
+| CPU ms for 200,000 x 768 and one pass over them, on a busy Xeon | Whole | Blocks of 16 MB | 8 MB | 4 MB | 2 MB |
+|---|---|---|---|---|---|
+| Six segments, cached; from disk | 284; 304 | 184; 241 | 175; 224 | 202; 230 | 213; 396 |
+| Forty | 336; 391 | 235; 330 | 211; 320 | 239; 308 | 273; 434 |
+
+**Wrong guess:** that blocks would stay in the cache and cost about 70 ms. Of the 235, the copy takes 62, the interpreter 58, the keys' order 40, the pass itself 24 and hashing 15. Smaller blocks only add calls.
+On the cluster above, with nothing kept, the two passes of k = 10 took 4.1 to 4.4 and 3.0 to 3.6 CPU s, which is no gain beyond the noise. `sample` fell from 0.21 to 0.08, `weigh` from 1.23 to 0.15 and `find` from 1.05 to 0.19.
+What the passes gain is memory: a node's peak at k = 10 fell from 578 and 799 MB to 280 and 427, and the task states less. That should save the fresh pages on real machines, where it has not been timed.
+
+Filtered reads, leaves, and scoring with more picks still copy the share.

@@ -91,6 +91,11 @@ Weighed by its own route, the slowest small job did not wait for admission in th
 
 Not built: a lone task gets all 32 threads even on a full box. On 4 cores a root took 12 to 17% more CPU time with 32 threads than with 4. Fewer threads on a full box might gain 4% of the rate, and needs a run on 32 cores.
 
+## Sizes on 50 machines
+
+In an overload there, k = 5,000 of 2.9M filtered rows, which cost 930 CPU s, waited 150 s behind unfiltered jobs of 2,000 to 5,000. The plan had priced each of its leaves as a whole partition, and k = 10 had counted hardly any reading.
+A stage's length is now corrected by what its finished tasks took. Until one has finished, a filtered stage of the first round counts a twentieth. A job's least size counts reading as 300 picks. This has a test, and no figure from such a cluster.
+
 ## CPU time outside the tasks
 
 `bench.waiting --points 64000 --dim 64 --partitions 16 --nodes 32 --per-hour 3600`, so with the target's rate and hardly any work in the tasks, on 4 cores of a busy box:

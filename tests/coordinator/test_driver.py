@@ -6,8 +6,12 @@ from functools import cache
 
 import pytest
 
+from medoid.coordinator.jobs.driver import Driver
 from medoid.coordinator.jobs.placement import Fleet
+from medoid.coordinator.jobs.state import World
 from medoid.errors import Unavailable
+from medoid.jobs.tasks import Stage, Task
+from medoid.protocol.tasks import Done
 from tests.support.simulation import Simulation, make_nodes, plain_run, tree_plan
 
 NODES = make_nodes(1_000, per_box=8)
@@ -117,3 +121,15 @@ def test_a_job_whose_retries_never_pause_is_still_refused():
     simulation.cut = {(reader, holder) for reader in nodes for holder in nodes if reader != holder}
     with pytest.raises(Unavailable, match=r"gave up after 120 s: merge task \d+ .* could not pull"):
         simulation.run()
+
+
+def test_a_filtered_stage_counts_as_small_until_its_tasks_show_otherwise():
+    tasks = tuple(Task(index=p, partition=p, seconds=4, filtered=True) for p in range(64))
+    nodes, stage = make_nodes(1, per_box=1), Stage(name="leaf", round=1, tasks=tasks)
+    driver = Driver(
+        lambda _: stage, World(cache(lambda: Fleet(nodes)), lambda _: True, lambda _: [*nodes]), ""
+    )
+    first = driver.step(0)
+    for attempt in first:
+        driver.ended(attempt, Done(report=b"", cpu_seconds=8), 1)
+    assert first[0].dearness < 0.1 and 1 < driver.step(1)[0].dearness < 2

@@ -24,6 +24,8 @@ THRESHOLDS = {
     "coordinator.jobs.sizes._STAGE_COUNTS": 1_000,
     "node.box.turns._BURST": 0.5,
     "node.tasks.broadcast._LEAST_PIECE": 4096,
+    "jobs.bundles._STREAMED_FROM": 0,
+    "node.tasks.gathered._LEAST": 1,
     "node.tasks.cache._FOR_BUCKETS": 0.001,
 }
 

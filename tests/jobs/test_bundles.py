@@ -5,6 +5,7 @@ from functools import partial
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -16,6 +17,7 @@ from medoid.jobs import bundles, local, plan
 from medoid.jobs.dedup import borders, in_one
 from medoid.jobs.kinds import KINDS
 from medoid.jobs.score import scoring
+from medoid.kernels import unread
 from medoid.net.loops import running
 from medoid.node.box.board import Board
 from medoid.node.tasks import cache, runner
@@ -23,6 +25,7 @@ from medoid.protocol import grid
 from medoid.protocol.files import FileRef, PartitionRef, Piece
 from medoid.protocol.tasks import Order, Start, output_key, pack_relays, pack_rows
 from medoid.rows.placement import Span
+from medoid.rows.schema import VECTOR, to_matrix
 from medoid.tree.tuning import TUNING
 from tests.support.copies import with_small_regions
 from tests.support.room import with_little_room
@@ -40,6 +43,8 @@ JOBS = {
     "lists": ("select", {"k": 10, "where": "label = 'label 1'", "objective": "rbf", "gamma": 0.1}, LISTS),
     "challengers": ("select", {"k": 3, "where": "row > 900"}, {"exclude": range(950), "given": [2999]}),
     "weighed challengers": ("select", {"k": 3, "where": "row > 900", "weight": "row"}, {}),
+    "unfiltered challengers": ("select", {"k": 3, "weight": "w"}, LISTS),
+    "extreme": ("select", {"k": 5, "objective": "rbf", "gamma": 1e-40}, {}),
     "default": ("select", {"k": 20, "objective": "rbf", "where": "row > 9"}, {}),
     "least gain": ("select", {"k": 40, "min_gain": 3.0, "merge_capacity": 600}, {}),
     "pieces": ("select", {"k": 9, "objective": "coverage", "threshold": 0.9, "merge_capacity": 1500}, {}),
@@ -69,10 +74,17 @@ async def on_one_node(job, tables, runs, folder, draw, reads):
         share = DATA.table[DATA.offsets[some.start] : DATA.offsets[some.stop]]
         return share.filter(sieve.marks(share.select(sieve.columns))) if sieve else share
 
+    def stream(partition):
+        share = read(range(partition, partition + 1), None)
+        numbers, vectors = np.array(draw.sample(range(len(share)), len(share))), to_matrix(share[VECTOR])
+        numbered = share.set_column(share.column_names.index(VECTOR), VECTOR, [numbers])
+        return numbered, unread.Unread(numbers, vectors[np.argsort(numbers)].__getitem__, job.schema.dim)
+
     async def attachment(_, name):
         return tables[name]
 
-    tasks._loader, tasks._attachment = lambda *_: SimpleNamespace(run=lambda work: work(read)), attachment
+    loader = SimpleNamespace(run=lambda work: work(read), stream=stream)
+    tasks._loader, tasks._attachment = lambda *_: loader, attachment
     world = World(partial(Fleet, {node.name: node}), lambda _: True, lambda _: [node.name])
 
     def as_if_on_five(stage):
@@ -119,6 +131,8 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     if large:  # a bundle is then read, and its output kept, in parts
         monkeypatch.setattr(bundles, "AT_ONCE", 2_000)
         monkeypatch.setattr(cache, "_FOR_BUCKETS", 0)
+        monkeypatch.setattr(bundles, "_STREAMED_FROM", 0)
+        monkeypatch.setattr(unread, "BLOCK_NUMBERS", 25 * DATA.job("describe").schema.dim)
     if name == "pieces":
         with_little_room(monkeypatch.setattr, 1500, is_routed=False)
     if name.endswith("challengers"):

@@ -80,6 +80,8 @@ async def node(tmp_path):
         def __init__(self, *_):
             pass
 
+        stream = None
+
         async def run(self, work):
             return await work(lambda *_: pa.table({"x": [1]}))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from functools import partial
 from itertools import permutations
 from types import SimpleNamespace
 from weakref import ref
@@ -10,6 +11,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from medoid.jobs.tasks import Inputs
+from medoid.kernels import unread
 from medoid.node.box.board import Need
 from medoid.node.reading import Reading
 from medoid.node.tasks import gathered
@@ -73,6 +76,24 @@ def test_the_same_rows_are_not_copied_and_later_ones_are_read_beside_them(tmp_pa
     node.add(writes.apply(later, [each.full.select(segment.KEYS) for each in segments], 3).versions)
     found, plain = node.lives(span=Span())
     assert found.table(SCHEMA) == plain.table(SCHEMA) and 0 < found.not_gathered <= 3
+
+
+@pytest.mark.parametrize("is_gathered", [False, True])
+@pytest.mark.parametrize("epoch", [1, 2, 5])
+def test_blocks_that_threads_read_have_the_shares_vectors(
+    tmp_path, segments, is_gathered, epoch, monkeypatch, any_size
+):
+    monkeypatch.setattr(unread, "BLOCK_NUMBERS", 37 * SCHEMA.dim)
+    (node := Node(tmp_path, segments)).lives(2)
+    live, share = node.lives(epoch)[not is_gathered], node.lives(epoch)[1].table(SCHEMA)
+    numbered = live.numbered(SCHEMA)
+    vectors = unread.Unread(np.empty(0), partial(live.vectors, SCHEMA), SCHEMA.dim)
+    inputs = Inputs(numbered, {}, {}, unread=vectors)
+    assert inputs.filled(numbered) == share
+    assert inputs.filled(numbered[::-7]) == share[::-7]
+    for rows in np.arange(len(share)), np.arange(0, len(share), 9):
+        (found,) = unread.by_blocks(lambda block, _: (block,), inputs.vectors(numbered), rows, 4)
+        assert np.array_equal(found, to_matrix(share[VECTOR])[rows])
 
 
 def test_no_row_of_a_tail_is_kept_as_no_purge_would_reach_it(tmp_path, segments, any_size):

@@ -20,11 +20,14 @@ from medoid.jobs.shares import eligible
 from medoid.jobs.slicing import BUCKET, SOURCE, sorted_by
 from medoid.jobs.sweep import apart, share_bytes
 from medoid.jobs.tasks import NARROW, Inputs, Job, Output, Task, by_name
+from medoid.kernels import unread
+from medoid.kernels.unread import Unread
 from medoid.rows.filters import columns_in, filter_mask
 from medoid.rows.schema import ID
 
 AT_ONCE = 8 << 20
 """Bytes of small shares that are read together, and of outputs that are joined."""
+_STREAMED_FROM = 32 << 20  # bytes of a share
 _FEW_ROWS, _BRIEF = 4_096, 0.01  # and seconds, of a member whose time is nearly all the interpreter's
 _INTERPRETER = threading.Lock()
 
@@ -45,6 +48,8 @@ class Sieve(NamedTuple):
 
 Read = Callable[[range, Sieve | None], pa.Table]
 """The shares of some neighbouring partitions, as one."""
+Stream = Callable[[int], tuple[pa.Table, Unread | None]]
+"""A partition's share, perhaps with numbers in place of its vectors."""
 
 
 def extra_memory(job: Job, task: Task) -> int:
@@ -57,7 +62,14 @@ def _batch_bytes(job: Job, task: Task) -> int:
 
 
 def outputs(
-    run: Run, job: Job, stage: str, task: Task, inputs: Inputs, read: Read | None, row_bytes: int = 0
+    run: Run,
+    job: Job,
+    stage: str,
+    task: Task,
+    inputs: Inputs,
+    read: Read | None,
+    row_bytes: int = 0,
+    stream: Stream | None = None,
 ) -> Iterator[Output]:
     """A task's output. That of a bundle comes a few members at a time, if it is large.
 
@@ -67,7 +79,10 @@ def outputs(
     if read is None:
         yield _passed_on(task, inputs) if task.passes_on else run(stage, task, inputs)
         return
-    loaded = _loaded(job, task, inputs, read, max(row_bytes, share_bytes(job, 1)))
+    if stream and is_streamed(job, task):
+        loaded = _streamed(task, inputs, stream)
+    else:
+        loaded = _loaded(job, task, inputs, read, max(row_bytes, share_bytes(job, 1)))
     if task.count == 1:
         yield run(stage, *next(loaded))
     elif task.adds:
@@ -89,6 +104,27 @@ def _one_at_a_time(run: Run, stage: str, task: Task, inputs: Inputs) -> Output:
         return run(stage, task, inputs)
     with _INTERPRETER:
         return run(stage, task, replace(inputs, threads=1))
+
+
+def is_streamed(job: Job, task: Task) -> bool:
+    is_whole = task.streams and job.schema.dim > 0 and not task.filtered and task.head is None
+    return is_whole and share_bytes(job, min(job.rows[p] for p in task.partitions)) >= _STREAMED_FROM
+
+
+def spared_memory(job: Job, task: Task, threads: int) -> int:
+    """What a task does not need while its vectors are read by blocks: one copy of them, less those."""
+    if not is_streamed(job, task):
+        return 0
+    blocks = min(threads, unread.AT_ONCE) * unread.BLOCK_NUMBERS // job.schema.dim
+    return min(share_bytes(job, max(job.rows[task.partitions.start] - blocks, 0)), task.first_memory // 2)
+
+
+def _streamed(task: Task, inputs: Inputs, stream: Stream) -> Iterator[tuple[Task, Inputs]]:
+    for place, partition in enumerate(task.partitions):
+        share, vectors = stream(partition)
+        own = msgspec.structs.replace(task, index=task.index + place, partition=partition, count=1)
+        yield own, replace(inputs, share=share, unread=vectors)
+        del share, vectors
 
 
 def _loaded(

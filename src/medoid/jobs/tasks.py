@@ -13,7 +13,7 @@ A cluster may run neighbouring tasks as one, if their stage `joins` or `adds`: s
 import math
 import threading
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
 import msgspec
@@ -24,7 +24,8 @@ import pyarrow.compute as pc
 from medoid.jobs.memos import Memos
 from medoid.jobs.request import Request
 from medoid.jobs.slicing import Members, cut
-from medoid.rows.schema import Schema
+from medoid.kernels.unread import Unread
+from medoid.rows.schema import VECTOR, Schema, from_matrix, to_matrix
 
 T = TypeVar("T")
 Reports = Mapping[str, Sequence[bytes]]
@@ -104,6 +105,8 @@ class Task(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fal
     """If it is `filtered`: enough while under one row in NARROW passes. A node starts it with that."""
     head: int | None = None
     """Its share may lack all but so many first rows. Not for a stage that `joins` or `adds`."""
+    streams: bool = False
+    """Its share may have numbers in place of vectors, so it takes those through `vectors` or `filled`."""
     borrows: bool = False
     """It has no partition, but may read any through `Inputs.shares`."""
     batch: int = 0
@@ -188,12 +191,27 @@ class Inputs:
     """For a task that `borrows`."""
     memos: Memos | None = None
     """For a task with a share. They only save time."""
+    unread: Unread | None = None
+    """The vectors of a share that has only their numbers."""
 
     @property
     def scanned(self) -> int:
         """The rows that the share stands for."""
         assert self.share is not None
         return len(self.share) + self.left_out
+
+    def vectors(self, rows: pa.Table) -> np.ndarray | Unread:
+        """Of distinct rows of the share."""
+        if self.unread is None or not pa.types.is_integer(rows[VECTOR].type):
+            return to_matrix(rows[VECTOR])
+        return replace(self.unread, numbers=rows[VECTOR].to_numpy())
+
+    def filled(self, rows: pa.Table) -> pa.Table:
+        """Such rows, with their vectors."""
+        if self.unread is None or not isinstance(vectors := self.vectors(rows), Unread):
+            return rows
+        found = from_matrix(vectors.read(vectors.numbers))
+        return rows.set_column(rows.schema.get_field_index(VECTOR), VECTOR, found)
 
     def pulls(self, name: str) -> Sequence[Sequence[pa.Table]]:
         """All of that name, perhaps none."""

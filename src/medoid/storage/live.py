@@ -37,7 +37,8 @@ class Live:
     ) -> None:
         cuts = [(each, each.rows_of(span)) for each in segments]
         self._counts = [rows.stop - rows.start for _, rows in cuts]
-        self._at_hand = gathered and (gathered.vectors, _end_to_end(gathered.places, self._counts))
+        self._matrix = gathered.vectors if gathered else np.empty((0, 0))
+        self._in_matrix = _end_to_end(gathered.places, self._counts) if gathered else None
         self._cuts = [(each, rows) for each, rows in cuts if rows.stop > rows.start]
         self._ends = np.cumsum([0, *(rows.stop - rows.start for _, rows in self._cuts)]).tolist()
         keys = [each.lent(rows, _USUALLY_DECIDING).full for each, rows in self._cuts]
@@ -65,13 +66,13 @@ class Live:
     @property
     def not_gathered(self) -> int:
         """The rows whose vectors must come from their segments."""
-        return int(np.count_nonzero(self._is_live & (self._at_hand[1] < 0))) if self._at_hand else len(self)
+        return int(np.count_nonzero(self._numbers(np.flatnonzero(self._is_live)) >= len(self._matrix)))
 
     def gather(self, schema: Schema) -> Gathered:
         """It may be used once the segments have been settled."""
         places, numbers = self._places(), np.full(self._ends[-1], -1, np.int32)
         numbers[places] = np.arange(len(places))
-        (vectors := self._vectors(schema, places)).flags.writeable = False
+        (vectors := self.vectors(schema, self._numbers(places))).flags.writeable = False
         return Gathered(vectors, np.split(numbers, np.cumsum(self._counts[:-1], dtype=int)))
 
     def without(self, other: "Live") -> "Live":
@@ -96,30 +97,53 @@ class Live:
 
     def table(self, schema: Schema, columns: Names = None, rows: np.ndarray | None = None) -> pa.Table:
         """The share, or some of its columns and rising rows. A segment with just those is not copied."""
-        fields = _fields(schema, columns)
-        if not len(places := self._places() if rows is None else self._places()[rows]):
+        places = self._places() if rows is None else self._places()[rows]
+        return self._table(schema, _fields(schema, columns), places)
+
+    def _table(self, schema: Schema, fields: pa.Schema, places: np.ndarray) -> pa.Table:
+        if not len(places):
             return pa.Table.from_arrays([pa.array([], field.type) for field in fields], schema=fields)
         is_whole = len(self._cuts) == 1 and len(places) == self._ends[-1]
-        if is_whole and self._cuts[0][0].lends_vectors and not self._at_hand:
+        if is_whole and self._cuts[0][0].lends_vectors and not len(self._matrix):
             ((whole, own),) = self._cuts
             return _as_table(whole.lent(own, fields.names), fields)
         found = self._gathered([name for name in fields.names if name != VECTOR], places)
         if VECTOR in fields.names:
-            vectors = from_matrix(self._vectors(schema, places))
+            numbers = self._numbers(places)
+            vectors = from_matrix(
+                self._matrix if self._is_at_hand(numbers) else self.vectors(schema, numbers)
+            )
             found = Ragged(found.full.append_column(VECTOR, vectors), found.sparse)
         return _as_table(found, fields)
 
-    def _vectors(self, schema: Schema, places: np.ndarray) -> np.ndarray:
-        at = self._at_hand[1][places] if self._at_hand else np.full(len(places), -1)
-        found, lacking = np.flatnonzero(at >= 0), np.flatnonzero(at < 0)
-        if self._at_hand and len(self._at_hand[0]) == len(found) == len(places):
-            return self._at_hand[0]
-        vectors = np.empty((len(places), schema.dim), schema.vector_type)
-        if self._at_hand and len(found):
-            copy_rows(self._at_hand[0], at[found], vectors, found)
-        for each, own, only, to in self._by_segment(places[lacking]):
+    def numbered(self, schema: Schema) -> pa.Table:
+        """The share, with numbers for `vectors` in place of those, unless they need no copy."""
+        if self._is_at_hand(numbers := self._numbers(places := self._places())):
+            return self._table(schema, schema.arrow(), places)
+        fields = schema.arrow()
+        others = self._table(schema, fields.remove(at := fields.get_field_index(VECTOR)), places)
+        return others.add_column(at, VECTOR, pa.array(numbers))
+
+    def vectors(self, schema: Schema, numbers: np.ndarray) -> np.ndarray:
+        """A copy. The numbers are distinct."""
+        vectors, first = np.empty((len(numbers), schema.dim), schema.vector_type), len(self._matrix)
+        rising = numbers[order := np.argsort(numbers, kind="stable")]
+        assert (rising[1:] > rising[:-1]).all()
+        found, lacking = np.split(order, [rising.searchsorted(first)])
+        if len(found):
+            copy_rows(self._matrix, numbers[found], vectors, found)
+        for each, own, only, to in self._by_segment(numbers[lacking] - first):
             each.copy_vectors(own, only, vectors, lacking[to])
         return vectors
+
+    def _numbers(self, places: np.ndarray) -> np.ndarray:
+        """The gathered vectors come first, and then those of the segments, end to end."""
+        if self._in_matrix is None:
+            return places
+        return np.where((at := self._in_matrix[places]) >= 0, at, len(self._matrix) + places)
+
+    def _is_at_hand(self, rising: np.ndarray) -> bool:
+        return 0 < len(rising) == len(self._matrix) and bool(rising.max() < len(rising))
 
     def _places(self) -> np.ndarray:
         places = np.flatnonzero(self._is_live)

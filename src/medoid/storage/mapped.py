@@ -63,8 +63,10 @@ class Mapped:
         matrix = np.frombuffer(self.data[start : starts[-1] + width], into.dtype).reshape(-1, into.shape[1])
         into[:] = matrix[rows]
 
-    def release(self) -> None:
-        self._map.madvise(mmap.MADV_DONTNEED)
+    def release(self, start: int = 0, stop: int | None = None) -> None:
+        """Those bytes and the rest of their huge pages, which would otherwise be split."""
+        first, stop = start - start % _HUGE, len(self.data) if stop is None else stop + -stop % _HUGE
+        self._map.madvise(mmap.MADV_DONTNEED, first, stop - first)
 
     def _advise(self, advice: int, start: int, stop: int) -> bool:
         """Whether the system took it. A refusal must not pass for damage."""

@@ -4,6 +4,7 @@ A search runs over unverified hashes. They were written in order, so the two bes
 """
 
 import contextlib
+import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import NamedTuple
 
@@ -215,7 +216,7 @@ class MappedRows(SortedRows):
         is_batch: bool,
     ) -> None:
         self._container, self._mapped, self._noted = container, mapped, watched
-        self._has_all = is_batch
+        self._has_all, self._opening = is_batch, threading.Lock()  # threads may copy vectors side by side
         self._lent: set[int] = set()
         with self._watched():
             self._pages = Pages(container, mapped, 1 if is_batch else 2)
@@ -267,7 +268,7 @@ class MappedRows(SortedRows):
                     copy_rows(vectors, cells[block], into, places[block])
                     self._pages.verify(pages_between, is_loaded)
         if len(only) > _MANY:  # or a task would hold its share twice
-            self.release()
+            self._mapped.release(int(starts[0]), int(starts[-1]) + width)
 
     def vector_places(self, rows: slice) -> VectorPlaces | None:
         with self._watched():
@@ -321,11 +322,12 @@ class MappedRows(SortedRows):
         return data[extent]
 
     def _some(self, names: Names) -> Ragged:
-        if not self._has_all and (names is None or not set(ALL_KEYS).issuperset(names)):
-            with self._watched():
-                values, keys = Ragged.unfolded(decode_table(self._stream(1))), self._rows.full
-                columns = keys.columns + values.full.columns, keys.column_names + values.full.column_names
-            self._rows, self._has_all = Ragged(pa.Table.from_arrays(*columns), values.sparse), True
+        with self._opening:
+            if not self._has_all and (names is None or not set(ALL_KEYS).issuperset(names)):
+                with self._watched():
+                    values, keys = Ragged.unfolded(decode_table(self._stream(1))), self._rows.full
+                    columns = keys.columns + values.full.columns, keys.column_names + values.full.column_names
+                self._rows, self._has_all = Ragged(pa.Table.from_arrays(*columns), values.sparse), True
         return super()._some(names)
 
     def _cut(self, rows: slice, names: Names) -> Ragged:

@@ -18,11 +18,11 @@ from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, total
 from medoid.kernels.objectives import Rbf
 from medoid.kernels.threads import map_in_threads
+from medoid.kernels.unread import BLOCK_NUMBERS, Unread, by_blocks
 from medoid.tree.leaf import fewest_bits
 from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
 
-_BLOCK_NUMBERS = 1 << 23  # with smaller blocks, many threads mostly wait for the interpreter's lock
 _NARROW = 128  # numbers of a rotated row. They find its centre as well as all do, unless it has no near one
 _RIVALS, _SPARE_RIVALS, _RIVAL_PAIRS = 2, 64, 500
 _DRAWN = 0.3  # of the rivals' centres start from rows drawn by loss, as greedy on a sample favours piles
@@ -46,7 +46,9 @@ class Centres:
     bar: np.ndarray
     """For each, a squared distance that few sampled rows beat."""
 
-    def challengers(self, vectors: np.ndarray, rows: np.ndarray, count: int, threads: int) -> np.ndarray:
+    def challengers(
+        self, vectors: np.ndarray | Unread, rows: np.ndarray, count: int, threads: int
+    ) -> np.ndarray:
         """So many of those rows, by greedy with the centres as its demand.
 
         A row counts only for its nearest centre of each kind, and gains as it beats the bar there. So greedy
@@ -54,16 +56,11 @@ class Centres:
         """
         if len(rows) <= count:
             return rows
-        step, is_all = max(_BLOCK_NUMBERS // vectors.shape[1], 1), len(rows) == len(vectors)
 
-        def of_block(start: int) -> tuple[np.ndarray, np.ndarray]:
-            part = slice(start, start + step)
-            return self.nearest(
-                self.space.encode(vectors[part] if is_all else vectors.take(rows[part], 0)), 1
-            )
+        def find(block: np.ndarray, _: object) -> tuple[np.ndarray, ...]:
+            return tuple(each.reshape(-1, 2) for each in self.nearest(self.space.encode(block), 1))
 
-        found = map_in_threads(of_block, range(0, len(rows), step), threads)
-        centre, distance = map(np.concatenate, zip(*found, strict=True))
+        centre, distance = map(np.ravel, by_blocks(find, vectors, rows, threads))
         order, turn = _by_centre(centre, distance)
         is_due = turn <= np.bincount(turn).cumsum().searchsorted(2 * count)
         order, turn = order[is_due], turn[is_due]
@@ -212,7 +209,7 @@ def _stretched(means: Codes) -> Codes:
 
 
 def _less(codes: Codes, means: Codes, cell: np.ndarray, threads: int) -> Codes:
-    step, floats = max(_BLOCK_NUMBERS // 8 // codes.values.shape[1], 1), means.floats()
+    step, floats = max(BLOCK_NUMBERS // 8 // codes.values.shape[1], 1), means.floats()
 
     def of_block(start: int) -> Codes:
         return codes.like(codes[start : start + step].floats() - floats[cell[start : start + step]])

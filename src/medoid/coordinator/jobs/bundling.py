@@ -21,7 +21,7 @@ _LONGEST = 0.25  # seconds of a bundle. Longer tasks dwarf their fixed cost, and
 _SETUPS = 32  # or so many times what it spends whatever its rows
 _MOST_FILES = 128  # that a bundle has open, unless one partition has more
 _BRIEF = 0.01  # seconds that are not worth spreading over more cores
-_PASSING = 0.05  # of the rows, which a filter is taken to keep where the plan cannot know
+PASSING = 0.05  # of the rows, which a filter is taken to keep where the plan cannot know
 
 
 class Runs(msgspec.Struct, frozen=True):
@@ -102,7 +102,7 @@ class Bundler:
         if not (stage.joins or stage.adds) or tasks[-1].partition != len(tasks) - 1:
             return stage
         # A stage that adds comes after the rows that pass have been counted.
-        passing = _PASSING if tasks[0].filtered and not stage.adds else 1
+        passing = PASSING if tasks[0].filtered and not stage.adds else 1
         seconds = max((statistics.median(task.seconds for task in tasks) - stage.setup) * passing, 1e-6)
         longest = max(_LONGEST, _SETUPS * stage.setup)
         most = max(

@@ -380,6 +380,7 @@ class Driver:
             spare=bool(slot.attempts)
             and any(self._world.is_up(other.node.name) for other in slot.attempts)
             and now - (slot.late_since or now) < _WEDGED_AFTER,
+            dearness=stage.dearness(task),
             counts=counts,
         )
         stage.trace.retries += counts and slot.tries > 0

@@ -311,7 +311,7 @@ class Execution:
             packed_relays=packed[id(first.relays)],
             keeper=first.keeper,
             share=self._size.share,
-            size=self._sizes.of_stage(self._size, first.box_seconds, spent, cores),
+            size=self._sizes.of_stage(self._size, first.box_seconds * first.dearness, spent, cores),
             age=first.started - self._began,
             collection=work.snapshot.uid,
         )

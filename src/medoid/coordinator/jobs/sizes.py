@@ -8,6 +8,7 @@ from medoid.jobs.load import load_of
 from medoid.jobs.tasks import Job
 
 _PRODUCTS_A_SECOND = 3e11  # of a fast core at its peak
+_READING = 300  # products that take as long as reading a number does
 _STAGE_COUNTS = 16  # times, at most. So a job's hops and sums do not wait for other jobs' long tasks
 _ALIKE = 2  # times
 _LOW_COUNTS = 8  # times
@@ -31,7 +32,8 @@ class Sizes:
 
     def enter(self, team: str, job: Job, priority: int = 0) -> Size:
         """A filter may leave hardly any work, so such a job is judged only by what it has done."""
-        least = 0 if job.request.where else load_of(job).products / _PRODUCTS_A_SECOND
+        products = load_of(job).products + _READING * sum(job.rows) * job.schema.dim * bool(job.request.k)
+        least = 0 if job.request.where else products / _PRODUCTS_A_SECOND
         size = Size(team, least, priority, self._share_of(team))
         self._by_team.setdefault(team, []).append(size)
         return size

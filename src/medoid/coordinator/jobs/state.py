@@ -10,6 +10,7 @@ from enum import IntEnum, auto
 from functools import cached_property
 
 from medoid.api.jobs import Finish, StageTrace
+from medoid.coordinator.jobs.bundling import PASSING
 from medoid.coordinator.jobs.offloading import Share
 from medoid.coordinator.jobs.placement import Fleet, Placement
 from medoid.jobs.tasks import Pull, Task
@@ -78,6 +79,8 @@ class Attempt:
     keeper: str | None
     spare: bool
     """It is only worth an idle core, since a live node has the task already."""
+    dearness: float = 1.0
+    """How many times the plan's seconds its stage's tasks are likely to take."""
     counts: bool = True
     """As a try. A twin, which runs beside a lone task from the start, does not."""
 
@@ -149,6 +152,8 @@ class StageRun:
     """By machine: when it last answered, its tasks and their CPU seconds."""
     output_bytes: int = 0
     wanted: int = 0
+    planned: float = 0.0
+    """The plan's seconds for the tasks that have run."""
 
     @cached_property
     def _indexes(self) -> list[int]:
@@ -188,6 +193,13 @@ class StageRun:
 
         return end
 
+    def dearness(self, task: Task) -> float:
+        """As the tasks so far have shown. Up to round 1 a plan cannot know how few rows a filter leaves."""
+        guess = PASSING if task.filtered and task.count == 1 and self.trace.round <= 1 else 1
+        if not (planned := self.planned + task.seconds):
+            return guess
+        return (self.trace.cpu_seconds + guess * task.seconds) / planned
+
     def usual_duration(self) -> float | None:
         """How long its tasks take, once half of them have shown it."""
         if 2 * len(self.durations) < len(self.slots):
@@ -204,6 +216,7 @@ class StageRun:
         self.output_bytes += done.size * (slot.report is None)
         trace.cached += done.cached
         trace.cpu_seconds += 0 if done.cached else done.cpu_seconds
+        self.planned += 0 if done.cached else attempt.task.seconds
         trace.bytes_moved += done.bytes_moved
         trace.peak_memory = max(trace.peak_memory, done.peak_memory)
         if attempt.task.partition is not None and slot.report is None:

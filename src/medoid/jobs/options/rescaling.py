@@ -81,7 +81,7 @@ def run_task(
         )
         return _scaled(share, VECTOR, powers[group_objectives.places(job.request, labelled)])
 
-    share, read = None if inputs.share is None else scaled(inputs.share), inputs.shares
+    share, read = None if inputs.share is None else scaled(inputs.filled(inputs.share)), inputs.shares
     shares = None if read is None else lambda partition: scaled(read(partition))
     inputs = replace(inputs, share=share, shares=shares, attachments={**inputs.attachments, **frame})
     if stage_name.partition(".")[0] in framing.STAGES:

@@ -98,7 +98,7 @@ def run_task(
 
     own = {} if task.partition is None else of(task.partition, task.count)
     if tables and inputs.share is not None:
-        inputs = replace(inputs, share=_with_guests(whole, inputs.share, own))
+        inputs = replace(inputs, share=_with_guests(whole, inputs.filled(inputs.share), own))
     if tables and read:
         inputs = replace(inputs, shares=lambda each: _with_guests(whole, read(each), of(each)))
     if "given_from" in found and "given" not in job.attachments:

@@ -122,6 +122,8 @@ def _next_stage(
     is_together = _scans_together(job, Task(index=0, params=params))
     all_count = (filtered or not job.request.where) and not (lists or has_target(job.request))
 
+    streams = is_together and round.finalists == 1 and warm.goes_by_blocks(job, centres)
+
     @cache  # partitions are nearly equal, so there are few sizes
     def cost(rows: int) -> tuple[int, float]:
         seconds = round.finalists * cover_seconds(int(rows * share_counted), centres, dim)
@@ -151,6 +153,7 @@ def _next_stage(
             memory=memory,
             seconds=seconds,
             filtered=filtered,
+            streams=streams,
             narrow_memory=narrow,
             batch=min(centres, piece_rows(job)) * is_together,
         )
@@ -257,6 +260,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     if in_first := _samples_first_share(job, round):
         rates[0], rates[1:] = rates[0] * len(job.rows) * (task.partition == 0), 0
     reply = estimates.sample_share(points, owners, weights, eligible.given(inputs)[keep], rates)
+    reply["sample"] = inputs.filled(reply["sample"])
     if in_first:
         counts = round.picks, round.counted(job)
         reply |= estimates.tried_in_place(job.request, reply, given, *counts, inputs.threads)

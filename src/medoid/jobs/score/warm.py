@@ -21,6 +21,7 @@ from medoid.jobs.tasks import Inputs, Job, Task
 from medoid.kernels import records
 from medoid.kernels.exact import Cover, cover_seconds
 from medoid.kernels.records import Records, Side
+from medoid.kernels.unread import Unread, cover_unread
 from medoid.rows.placement import Span
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 
@@ -70,6 +71,11 @@ def extra_bytes(job: Job, rows: int, picks: int) -> int:
     return records.extra_bytes(rows, picks, is_refresh(job)) * _has_records(job, picks)
 
 
+def goes_by_blocks(job: Job, picks: int) -> bool:
+    """Whether a plain `cover` loses nothing by it. More picks get axes and records, which need all rows."""
+    return picks < _MANY_PICKS and not is_refresh(job)
+
+
 def cover(
     job: Job,
     task: Task,
@@ -81,6 +87,8 @@ def cover(
 ) -> Cover:
     """As `group_objectives.cover`, for points of the task's share. This job may cover them `again`."""
     memos, threads = inputs.memos, inputs.threads
+    if inputs.unread is not None and isinstance(vectors := inputs.vectors(points), Unread):
+        return cover_unread(objective_of(job.request), vectors, to_matrix(picks[VECTOR]), weights, threads)
     if memos is None or not (len(points) and len(picks) and _has_records(job, len(picks))):
         return group_objectives.cover(job.request, points, picks, weights, threads)
     objective = objective_of(job.request)

@@ -236,7 +236,9 @@ def _sampling(job: Job, name: str, partitions: range, share: float, least: int |
         return _reading(job, rows) + costs_of(job).sending(sent)[0], costs_of(job).sending(rows)[1] / 4
 
     narrow = cost(max(sizes) // NARROW + 1)[0] * bool(request.where)
-    for task in on_partitions(job, map(cost, sizes), (), order, filtered=True)[partitions.start :]:
+    for task in on_partitions(job, map(cost, sizes), (), order, filtered=True, streams=True)[
+        partitions.start :
+    ]:
         tasks.append(msgspec.structs.replace(task, index=len(tasks), narrow_memory=narrow))
     reason = f"for k = {request.k:,}, {len(tasks):,} of the partitions send rows for a first answer"
     return Stage(name=name, round=0, tasks=tuple(tasks), reason=reason, joins=True)
@@ -244,7 +246,9 @@ def _sampling(job: Job, name: str, partitions: range, share: float, least: int |
 
 def _weighing(job: Job) -> Stage:
     costs = ((_reading(job, rows), rows * 5e-8 + 0.001) for rows in job.rows)
-    return Stage(name=WEIGH, round=0, tasks=on_partitions(job, costs, filtered=True), joins=True)
+    return Stage(
+        name=WEIGH, round=0, tasks=on_partitions(job, costs, filtered=True, streams=True), joins=True
+    )
 
 
 def _has_seen_enough(first: _First, leaves: list[_Weighed]) -> bool:
@@ -265,7 +269,9 @@ def _challenging(job: Job, first: _First, passing: float, sampled: int) -> Stage
         each = 3e-7 + dim * 1.5e-9 + first.centres * min(dim, 128) * 1e-11
         return sending + _reading(job, rows), passing * rows * each + 0.002
 
-    tasks = on_partitions(job, map(cost, job.rows), (_ANSWER,), order, filtered=passing < _SIFTED)
+    tasks = on_partitions(
+        job, map(cost, job.rows), (_ANSWER,), order, filtered=passing < _SIFTED, streams=True
+    )
     if passing * NARROW < 1:
         narrow = cost(max(job.rows) // NARROW + 1)[0]
         tasks = tuple(msgspec.structs.replace(task, narrow_memory=narrow) for task in tasks)
@@ -321,7 +327,8 @@ def _sample(job: Job, task: Task, inputs: Inputs) -> Output:
         drawn, times = urn.draw(count, problem_of(job, inputs).salt(7))
     else:
         drawn, times = np.flatnonzero(weight)[: count if order.least is None else 0], np.ones(1)
-    table = wire.weighted(inputs.share.select([ID, VECTOR]).take(rows[drawn]), weight[drawn] * times)
+    sent = inputs.filled(inputs.share.select([ID, VECTOR]).take(rows[drawn]))
+    table = wire.weighted(sent, weight[drawn] * times)
     return Output(table, msgspec.msgpack.encode(_Sampled(urn.count, len(drawn))), np.arange(2))
 
 
@@ -369,25 +376,25 @@ def _challenge(job: Job, task: Task, inputs: Inputs) -> Output:
     assert inputs.share is not None and task.partition is not None
     order, problem = msgspec.msgpack.decode(task.params, type=_LeafOrder), problem_of(job, inputs)
 
-    (_, rivals, centres), share = (
-        inputs.once(FIRST, lambda: _answer(job, inputs)),
-        Candidates.of(inputs.share),
-    )
+    _, rivals, centres = inputs.once(FIRST, lambda: _answer(job, inputs))
     (rows, weight), leaves, threads = _eligible(job, inputs), len(job.rows), problem.threads
-    picks = centres.challengers(share.vectors, rows, order.picks, threads)
+    picks = centres.challengers(inputs.vectors(inputs.share), rows, order.picks, threads)
     if task.partition < order.sampled:
         picks = np.union1d(picks, np.flatnonzero(eligible.has_id(inputs.share, rivals)))
     if job.request.weight:
         picks = np.union1d(picks, rows[_heaviest(weight, _HEAVY_PER_PICK * problem.k // leaves + 2)])
 
     drawn, times = Urn(weight).draw(order.rows, problem.salt(5))
-    demand = problem.opening(share.vectors.take(rows[drawn], axis=0), weight[drawn] * times, centres.space)
+    used = np.union1d(picks, rows[drawn])
+    share = Candidates.of(inputs.filled(inputs.share.select([ID, VECTOR]).take(used)))
+    sampled = used.searchsorted(rows[drawn])
+    demand = problem.opening(share.vectors.take(sampled, axis=0), weight[drawn] * times, centres.space)
     facts, twins = np.zeros(len(drawn), ROW), np.full(len(share), NO_TWIN, np.uint32)
     facts["number"] = np.arange(len(drawn)) * leaves + task.partition
     facts["weight"], facts["opening"] = weight[drawn] * times, demand.loss
-    twins[rows[drawn]] = np.where(times > 1, facts["number"], NO_TWIN)
+    twins[sampled] = np.where(times > 1, facts["number"], NO_TWIN)
     packer = wire.Packer(share, twins, Sample(demand.codes, centres.space, facts), order.first.bits, threads)
-    table = packer.bucket(picks, weight[rows.searchsorted(picks)], has_sample=True)
+    table = packer.bucket(used.searchsorted(picks), weight[rows.searchsorted(picks)], has_sample=True)
 
     report = _Challenged(task.partition, inputs.scanned, len(rows), len(picks), len(drawn))
     return Output(table, msgspec.msgpack.encode(report), np.arange(2))

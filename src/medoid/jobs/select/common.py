@@ -117,11 +117,14 @@ def on_partitions(
     order: object = None,
     attachments: tuple[str, ...] = (),
     filtered: bool = False,
+    streams: bool = False,
 ) -> tuple[Task, ...]:
     """A task for each partition's cost."""
     pulls, attachments = (*pulls, *given_pulls(job)), (*attachments, *eligible.id_lists(job))
     params, filtered = msgspec.msgpack.encode(order), filtered and bool(job.request.where)
-    task = Task(index=0, pulls=pulls, attachments=attachments, params=params, filtered=filtered)
+    task = Task(
+        index=0, pulls=pulls, attachments=attachments, params=params, filtered=filtered, streams=streams
+    )
     return tuple(
         msgspec.structs.replace(task, index=p, partition=p, memory=m, seconds=s)
         for p, (m, s) in enumerate(costs)

@@ -46,6 +46,7 @@ def next_stage(job: Job, reports: Reports, round: int) -> Stage | None:
             attachments=attachments,
             memory=share_bytes(job, 2 * rows + min(rows, listed)) + list_bytes,
             seconds=(rows + listed) * 5e-8,
+            streams=True,
         )
 
     last_task = Task(index=0, attachments=lists, memory=3 * share_bytes(job, listed), seconds=listed * 2e-7)
@@ -82,7 +83,7 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     assert inputs.share is not None
     table = strata.columns(inputs.share, ID, VECTOR)
     marks = {"given": eligible.given(inputs), "ids": eligible.listed(inputs, "ids")}
-    parts = {name: table.take(np.flatnonzero(marks[name])) for name in _lists(job)}
+    parts = {name: inputs.filled(table.take(np.flatnonzero(marks[name]))) for name in _lists(job)}
     points = eligible.counted(job, inputs)
     candidates = (eligible.allowed(job, inputs) if has_target(job.request) else points) & ~eligible.given(
         inputs

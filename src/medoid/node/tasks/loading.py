@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
+from functools import partial
 from typing import TypeVar
 
 import numpy as np
@@ -11,6 +12,7 @@ import pyarrow as pa
 from medoid.errors import Unavailable
 from medoid.jobs.bundles import AT_ONCE, Read, Sieve
 from medoid.jobs.sweep import USUAL_ID
+from medoid.kernels.unread import Unread
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
 from medoid.node.tasks.gathered import GatheredShares
@@ -18,7 +20,7 @@ from medoid.node.tasks.indexes import Indexes
 from medoid.protocol.annotations import fetch_entries
 from medoid.protocol.files import FileRef, PartitionRef, Piece
 from medoid.rows.placement import TOPS, Span
-from medoid.rows.schema import HASH, ID
+from medoid.rows.schema import HASH, ID, VECTOR
 from medoid.storage.live import Live
 
 T = TypeVar("T")
@@ -72,7 +74,19 @@ class Loader:
 
         return await self._reading.retried(attempt)
 
+    def stream(self, partition: int) -> tuple[pa.Table, Unread | None]:
+        """For the `work` of `run`. The vectors can be read until it turns to another partition."""
+        schema, parts = self._partitions.schema, self._parts(range(partition, partition + 1), None)
+        if len(parts) > 1 or self._fill:
+            return self._joined(parts, None), None
+        if not pa.types.is_integer((share := self._with_room(parts[0]).numbered(schema))[VECTOR].type):
+            return share, None
+        return share, Unread(share[VECTOR].to_numpy(), partial(parts[0].vectors, schema), schema.dim)
+
     def _read(self, some: range, sieve: Sieve | None) -> pa.Table:
+        return self._joined(self._parts(some, sieve), sieve)
+
+    def _parts(self, some: range, sieve: Sieve | None) -> list[Live]:
         pieces, rows = self._pieces(some), sum(self._rows[some.start : some.stop])
         parts = self._indexed(pieces) if sieve and not sieve.by_place and len(some) == 1 else None
         if not parts:
@@ -80,6 +94,9 @@ class Loader:
             parts = self._live(pieces, 0 if sieve else rows)
         if sum(map(len, parts)) != rows:
             raise Unavailable(f"partition {some.start} no longer has the rows of that snapshot")
+        return parts
+
+    def _joined(self, parts: list[Live], sieve: Sieve | None) -> pa.Table:
         tables = [self._table(live, sieve) for live in parts]
         return tables[0] if len(tables) == 1 else pa.concat_tables(tables).combine_chunks()
 

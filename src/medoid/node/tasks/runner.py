@@ -250,9 +250,12 @@ class Runner:
         threads = self._board.threads_for(task.first_memory, order.size, start.threads)
         if task.seconds >= _SPARE_THREADS_FROM:
             threads = min(2 * threads, self._config.cores)
+        own_memory = task.first_memory
+        if start.partition and len(start.partition.pieces) == 1 and not start.partition.joins:
+            own_memory -= bundles.spared_memory(order.unpack_job(), task, threads)
         async with contextlib.AsyncExitStack() as stack:
             # Pulling takes memory but no core.
-            memory = task.first_memory + bundles.extra_memory(order.unpack_job(), task)
+            memory = own_memory + bundles.extra_memory(order.unpack_job(), task)
             memory += attribute_bytes(start.partition) // (len(rows) if task.borrows else 1)
             age = order.age + pulling
             need = Need(memory, 0 if crews else threads, order.team, order.size, age, True, order.share)
@@ -288,7 +291,7 @@ class Runner:
                 by_name(task.pulls, pulled),
                 named,
                 threads,
-                task.first_memory,
+                own_memory,
                 grow,
                 once,
                 shares=borrowed if task.borrows else None,
@@ -380,20 +383,18 @@ class Runner:
 
         async def compute(read: bundles.Read | None) -> tuple[Kept, int, Sifted | None]:
             sifted = Sifted(self._cache, order.digest, job.rows, read) if read else None
-            made = bundles.outputs(
-                partial(run_task, job), job, order.stage, start.task, inputs, sifted, row_bytes(partition)
-            )
+            reads = sifted, row_bytes(partition), loader.stream if loader else None
+            made = bundles.outputs(partial(run_task, job), job, order.stage, start.task, inputs, *reads)
             # A copy: the table may point into a share's file, which is checked only while the task runs,
             # or keep alive inputs that are far larger than itself.
             copy = partial(self._cache.copy_all, made)
             return *await _in_thread(copy, niceness, is_wanted), sifted
 
         async with held:
-            output, peak, sifted = await (
-                self._loader(partition, job.rows, turn.lending_cores, make_room).run(compute)
-                if partition and not start.task.borrows
-                else compute(None)
-            )
+            loader = None
+            if partition and not start.task.borrows:
+                loader = self._loader(partition, job.rows, turn.lending_cores, make_room)
+            output, peak, sifted = await (loader.run(compute) if loader else compute(None))
             output.cpu_seconds = self._meter.seconds(account)
             # Only a caller that is still there makes the output last: the job may have ended meanwhile.
             for name, table in {key: output, **(sifted.new if sifted else {})}.items():
