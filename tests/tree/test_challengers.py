@@ -7,8 +7,11 @@ import medoid
 from bench.generators.stream import unit
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.select import by_challengers
+from medoid.kernels import search
+from medoid.kernels._native import KERNELS
 from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Cosine, Rbf
+from medoid.tree import challengers
 from medoid.tree.challengers import Centres, first_answer
 from medoid.tree.problem import Problem
 from tests.support.shapes import normal
@@ -122,3 +125,14 @@ def test_a_sample_that_is_a_little_short_is_topped_up_with_rows_of_the_same_weig
 def test_the_plan_is_sized_before_an_automatic_gamma_is_known():
     job = job_of((200_000,) * 10_000, 768, k=1000, objective="rbf", gamma="auto")
     assert by_challengers.may_suit(job) and by_challengers.bytes_sent(job) < 1e9
+
+
+@pytest.mark.parametrize("dim", [256, 300, 320, 784, 1000])
+def test_narrowed_codes_give_the_same_bits_on_every_cpu(dim, monkeypatch):
+    vectors = np.random.default_rng(dim).normal(size=(600, dim)).astype(np.float32)
+    codes, found = challengers._narrowed(Space.around(vectors, True).encode(vectors)), set()
+    assert np.abs(codes.values).max() <= 63
+    for kernel in KERNELS:
+        monkeypatch.setenv("MEDOID_KERNEL", kernel)
+        found.add(tuple(each.tobytes() for each in search.nearest(codes, codes[:100], 1)))
+    assert len(found) == 1

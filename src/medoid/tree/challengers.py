@@ -24,6 +24,7 @@ from medoid.tree.problem import Problem
 from medoid.tree.tuning import TUNING
 
 _NARROW = 128  # numbers of a rotated row. They find its centre as well as all do, unless it has no near one
+_SPAN = 64
 _RIVALS, _SPARE_RIVALS, _RIVAL_PAIRS = 2, 64, 500
 _DRAWN = 0.3  # of the rivals' centres start from rows drawn by loss, as greedy on a sample favours piles
 _STEPS, _HUB_STEPS = 2, 5  # of k-means
@@ -237,8 +238,10 @@ def _narrowed(codes: Codes) -> Codes:
     if codes.values.dtype != np.int8 or (width := codes.values.shape[1]) < 2 * _NARROW:
         return codes
     values = np.ascontiguousarray(codes.values[:, -_NARROW:])
-    squares = np.einsum("ij,ij->i", values, values, dtype=np.int32).astype(np.float32)
     scale = codes.scale * np.float32(math.sqrt(width / _NARROW))
+    if width % _SPAN:  # only whole spans of a code keep the bounds that the kernels rely on: see tile.h
+        return codes.like(values * scale[:, None])
+    squares = np.einsum("ij,ij->i", values, values, dtype=np.int32).astype(np.float32)
     return Codes(values, scale, squares * (scale * scale))
 
 
