@@ -60,7 +60,8 @@ class Search:
 
         It takes more if most of a hub's rows would not meet it otherwise, be they made up or real.
         """
-        is_sure = hubs.radius > 0 or not demand.objective.smooth  # a pair at a threshold gains as much as any
+        # Far hubs may differ from strangers on any axes, and a pair at a threshold gains as much as any.
+        is_sure = (hubs.radius > 0 and hubs.places > 0) or not demand.objective.smooth
         sketch = None if is_sure else demand.codes.sketch
         plain = Search(demand.codes, threads, None, (), sketch, is_sure)
         points, radius = demand.codes, hubs.radius if hubs.places else 0
@@ -160,26 +161,35 @@ def _stretches(to_cells: np.ndarray, limit: np.ndarray | np.float32) -> np.ndarr
     return np.where(to_cells > least, to_cells / (least + 2 * limit + np.float32(1e-30)), 0)
 
 
-def near(points: Codes, sites: Codes, pairs: float, threads: int) -> tuple[np.ndarray, np.ndarray]:
-    """Each point's nearest site and its squared distance, as far as so many distances tell."""
-    index, distance = Search.of(points, sites, pairs, threads).top(sites, 1)
+def near(
+    points: Codes, sites: Codes, pairs: float, threads: int, spare: int = 0
+) -> tuple[np.ndarray, np.ndarray]:
+    """Each point's nearest site and its squared distance, as far as so many distances tell.
+
+    Looking for `spare` more makes a sketch miss fewer.
+    """
+    index, distance = Search.of(points, sites, pairs, threads).top(sites, 1 + spare)
     index, distance, lost = index[:, 0], distance[:, 0], np.flatnonzero(index < 0)
     index[lost], distance[lost] = search.nearest(points[lost], sites, threads)
     return index, distance
 
 
-def sketched_if_safe(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Codes]:
-    """With sketches, for searches that must find most rows' nearest picks.
+def sketched_if_safe(
+    rows: Codes, sites: Codes, pairs: float, threads: int, axes: Codes | None = None, picks: int | None = None
+) -> list[Codes]:
+    """With sketches, for searches that must find most rows' nearest picks."""
+    is_safe = sketches.may_pay(rows, sites, pairs) and suit_cells(rows, threads)
+    return sketches.sketched(rows, sites, pairs, threads, axes, picks) if is_safe else [rows, sites]
 
-    Rows of rare topics may suit no cell. They then gather in one in the middle, where they meet their like.
-    A sketch scatters them, and that loses up to a tenth of the gain.
+
+def suit_cells(rows: Codes, threads: int) -> bool:
+    """Rows of rare topics may suit no cell. They then gather in one in the middle, where they meet their like.
+
+    A few axes would scatter them, and that loses up to a tenth of the gain.
     """
-    if not sketches.may_pay(rows, sites, pairs):
-        return [rows, sites]
     trial = rows[spread(np.arange(len(rows)), 2 * _TRIAL_CELLS * _TRAINING_ROWS)]
     cell = search.nearest(trial[1::2], k_means(trial[::2], _TRIAL_CELLS, threads), threads)[0]
-    is_safe = np.bincount(cell).max() < _MIDDLE_SHARE * len(cell)
-    return sketches.sketched(rows, sites, pairs, threads) if is_safe else [rows, sites]
+    return bool(np.bincount(cell).max() < _MIDDLE_SHARE * len(cell))
 
 
 def k_means(points: Codes, count: int, threads: int) -> Codes:

@@ -18,7 +18,7 @@ from medoid.greedy.race import raced, raced_shortlist
 from medoid.greedy.settle import by_greedy, by_swaps, promising
 from medoid.greedy.shortlist import Effort, hub_rows, possible_hubs, stand_ins
 from medoid.greedy.tuning import TUNING
-from medoid.kernels import search
+from medoid.kernels import search, sketches
 from medoid.kernels.codes import Codes, Traced, total
 from medoid.kernels.exact import cover
 from medoid.kernels.objectives import Coverage
@@ -52,11 +52,11 @@ def greedy(
 
 
 def losses(picks: Codes, rows: Demand, threads: int) -> np.ndarray:
-    """What each row has at stake after the picks, as exactly as the codes can tell."""
+    """What each row has at stake after the picks, as exactly as the codes can tell. A sketch adds a little."""
     if not len(picks):
         return rows.at_stake
     if not (isinstance(picks, Traced) and isinstance(rows.codes, Traced)):
-        distance = search.nearest(rows.codes, picks, threads)[1]
+        distance = sketches.top(rows.codes, picks, 2, threads, None)[1][:, 0]
     elif isinstance(rows.objective, Coverage) and rows.objective.is_finer_than_floats:
         points, centres = (each.vectors.take(each.origin, axis=0) for each in (rows.codes, picks))
         cosine = cover(rows.objective, points, centres, None, threads).closeness
@@ -76,24 +76,25 @@ def _searched(candidates: Codes, demand: Demand, k: int, effort: Effort, is_hurr
     """`effort` is the least for any step."""
     threads, rows = effort.threads, max(TUNING.rows_per_pick * k, TUNING.least_rows)
     listing = effort.at_least(len(candidates) * TUNING.shortlist_pairs * min(math.sqrt(max(k / 2500, 1)), 4))
-    if demand.objective.smooth and k >= TUNING.least_sketched:
+    if demand.objective.smooth:
         pairs = 3 * min(len(demand), rows) * _settling_pairs(k)
-        codes, candidates = sketched_if_safe(demand.codes, candidates, pairs, threads)
+        pairs = max(pairs, 4 * min(effort.pairs, len(demand) * len(candidates)))
+        codes, candidates = sketched_if_safe(demand.codes, candidates, pairs, threads, picks=k)
         demand = replace(demand, codes=codes)
-    pool, wanted = np.arange(len(candidates)), TUNING.shortlist_per_pick * k + 50 * math.isqrt(k)
-    if wanted < len(candidates):
+    # With few picks too many pairs pass a screen. So sketches alone find the places, and races the picks.
+    seen = sketches.alone if k <= TUNING.few_picks else lambda codes: codes
+    sites, pool = seen(candidates), np.arange(len(candidates))
+    if (wanted := TUNING.shortlist_per_pick * k + 50 * math.isqrt(k)) < len(candidates):
         count = max(min(k, len(candidates) // TUNING.rows_per_stand_in), 1)
-        stand, left = stand_ins(
-            candidates, demand, count, max(TUNING.rows_per_pick * k, TUNING.least_rows) // 2, listing
-        )
-        pool = np.union1d(stand, raced_shortlist(candidates, left, k, wanted, listing))
+        stand, left = stand_ins(sites, replace(demand, codes=seen(demand.codes)), count, rows // 2, listing)
+        pool = np.union1d(stand, raced_shortlist(sites, left, k, wanted, listing))
 
-    urn = demand.fair_urn(k, threads) if demand.urn.count > rows else demand.urn
+    urn = demand.fair_urn(k, threads, sketches.alone(demand.codes)) if demand.urn.count > rows else demand.urn
     sample = demand.take(*urn.draw(rows)) if urn.count > rows else demand.drawn(len(demand))
-    settling = effort.at_least(len(sample) * _settling_pairs(k))
-    few = sample.drawn(max(TUNING.rows_per_pick * k // 2, TUNING.least_rows // 4))
+    settling, is_long = effort.at_least(len(sample) * _settling_pairs(k)), candidates.sketch is not None
+    few = sample.drawn(max(TUNING.first_rows_per_pick[is_long] * k, TUNING.least_rows // 4))
     rough = settling.times(len(few) / len(sample))
-    picks, rivals = by_greedy(candidates, pool, few, k, rough)
+    picks, rivals = by_greedy(sites, pool, replace(few, codes=seen(few.codes)), k, rough)
     picks = picks if len(picks) else pool[:1]
     if k <= TUNING.few_picks and not is_hurried:
         heat = effort.at_least(listing.pairs / 4).times(1 / 4)
@@ -144,7 +145,7 @@ def _improved(
 ) -> np.ndarray:
     """By swaps on so many rows, for the candidates that suit the picks as they now are."""
     left = sample.served(candidates[picks], effort.threads)
-    for turn in range(1, TUNING.turns + 1):
+    for turn in range(1, TUNING.turns[candidates.sketch is not None] + 1):
         few, best = sample.drawn(rows, turn), raced(candidates, left, k, 2 * k + 32, replace(heat, salt=turn))
         pool = np.concatenate(
             [picks, rivals, best, promising(candidates, picks, few, effort, TUNING.lloyd_steps)]

@@ -4,6 +4,8 @@ With few picks so many pairs are edges that listing them costs many times as muc
 the candidates of each cell race on ever more rows, and each heat drops most of them. Cells keep them varied.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from medoid.greedy.cells import k_means
@@ -12,6 +14,7 @@ from medoid.greedy.shortlist import Effort, shortlist
 from medoid.greedy.tuning import TUNING
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, spread, total
+from medoid.kernels.sketches import alone
 
 _CUT = 4
 _LEAST_EDGES = 8  # of a candidate, in the first heat
@@ -30,6 +33,13 @@ def raced_shortlist(candidates: Codes, demand: Demand, k: int, count: int, effor
 
 def raced(candidates: Codes, demand: Demand, k: int, count: int, effort: Effort) -> np.ndarray:
     """About `count` candidates, in order. Each heat takes the effort."""
+    if candidates.sketch and demand.codes.sketch:
+        # A sketch misjudges a candidate alike on all rows, so the last heat is true.
+        sites = raced(alone(candidates), replace(demand, codes=alone(demand.codes)), k, _CUT * count, effort)
+        if not len(sites):
+            return sites
+        candidates, demand = replace(candidates[sites], sketch=None), demand.among(sites, len(candidates))
+        return sites[raced(candidates, demand, k, count, effort.times(1 / 3))]
     if not (share := _edge_share(candidates, demand)):
         return np.empty(0, np.int64)
     cells = k + 32

@@ -23,7 +23,8 @@ def ranked(picks: Codes, judges: Demand, threads: int) -> np.ndarray:
     chosen anew, among those that are left. Past the last, the order of picking is good.
     """
     if judges.objective.smooth:
-        rows, picks = sketched(judges.codes, picks, 4 * _PAIRS_PER_PICK * min(len(picks), _BEST), threads)
+        pairs = max(4 * _PAIRS_PER_PICK * min(len(picks), _BEST), min(len(picks), 1000) * len(judges))
+        rows, picks = sketched(judges.codes, picks, pairs, threads)
         judges = replace(judges, codes=rows)
     head, rest = np.empty(0, np.int64), np.arange(len(picks))
     for length in _LENGTHS:

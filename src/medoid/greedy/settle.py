@@ -203,5 +203,6 @@ def promising(
     for _ in range(steps - 1):
         owner = near(demand.codes, centres, effort.pairs / 8, threads)[0]
         centres = demand.codes.means(owner, len(centres), demand.weight, threads)
-    found = Search.of(centres, candidates, effort.pairs / 4, threads).top(candidates, TUNING.central)[0]
+    count = TUNING.central[candidates.sketch is not None and len(picks) < TUNING.least_sketched]
+    found = Search.of(centres, candidates, effort.pairs / 4, threads).top(candidates, count)[0]
     return np.append(found[found >= 0], nearest_candidates(candidates, demand, drawn, effort.times(1 / 8)))

@@ -50,24 +50,28 @@ class Tuning:
     shortlist_pairs: int = 1800
     """For each candidate, up to k = 2,500."""
     rows_per_pick: int = 400
+    first_rows_per_pick: tuple[int, int] = (200, 100)
+    """Of those, for greedy before the swaps: of short codes, and of those with a sketch."""
     least_rows: int = 131_072
     """With few picks, candidates differ by less than a smaller sample's noise."""
     settling_pairs: int = 2500
     """For each row, and half of k. The last graph must miss few pairs, or swaps chase its gaps."""
     least_sketched: int = 2500
-    """From this k on long codes get a sketch, which halves the time and loses 0.001 to 0.011 of the gain."""
+    """From this k on a leaf's long codes get a sketch, as a root's always may. It halves the time."""
     depth: int = 3
     """A row's ceiling is its loss at this rank among k rough picks."""
-    central: int = 4
-    """Candidates near the mean of each pick's rows. Where clusters are wide they gain 0.14 of the gap."""
+    central: tuple[int, int] = (4, 8)
+    """Candidates near the mean of each pick's rows. Where clusters are wide they gain 0.14 of the gap.
+    Twice as many win back what a sketch misses for a smaller k."""
     swap_passes: int = 2
     """One leaves second picks in piles of copies."""
 
     # A small k.
     few_picks: int = 300
     """Up to here candidates race. At 1,000 a heat sees too few edges, and loses up to 0.2 of the gap."""
-    turns: int = 2
-    """Of swaps on a small sample, each with new candidates. They gain up to 0.04 of the gap."""
+    turns: tuple[int, int] = (2, 1)
+    """Of swaps on a small sample, each with new candidates. They gain up to 0.04 of the gap.
+    For long codes, with a sketch, a second gains 0.001 for a quarter more time."""
     lloyd_steps: int = 3
     threshold_effort: int = 4
     """For a race under `coverage`, as a multiple. On even data it gains 0.1 of the gap."""

@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from medoid.kernels import search
-from medoid.kernels.axes import main_axes, narrowed
+from medoid.kernels.axes import main_axes, narrowed, rescaled
 from medoid.kernels.codes import Codes, Sketch, spread
 from medoid.kernels.search import Probes, Screen
 
@@ -17,38 +17,55 @@ _LEAST_WORK = 1 << 35  # pairs times dimensions that pay for the axes and the tr
 _FITTED_ROWS, _ROUNDS = 2048, 2
 _AXES = 128  # cells on 64 lose up to 0.008 of the gain, and 192 gain 0.002 for a third more time
 _TRIAL_ROWS, _TRIAL_SITES, _NEIGHBOURS = 256, 2048, 4
+_LEAST_SITES = 512
 _RECALL = 0.6  # of the pairs at a row's very limit, which gain nothing. Nearer ones are far surer
 _EDGE_SHARE = 1 / 400  # of the pairs in a usual search
 
 
-def sketched(rows: Codes, sites: Codes, pairs: float, threads: int) -> list[Codes]:
-    """Both with sketches, if a trial says that searches of so many pairs in all would gain."""
+def sketched(
+    rows: Codes, sites: Codes, pairs: float, threads: int, axes: Codes | None = None, picks: int | None = None
+) -> list[Codes]:
+    """Both with sketches, if a trial says that searches of so many pairs in all would gain.
+
+    `axes` are given if the rows must be put on those anyway. With few `picks` the pairs that count lie far apart,
+    and the axes make something else of those.
+    """
     if not may_pay(rows, sites, pairs):
         return [rows, sites]
     dim, count = sites.values.shape[1], len(sites) + len(rows) * (rows is not sites)
-    axes = main_axes(_spread(sites, _FITTED_ROWS), threads, _AXES, _ROUNDS)
+    count *= axes is None
+    fitted = _spread(sites if len(sites) >= _FITTED_ROWS else rows, _FITTED_ROWS)
+    axes = axes or main_axes(fitted, threads, _AXES, _ROUNDS).first(_AXES)
     tried, others = _spread(rows, _TRIAL_ROWS), _spread(sites[1:], _TRIAL_SITES)
     near, distance = search.top(tried, others, _NEIGHBOURS, threads)
     if not distance.any():
         return [rows, sites]
     seen = search.distances(narrowed(tried, axes, threads), narrowed(others, axes, threads))
-    shares = np.sort(np.take_along_axis(seen, near, 1)[distance > 0] / distance[distance > 0].astype(float))
-    stretch = float(shares[int(_RECALL * len(shares))])
+    shares = _shares(seen, near, distance)
     # Were nearly all edges to pass, so many pairs would. Where that is dear, a sketch tells little.
     passing = np.count_nonzero(seen <= shares[int(0.75 * len(shares))] * distance[:, -1:]) / distance.size
-    cost = (_AXES + 64) * (1 + dim * count / pairs) + passing * _EDGE_SHARE * _pair_cost(dim)
+    cost = (len(axes) + 64) * (1 + dim * count / pairs) + passing * _EDGE_SHARE * _pair_cost(dim)
     if cost >= 0.75 * (dim + 64):
         return [rows, sites]
+    if picks and (few := _NEIGHBOURS * picks) < len(others):
+        near, distance = search.top(tried, others[:few], _NEIGHBOURS, threads)
+        shares = _shares(seen, near, distance) if distance.any() else shares
+    stretch = float(shares[int(_RECALL * len(shares))]) or 1.0
     twin = replace(sites, sketch=Sketch(narrowed(sites, axes, threads), axes, stretch))
     if rows is sites:
         return [twin, twin]
     return [replace(rows, sketch=Sketch(narrowed(rows, axes, threads), axes, stretch)), twin]
 
 
+def _shares(seen: np.ndarray, near: np.ndarray, distance: np.ndarray) -> np.ndarray:
+    """What is `seen` of the near pairs' squared distances, in order."""
+    return np.sort(np.take_along_axis(seen, near, 1)[distance > 0] / distance[distance > 0].astype(float))
+
+
 def may_pay(rows: Codes, sites: Codes, pairs: float) -> bool:
     """Whether that trial is worth making."""
     dim = sites.values.shape[1]
-    is_long = pairs * dim >= _LEAST_WORK and min(len(rows), len(sites)) >= _TRIAL_SITES
+    is_long = pairs * dim >= _LEAST_WORK and len(rows) >= _FITTED_ROWS and len(sites) >= _LEAST_SITES
     return is_long and sketch_bytes(dim) > 0 and sites.values.dtype == np.int8 and not sites.sketch
 
 
@@ -64,6 +81,11 @@ def narrow(codes: Codes, sketch: Sketch | None, threads: int) -> Codes:
     if codes.sketch and codes.sketch.axes is sketch.axes:
         return codes.sketch.codes
     return narrowed(codes, sketch.axes, threads)
+
+
+def alone(codes: Codes) -> Codes:
+    """Their sketch, if they have one, to be searched without them. Near pairs are about as far apart."""
+    return codes if codes.sketch is None else rescaled(codes.sketch.codes, codes.sketch.stretch)
 
 
 def screen(points: Codes, sites: Codes, limit: np.ndarray, probes: Probes | None) -> Screen | None:

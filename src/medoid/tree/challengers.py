@@ -14,7 +14,7 @@ from medoid.greedy.demand import Demand
 from medoid.greedy.greedy import earned, greedy
 from medoid.greedy.shortlist import shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.kernels import search
+from medoid.kernels import search, sketches
 from medoid.kernels.codes import Codes, Space, total
 from medoid.kernels.objectives import Rbf
 from medoid.kernels.threads import map_in_threads
@@ -150,7 +150,7 @@ def first_answer(
     seeds = np.union1d(np.append(rivals, picks[0])[: count - len(drawn)], drawn)
     others = [_moved(space, replace(rows, weight=left.at_stake), rows.codes[seeds], threads)]
     if not evidence.is_safe:
-        others += _of_hubs(space, rows, count, problem)
+        others += _of_hubs(space, rows, count, problem, evidence.is_served)
     centres = Centres(space, Codes.concatenate([own, *others]), len(own), np.empty(0))
     bits = 8 if space.centre is None else fewest_bits(trial.codes[:512], rows.codes[picks], np.inf)
     centres, loss = _with_bars(centres, rows.codes, threads), at_stake / total(weight)
@@ -184,16 +184,19 @@ def _moved(space: Space, rows: Demand, centres: Codes, threads: int) -> Codes:
     return centres
 
 
-def _of_hubs(space: Space, rows: Demand, count: int, problem: Problem) -> list[Codes]:
+def _of_hubs(space: Space, rows: Demand, count: int, problem: Problem, is_served: bool) -> list[Codes]:
     """The means of plain k-means, and of clusters that cut across those.
 
     A hub's rows may gain nothing from each other, and may lie nearer to rows of their own topic or source.
+    But if they are served already, they lie so close to it that a sketch shows it.
     """
     codes, threads, found = rows.codes, problem.threads, list[Codes]()
     for purpose in (10, 11):
         means = codes[rows.urn.draw(count, problem.salt(purpose))[0]]
+        if is_served:
+            codes = sketches.sketched(codes, codes, _HUB_STEPS * len(codes) * count, threads)[0]
         for _ in range(_HUB_STEPS):
-            cell = search.nearest(codes, _stretched(means), threads)[0]
+            cell = sketches.top(codes, _stretched(means), 1, threads, None)[0][:, 0]
             means = codes.means(cell, len(means), rows.at_stake, threads)
         found.append(_means(space, rows.codes, cell, rows.at_stake, threads))
         if purpose == 10:

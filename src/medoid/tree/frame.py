@@ -13,14 +13,16 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
-from medoid.greedy.cells import Search, near
-from medoid.kernels.axes import enough_axes, main_axes, narrowed
+from medoid.greedy.cells import Search, near, suit_cells
+from medoid.kernels.axes import REGRET, Trial, main_axes, narrowed
 from medoid.kernels.codes import Codes, Space, embed, total
 from medoid.kernels.search import nearest, top
+from medoid.kernels.sketches import sketch_bytes
 from medoid.tree.tuning import TUNING
 
 _NEIGHBOURS = 8
 _AXES_ROWS = 8192
+_LEAST_LOOSE, _LOOSE_REGRET = 128, 0.25
 _CENTRE_PAIRS = 2048  # for each centre, in a search among centres
 _FLAT_STAKE = (
     0.2  # of the mean, for every row. Without it tight crowds get few cells, and overload their mergers
@@ -62,10 +64,20 @@ def seeds(sample: np.ndarray, cells: int, threads: int) -> pa.Table:
     def in_view(unit: bool) -> Frame:
         space = Space.around(sample, unit)
         codes = space.encode(sample[: max(_SEEDS * cells, _AXES_ROWS)], threads)
-        axes = enough_axes(main_axes(codes, threads), codes[1::2], codes[::2], threads)[0]
+        axes = _axes_for(codes, threads)
         return Frame(space, axes, narrowed(codes[: _SEEDS * cells], axes, threads), np.empty(0, np.int64))
 
     return _table([in_view(unit) for unit in (True, False)[: (1 + lengths_differ) * (len(sample) > 0)]])
+
+
+def _axes_for(codes: Codes, threads: int) -> Codes:
+    """Long rows may be routed on axes that only do for a sketch."""
+    main, trial = main_axes(codes, threads), Trial(codes[1::2], codes[::2], threads)
+    axes = trial.enough(main, REGRET)
+    is_wide = len(main) and sketch_bytes(codes.values.shape[1]) and not 0 < len(axes) <= _LEAST_LOOSE
+    if is_wide and suit_cells(codes, threads):
+        return trial.enough(main, _LOOSE_REGRET, _LEAST_LOOSE) or axes
+    return axes
 
 
 def votes(frames: pa.Table, sample: np.ndarray, threads: int) -> pa.Table:
@@ -105,7 +117,7 @@ def winners(frames: pa.Table, cast: Sequence[pa.Table], cells: int, threads: int
 class Frame:
     space: Space
     axes: Codes
-    """As many main ones as a rough search needs, if those are far fewer than all."""
+    """As many main ones as routing needs, if those are far fewer than all."""
     centres: Codes
     """On the axes, if there are any."""
     counts: np.ndarray

@@ -18,9 +18,8 @@ from medoid.greedy.race import raced_shortlist
 from medoid.greedy.shortlist import first_cut, possible_hubs, shortlist, stand_ins
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import coarse, search
-from medoid.kernels.axes import enough_axes, main_axes, narrowed
+from medoid.kernels.axes import REGRET, Trial, main_axes, narrowed, rescaled
 from medoid.kernels.codes import Codes, Space, spread, total
-from medoid.kernels.sketches import sketch_bytes
 from medoid.tree.ceilings import ceilings
 from medoid.tree.coreset import NO_TWIN, ROW, Role, Sample
 from medoid.tree.frame import Frame
@@ -30,6 +29,7 @@ from medoid.tree.tuning import TUNING
 _STAND_IN_COPIES = 32  # stand-ins hide their own clusters, so the leaves send this many leaves' worth of them
 _LEAST_CUT = 50_000  # rows
 _NEARLY = 0.9  # of the rows: to send so many, no search need tell which are the very worst
+_DENSE = 4.5  # rows for each that is sent. So mild a cut loses 0.001 of the gain if it sees only a few axes
 _FEW_AXES, _LOOSE_REGRET = 128, 0.35
 _GAUGE_CARE = 1 / 3  # of the usual pairs, on those axes. It loses 0.002 of the gain
 
@@ -98,8 +98,9 @@ def coreset(
     is_gauge = budget.picks >= _NEARLY * size and size >= _LEAST_CUT
     is_gauge = is_gauge and problem.objective.smooth and space is frame.space
     count = size // 4 + 1 if is_gauge or budget.picks >= size else budget.picks
-    among = _rougher(frame, demand, rough, threads) if is_gauge else rough
-    care = 1 if among is rough else _GAUGE_CARE
+    is_dense = rough.sketch is not None and count * _DENSE >= size
+    among = _rougher(demand, rough, threads) if is_gauge or is_dense else rough
+    care = _GAUGE_CARE if is_gauge and among is not rough else 1
     own = np.arange(size) if allowed is None else np.flatnonzero(allowed)
     searched = replace(demand, codes=among)
     if 0 < len(own) < size:
@@ -112,7 +113,10 @@ def coreset(
         picks = _distinct([picks, own], budget.picks)
     if not len(own):  # such a share hides no hub, and its set only shows how well rows can be served
         picks = finalist = sites = own
-    share = earned(codes[np.sort(tried[~np.isin(tried, held_out)])], trial, threads)
+    twin = rough if rough.values is codes.values else codes
+    share = earned(
+        twin[np.sort(tried[~np.isin(tried, held_out)])], replace(trial, codes=twin[held_out]), threads
+    )
     evidence = problem.evidence(share, opening.mean_score)
     cannot_judge = evidence.rows(TUNING.evidence) > opening.effective_rows
     is_seen = is_tried or evidence.rows(GREEDY.rows_per_hub) <= room * budget.leaves
@@ -165,12 +169,16 @@ def _searched(
     codes, threads, size = demand.codes, problem.threads, len(demand)
     may_sketch = problem.objective.smooth and problem.k >= GREEDY.least_sketched
     pairs = _pairs(problem.k, size, budget.leaves) * may_sketch
-    # If few rows travel, many axes cost more than they save beside a sketch.
-    needs_no_axes = _is_cut(problem.k, size, budget.picks) and sketch_bytes(len(frame.axes))
-    if needs_no_axes and (twin := sketched_if_safe(codes, codes, pairs, threads)[0]).sketch:
-        return None, twin
-    placed, rough = _on_axes(frame, demand, threads)
-    return placed, sketched_if_safe(rough, rough, 2 * pairs, threads)[0]
+    axes = frame.axes
+    regret, ratio = Trial(demand.drawn(512).codes, codes, threads).of(axes)
+    if regret < REGRET:
+        placed = frame.placed(codes, threads)
+        rough = rescaled(placed, ratio)
+        return placed, sketched_if_safe(rough, rough, 2 * pairs, threads)[0]
+    rough = sketched_if_safe(codes, codes, 2 * pairs, threads, axes if regret < _LOOSE_REGRET else None)[0]
+    if not len(axes):
+        return codes, rough
+    return rough.sketch.codes if rough.sketch and rough.sketch.axes is axes else None, rough
 
 
 def _is_cut(k: int, size: int, count: int) -> bool:
@@ -178,32 +186,17 @@ def _is_cut(k: int, size: int, count: int) -> bool:
     return k >= GREEDY.least_cut_picks and size >= max(GREEDY.rows_per_sent * count, _LEAST_CUT)
 
 
-def _on_axes(frame: Frame, demand: Demand, threads: int) -> tuple[Codes | None, Codes]:
-    """The rows as the frame places them, if that will do for a rough search; and that search's codes."""
-    codes, axes = demand.codes, frame.axes
-    if not len(axes):
-        return codes, codes
-    axes, ratio = enough_axes(axes, demand.drawn(512).codes, codes, threads, len(axes))
-    if not len(axes):
-        return None, codes
-    placed = frame.placed(codes, threads)
-    return placed, _rescaled(placed, ratio)
-
-
-def _rougher(frame: Frame, demand: Demand, rough: Codes, threads: int) -> Codes:
-    """For picks that only show how well the rows can be served."""
+def _rougher(demand: Demand, rough: Codes, threads: int) -> Codes:
+    """For picks that are a large part of the share, or only show how well the rows can be served."""
     codes, most = demand.codes, min(rough.values.shape[1] // 2, 2 * _FEW_AXES)
     if most < _FEW_AXES:
         return rough
-    axes = frame.axes[:most] if len(frame.axes) else main_axes(codes, threads, most)
-    axes, ratio = enough_axes(axes, demand.drawn(512).codes, codes, threads, _FEW_AXES, _LOOSE_REGRET)
-    return _rescaled(narrowed(codes, axes, threads), ratio) if len(axes) else rough
-
-
-def _rescaled(narrow: Codes, ratio: float) -> Codes:
-    """So that losses keep their meaning, if squared distances there are that many times the true ones."""
-    factor = np.float32(1 / math.sqrt(ratio))
-    return Codes(narrow.values, narrow.scale * factor, narrow.norm * (factor * factor))
+    trial = Trial(demand.drawn(512).codes, codes, threads)
+    is_twin = rough.values is codes.values
+    if is_twin and rough.sketch and (found := trial.of(rough.sketch.axes))[0] < _LOOSE_REGRET:
+        return rescaled(rough.sketch.codes, found[1])
+    axes = trial.enough(main_axes(codes, threads, most), _LOOSE_REGRET, _FEW_AXES)
+    return rescaled(narrowed(codes, axes, threads), trial.of(axes)[1]) if len(axes) else rough
 
 
 def leaf_picks(

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from medoid.greedy.cells import near
+from medoid.greedy.cells import near, sketched_if_safe
 from medoid.greedy.demand import Demand
 from medoid.greedy.evidence import Evidence
 from medoid.greedy.greedy import earned
@@ -71,7 +71,10 @@ class Problem:
         codes, loss = self.encode(space, vectors), None
         if self.given is not None and len(self.given):
             pairs = len(codes) * (_GIVEN_PAIRS + len(self.given) / 8)
-            given = near(codes, space.encode(self.given, self.threads), pairs, self.threads)[0]
+            rows, sites = codes, space.encode(self.given, self.threads)
+            if self.objective.smooth:
+                rows, sites = sketched_if_safe(rows, sites, min(pairs, len(rows) * len(sites)), self.threads)
+            given = near(rows, sites, pairs, self.threads, spare=1 if rows.sketch else 0)[0]
             exact = Space(space.unit, None)
             distance = [
                 search.row_distances(exact.encode(vectors[part]), exact.encode(self.given[given[part]]))

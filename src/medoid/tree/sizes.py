@@ -8,6 +8,7 @@ from functools import cached_property
 import numpy as np
 
 from medoid.errors import BadRequest
+from medoid.kernels.sketches import sketch_bytes
 from medoid.tree.costs import USUAL_MEMORY, judge_rows, pick_memory
 from medoid.tree.frame import cell_count
 from medoid.tree.leaf import LeafBudget
@@ -89,7 +90,8 @@ class Sizes:
         most = k + bisect.bisect(range(k + 1, int(self.shares.max()) + 1), self.room, key=self.sent)
         wanted = max(min(leaves, many) * k, few * k, TUNING.least_candidates)
         picks, rows, judges = (-(-count // leaves) for count in (wanted, self.rows, judge_rows(self.dim)))
-        depth = TUNING.ceiling_depth[min(self.rows, self.total) > TUNING.small_rows]
+        depths = TUNING.long_ceiling_depth if sketch_bytes(self.dim) else TUNING.ceiling_depth
+        depth = depths[min(self.rows, self.total) > TUNING.small_rows]
         return LeafBudget(leaves, min(picks, most), rows, judges, depth)
 
     def buckets(self, budget: LeafBudget) -> int:
