@@ -183,7 +183,7 @@ def sketched_if_safe(
 
 
 def suit_cells(rows: Codes, threads: int) -> bool:
-    """Rows of rare topics may suit no cell. They then gather in one in the middle, where they meet their like.
+    """Rows of rare topics may suit no cell. They gather in one in the middle, and there meet their like.
 
     A few axes would scatter them, and that loses up to a tenth of the gain.
     """

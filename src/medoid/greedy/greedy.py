@@ -52,7 +52,7 @@ def greedy(
 
 
 def losses(picks: Codes, rows: Demand, threads: int) -> np.ndarray:
-    """What each row has at stake after the picks, as exactly as the codes can tell. A sketch adds a little."""
+    """What each row has at stake after the picks, as exactly as the codes or their sketch can tell."""
     if not len(picks):
         return rows.at_stake
     if not (isinstance(picks, Traced) and isinstance(rows.codes, Traced)):

@@ -27,8 +27,8 @@ def sketched(
 ) -> list[Codes]:
     """Both with sketches, if a trial says that searches of so many pairs in all would gain.
 
-    `axes` are given if the rows must be put on those anyway. With few `picks` the pairs that count lie far apart,
-    and the axes make something else of those.
+    `axes` are given if the rows must be put on those anyway. With few `picks` the pairs that count lie far
+    apart, and the axes make something else of those.
     """
     if not may_pay(rows, sites, pairs):
         return [rows, sites]

@@ -62,7 +62,7 @@ class Tuning:
     """About so many of the final picks lie below a sampled row's ceiling: up to `small_rows`, and past them,
     where the root has no time for more edges."""
     long_ceiling_depth: tuple[float, float] = (2, 1.4)
-    """Among long vectors a row's nearest picks stand out more, and lower ceilings spare a fifth of a merger."""
+    """Among long vectors a row's nearest picks stand out more. Lower ceilings spare a fifth of a merger."""
 
     # Mergers and the root.
     merger_picks: int = 50_000
