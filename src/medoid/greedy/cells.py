@@ -60,8 +60,7 @@ class Search:
 
         It takes more if most of a hub's rows would not meet it otherwise, be they made up or real.
         """
-        # Far hubs may differ from strangers on any axes, and a pair at a threshold gains as much as any.
-        is_sure = (hubs.radius > 0 and hubs.places > 0) or not demand.objective.smooth
+        is_sure = hubs.radius > 0 or not demand.objective.smooth  # a pair at a threshold gains as much as any
         sketch = None if is_sure else demand.codes.sketch
         plain = Search(demand.codes, threads, None, (), sketch, is_sure)
         points, radius = demand.codes, hubs.radius if hubs.places else 0

@@ -77,8 +77,8 @@ def _searched(candidates: Codes, demand: Demand, k: int, effort: Effort, is_hurr
     threads, rows = effort.threads, max(TUNING.rows_per_pick * k, TUNING.least_rows)
     listing = effort.at_least(len(candidates) * TUNING.shortlist_pairs * min(math.sqrt(max(k / 2500, 1)), 4))
     if demand.objective.smooth:
-        pairs = 3 * min(len(demand), rows) * _settling_pairs(k)
-        pairs = max(pairs, 4 * min(effort.pairs, len(demand) * len(candidates)))
+        settled = 3 * min(len(demand), rows) * _settling_pairs(k)
+        pairs = max(settled, 4 * min(effort.pairs, len(demand) * len(candidates)))
         codes, candidates = sketched_if_safe(demand.codes, candidates, pairs, threads, picks=k)
         demand = replace(demand, codes=codes)
     # With few picks too many pairs pass a screen. So sketches alone find the places, and races the picks.

@@ -106,25 +106,30 @@ class Trial:
         return search.distances(self._rows, self._sites, self._threads)
 
     def of(self, axes: Codes) -> tuple[float, float]:
-        """The *regret*, and what the axes make of near distances.
-
-        That is what wrong choices of site add, as a part of what dropping three sites in four would.
-        """
+        """As `regret_of`."""
         rows, sites, threads = self._rows, self._sites, self._threads
         if not (len(axes) and len(rows)) or len(sites) < _TRIAL_ROWS or rows.values.dtype != np.int8:
             return math.inf, 1.0
         seen = search.distances(narrowed(rows, axes, threads), narrowed(sites, axes, threads), threads)
-        true, seen = (np.where(self._true == 0, each.max(), each) for each in (self._true, seen))
-        best, fewer = total(true.min(axis=1)), total(true[:, ::4].min(axis=1))
-        if fewer <= best:
-            return math.inf, 1.0
-        found = total(true[np.arange(len(rows)), seen.argmin(axis=1)])
-        return (found - best) / (fewer - best), (total(seen.min(axis=1)) or best) / best
+        return regret_of(self._true, seen)
 
     def enough(self, axes: Axes, regret: float, least: int = 0) -> Codes:
         """The fewest with less regret, or none."""
         tried = (axes.first(width) for width in WIDTHS if least <= width <= len(axes))
         return next((each for each in tried if self.of(each)[0] < regret), axes.codes[:0])
+
+
+def regret_of(true: np.ndarray, seen: np.ndarray) -> tuple[float, float]:
+    """From some rows' squared distances to some sites. And what the axes make of near distances.
+
+    The *regret* is what wrong choices of site add, as a part of what dropping three sites in four would.
+    """
+    true, seen = [np.where(true == 0, each.max(), each) for each in (true, seen)]
+    best, fewer = total(true.min(axis=1)), total(true[:, ::4].min(axis=1))
+    if fewer <= best:
+        return math.inf, 1.0
+    found = total(true[np.arange(len(true)), seen.argmin(axis=1)])
+    return (found - best) / (fewer - best), (total(seen.min(axis=1)) or best) / best
 
 
 def _integers(rows: np.ndarray) -> np.ndarray:

@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from medoid.kernels import search
-from medoid.kernels.axes import main_axes, narrowed, rescaled
+from medoid.kernels.axes import main_axes, narrowed, regret_of, rescaled
 from medoid.kernels.codes import Codes, Sketch, spread
 from medoid.kernels.search import Probes, Screen
 
@@ -19,6 +19,8 @@ _AXES = 128  # cells on 64 lose up to 0.008 of the gain, and 192 gain 0.002 for 
 _TRIAL_ROWS, _TRIAL_SITES, _NEIGHBOURS = 256, 2048, 4
 _LEAST_SITES = 512
 _RECALL = 0.6  # of the pairs at a row's very limit, which gain nothing. Nearer ones are far surer
+_MOST_REGRET = 0.3  # real embeddings have 0.1. At 0.6 to 0.9 picks lose up to a fifth of their gain
+_KEPT_GAIN, _LEAST_EDGES = 0.95, 16
 _EDGE_SHARE = 1 / 400  # of the pairs in a usual search
 
 
@@ -27,8 +29,8 @@ def sketched(
 ) -> list[Codes]:
     """Both with sketches, if a trial says that searches of so many pairs in all would gain.
 
-    `axes` are given if the rows must be put on those anyway. With few `picks` the pairs that count lie far
-    apart, and the axes make something else of those.
+    `axes` are given if the rows must be put on those anyway. A search for so many final `picks` is stricter,
+    and if those are few, the pairs that count lie far apart.
     """
     if not may_pay(rows, sites, pairs):
         return [rows, sites]
@@ -46,6 +48,8 @@ def sketched(
     passing = np.count_nonzero(seen <= shares[int(0.75 * len(shares))] * distance[:, -1:]) / distance.size
     cost = (len(axes) + 64) * (1 + dim * count / pairs) + passing * _EDGE_SHARE * _pair_cost(dim)
     if cost >= 0.75 * (dim + 64):
+        return [rows, sites]
+    if picks and regret_of(search.distances(tried, others, threads), seen)[0] >= _MOST_REGRET:
         return [rows, sites]
     if picks and (few := _NEIGHBOURS * picks) < len(others):
         near, distance = search.top(tried, others[:few], _NEIGHBOURS, threads)
@@ -92,13 +96,29 @@ def screen(points: Codes, sites: Codes, limit: np.ndarray, probes: Probes | None
     """For `search.pairs`, unless too many would pass."""
     if not (sketch := points.sketch) or (pairs := _pairs(points, sites, probes)) < 1 << 20:
         return None
-    others, limit = narrow(sites, sketch, 1), limit * np.float32(sketch.stretch)
-    tried = spread(np.arange(len(points)), _TRIAL_ROWS)
-    passes = search.distances(others[spread(np.arange(len(sites)), 1021)], sketch.codes[tried]) < limit[tried]
+    others, tried = narrow(sites, sketch, 1), spread(np.arange(len(points)), _TRIAL_ROWS)
+    some = spread(np.arange(len(sites)), 1021)
+    seen, true = (
+        search.distances(others[some], sketch.codes[tried]),
+        search.distances(sites[some], points[tried]),
+    )
+    limit = limit * max(np.float32(sketch.stretch), _needed(seen, true, limit[tried]))
+    passes = seen < limit[tried]
     # About half of those lie in cells that are visited.
     passing = np.count_nonzero(passes) / passes.size * max(len(points) * len(sites) / 2, pairs)
     dim, width = points.values.shape[1], len(sketch.axes)
     return Screen(sketch.codes, others, limit) if passing * _pair_cost(dim) < pairs * (dim - width) else None
+
+
+def _needed(seen: np.ndarray, true: np.ndarray, limit: np.ndarray) -> np.float32:
+    """The stretch that keeps most of these pairs' gain. Good picks may stand out on other axes than the main."""
+    site, row = np.nonzero((true < limit) & (true > limit / 4))  # a row's own site is sure to pass
+    if len(row) < _LEAST_EDGES:
+        return np.float32(0)
+    needs = seen[site, row] / limit[row]
+    order = np.argsort(needs, kind="stable")
+    gains = (1 - true[site, row] / limit[row])[order].cumsum(dtype=np.float64)
+    return needs[order[gains.searchsorted(_KEPT_GAIN * gains[-1])]]
 
 
 def top(

@@ -14,7 +14,7 @@ from medoid.greedy.demand import Demand
 from medoid.greedy.greedy import earned, greedy
 from medoid.greedy.shortlist import shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
-from medoid.kernels import search, sketches
+from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, total
 from medoid.kernels.objectives import Rbf
 from medoid.kernels.threads import map_in_threads
@@ -28,6 +28,7 @@ _SPAN = 64
 _RIVALS, _SPARE_RIVALS, _RIVAL_PAIRS = 2, 64, 500
 _DRAWN = 0.3  # of the rivals' centres start from rows drawn by loss, as greedy on a sample favours piles
 _STEPS, _HUB_STEPS = 2, 5  # of k-means
+_FOR_HUBS, _LISTED = 256, 3  # numbers of a served row, and the means that are then measured in full
 _BAR = 3  # the rank of the sampled row that sets it. The first may be the centre's own seed
 _HELD_OUT = 2048
 _LEAST_SCORE = 0.2  # with less, the rows of a hub that is twice as good are too unlike for k-means
@@ -188,20 +189,27 @@ def _of_hubs(space: Space, rows: Demand, count: int, problem: Problem, is_served
     """The means of plain k-means, and of clusters that cut across those.
 
     A hub's rows may gain nothing from each other, and may lie nearer to rows of their own topic or source.
-    But if they are served already, they lie so close to it that a sketch shows it.
+    But if they are served already, they lie so close to it that a part of their numbers shows it.
     """
     codes, threads, found = rows.codes, problem.threads, list[Codes]()
     for purpose in (10, 11):
         means = codes[rows.urn.draw(count, problem.salt(purpose))[0]]
-        if is_served:
-            codes = sketches.sketched(codes, codes, _HUB_STEPS * len(codes) * count, threads)[0]
+        narrow = _narrowed(codes, _FOR_HUBS) if is_served and count > _FOR_HUBS else codes
         for _ in range(_HUB_STEPS):
-            cell = sketches.top(codes, _stretched(means), 1, threads, None)[0][:, 0]
+            cell = _nearest_of_few(codes, narrow, _stretched(means), threads)
             means = codes.means(cell, len(means), rows.at_stake, threads)
         found.append(_means(space, rows.codes, cell, rows.at_stake, threads))
         if purpose == 10:
             codes = _less(codes, means, (np.bincount(cell, rows.at_stake) > 0).cumsum()[cell] - 1, threads)
     return found
+
+
+def _nearest_of_few(codes: Codes, narrow: Codes, means: Codes, threads: int) -> np.ndarray:
+    if narrow is codes:
+        return search.nearest(codes, means, threads)[0]
+    listed = search.top(narrow, _narrowed(means, _FOR_HUBS), min(_LISTED, len(means)), threads)[0]
+    best = search.listed_distances(codes, means, listed, threads).argmin(axis=1)
+    return listed[np.arange(len(listed)), best]
 
 
 def _stretched(means: Codes) -> Codes:
@@ -236,12 +244,12 @@ def _with_bars(centres: Centres, rows: Codes, threads: int) -> Centres:
     return replace(centres, bar=np.where(bar < 0, known[len(known) // 2], bar))
 
 
-def _narrowed(codes: Codes) -> Codes:
+def _narrowed(codes: Codes, narrow: int = _NARROW) -> Codes:
     """On random axes, where distances are roughly kept."""
-    if codes.values.dtype != np.int8 or (width := codes.values.shape[1]) < 2 * _NARROW:
+    if codes.values.dtype != np.int8 or (width := codes.values.shape[1]) < 2 * narrow:
         return codes
-    values = np.ascontiguousarray(codes.values[:, -_NARROW:])
-    scale = codes.scale * np.float32(math.sqrt(width / _NARROW))
+    values = np.ascontiguousarray(codes.values[:, -narrow:])
+    scale = codes.scale * np.float32(math.sqrt(width / narrow))
     if width % _SPAN:  # only whole spans of a code keep the bounds that the kernels rely on: see tile.h
         return codes.like(values * scale[:, None])
     squares = np.einsum("ij,ij->i", values, values, dtype=np.int32).astype(np.float32)

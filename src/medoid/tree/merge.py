@@ -85,24 +85,26 @@ def offers(
 
     sites = np.arange(len(codes))
     homes = int(np.count_nonzero(is_home))
-    if (listed := int(count * TUNING.listed_per_offer[codes.sketch is not None and not hubs.radius])) < len(
-        codes
-    ):
+    is_screened = codes.sketch is not None and not hubs.radius
+    pairs_each = TUNING.screened_pairs if is_screened else (TUNING.merger_pairs, 2 * TUNING.merger_pairs)
+    if (listed := int(count * TUNING.listed_per_offer[is_screened])) < len(codes):
         # Every row needs some pairs, and where visitors are many their cells alone would take them all.
         for_rows = min(len(demand) // 8, 3 * len(codes))
-        effort = problem.effort(max(len(codes), least_rows // 2, for_rows) * TUNING.merger_pairs)
+        effort = problem.effort(max(len(codes), least_rows // 2, for_rows) * pairs_each[0])
         # Under a threshold a search for hubs on all rows lists every edge, and leaves a shortlist none.
         is_all = not problem.objective.smooth and hubs.radius and hub_rows(demand, hubs) == len(demand)
         sites = sites[:0] if is_all else np.sort(shortlist(codes, demand, wanted.places, listed, effort))
         if hubs.radius:
             found = possible_hubs(codes, demand, sites[:0], hubs, effort, listed if is_all else 0)
             sites = np.union1d(sites, found)
-    pairs = max(homes, least_rows) * 2 * TUNING.merger_pairs
+    pairs = max(homes, least_rows) * pairs_each[1]
     effort = problem.effort(max(pairs, GREEDY.least_pairs / 4))
 
-    def edges(sites: np.ndarray, demand: Demand, pairs: float) -> tuple[Demand, Graph]:
+    def edges(
+        sites: np.ndarray, demand: Demand, pairs: float, rows: np.ndarray | slice = slice(None)
+    ) -> tuple[Demand, Graph]:
         search = Search.within(demand, demand.limit, codes[sites], pairs, threads, hubs)
-        return edges_within(codes, sites, demand, sample.rows["number"], _MOST_EDGES, search, hubs)
+        return edges_within(codes, sites, demand, sample.rows["number"][rows], _MOST_EDGES, search, hubs)
 
     thinned, graph = edges(sites, demand, effort.pairs)
     picks = graph.greedy(thinned.weight, demand.loss, wanted.most if wanted.radius else count, threads)
@@ -120,7 +122,11 @@ def offers(
     index, facts = index[order], facts[order]
 
     lacking = np.setdiff1d(index, sites)
-    more = edges(lacking, thinned, effort.pairs / 4)[1]
+    if is_screened and len(lacking):  # they serve the region's own rows, and are too few for cells
+        more = edges(lacking, thinned.take(own), effort.pairs / 4, own)[1]
+        more = replace(more, row=own.astype(np.int32)[more.row])
+    else:
+        more = edges(lacking, thinned, effort.pairs / 4)[1]
     place = np.empty(len(codes), np.int64)
     place[np.append(sites, lacking)] = np.arange(len(sites) + len(lacking))
     graph = graph.joined(more).only(place[index])

@@ -73,7 +73,8 @@ class Problem:
             pairs = len(codes) * (_GIVEN_PAIRS + len(self.given) / 8)
             rows, sites = codes, space.encode(self.given, self.threads)
             if self.objective.smooth:
-                rows, sites = sketched_if_safe(rows, sites, min(pairs, len(rows) * len(sites)), self.threads)
+                met = min(pairs, len(rows) * len(sites))
+                rows, sites = sketched_if_safe(rows, sites, met, self.threads, picks=len(sites))
             given = near(rows, sites, pairs, self.threads, spare=1 if rows.sketch else 0)[0]
             exact = Space(space.unit, None)
             distance = [

@@ -75,6 +75,8 @@ class Tuning:
     """So many leaves mean more machines than the usual regions, and each machine should have a merger."""
     merger_pairs: int = 6000
     """For each candidate in the shortlist, and for each sampled row, over all its visits, for the edges."""
+    screened_pairs: tuple[int, int] = (9000, 4200)
+    """The same two, if most pairs meet only on a sketch. Three times the latter gain 0.001."""
     pool_per_pick: float = 3.5
     """Offers that the root takes. Several regions offer one small topic, so 2.5 can lose 0.03 of the gap."""
     least_pool: int = 1024
