@@ -111,7 +111,7 @@ def screen(points: Codes, sites: Codes, limit: np.ndarray, probes: Probes | None
 
 
 def _needed(seen: np.ndarray, true: np.ndarray, limit: np.ndarray) -> np.float32:
-    """The stretch that keeps most of these pairs' gain. Good picks may stand out on other axes than the main."""
+    """The stretch that keeps most of these pairs' gain. Good picks may stand out on minor axes."""
     site, row = np.nonzero((true < limit) & (true > limit / 4))  # a row's own site is sure to pass
     if len(row) < _LEAST_EDGES:
         return np.float32(0)
