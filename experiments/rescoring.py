@@ -79,8 +79,9 @@ class ByLists:
         old, members, distance = self._rows[stays], self._members[stays], self._distance[stays]
         if len(new := np.setdiff1d(picks, self._pool)):
             more, far = self._nearest(old, new, self.JOINING)
+            end = np.minimum(_end(distance), far[:, -1:])  # beyond it, a member may be missing
             members, distance = np.hstack([members, more]), np.hstack([distance, far])
-            distance[distance > far[:, -1:]] = np.inf  # others may be as near, so the list ends there
+            distance[distance > end] = np.inf
             order = np.argsort(distance, axis=1)[:, : self.LENGTH]
             members, distance = (np.take_along_axis(each, order, 1) for each in (members, distance))
             self._pool = np.append(self._pool, new)
@@ -94,8 +95,7 @@ class ByLists:
         k, rank_of = len(picks), np.full(len(self._vectors), len(picks), np.int32)
         rank_of[picks] = np.arange(k)
         ranks, distance = rank_of[self._members], self._distance
-        end = np.where(np.isfinite(distance), distance, 0).max(axis=1, keepdims=True)
-        first = np.where(distance < end - self.MARGIN, ranks, k).min(axis=1)
+        first = np.where(distance < _end(distance) - self.MARGIN, ranks, k).min(axis=1)
         order = np.argsort(ranks, axis=1)
         ranks, distance = (np.take_along_axis(each, order, 1) for each in (ranks, distance))
         may_be = distance < np.minimum.accumulate(distance, axis=1) + self.MARGIN
@@ -109,6 +109,10 @@ class ByLists:
             found = finder._searches(everyone[:0], np.empty(0), gaps, everyone[:0], everyone[:0])
             (pairs := np.concatenate([listed, *found])).sort()
             return finder.replayed(pairs, finder.measured(pairs))[0]
+
+
+def _end(distance: np.ndarray) -> np.ndarray:
+    return np.where(np.isfinite(distance), distance, 0).max(axis=1, keepdims=True)
 
 
 def pick(asked: argparse.Namespace) -> None:
@@ -143,11 +147,15 @@ def score(asked: argparse.Namespace) -> None:
             both = vectors[rows], vectors[picks]
             with timed("plain"):
                 found.append(exact.cover(OBJECTIVE, *both, None))
-        differ = len({(each.nearest.tobytes(), each.sums.tobytes()) for each in found}) > 1
+        same = [
+            np.array_equal(each.sums, found[0].sums) and (each.nearest == found[0].nearest).all()
+            for each in found
+        ]
         month.update(SECONDS)
         seconds = ", ".join(f"{name} {each:.2f}" for name, each in SECONDS.items())
         print(
-            f"day {day}: {np.isin(picks, before).mean():.2%} stay; {seconds}", "DIFFER" * differ, flush=True
+            f"day {day}: {np.isin(picks, before).mean():.2%} stay; {seconds}; agree: {np.array(same)}",
+            flush=True,
         )
     print("in all:", dict(month))
 
