@@ -52,6 +52,7 @@ def growing(world, start_cluster, monkeypatch):
 
     with world.everywhere():
         monkeypatch.setattr(warm, "_MANY_PICKS", K)
+        monkeypatch.setattr(warm, "_MUCH_WORK", 0)
         monkeypatch.setattr(exact, "recorded", counting)
         monkeypatch.setattr("medoid.kernels.records._FIRST_BLOCK", 8)
 

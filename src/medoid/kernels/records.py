@@ -106,7 +106,7 @@ def cover(
 
 def extra_bytes(points: int, picks: int, has_earlier: bool) -> int:
     """Beyond those of `exact.cover`."""
-    return (16 if has_earlier else 8) * _room(points, picks)
+    return (24 if has_earlier else 8) * _room(points, picks)
 
 
 def places_in(prints: np.ndarray, earlier: np.ndarray) -> np.ndarray:
@@ -140,6 +140,13 @@ def _longest_rise(numbers: list[int]) -> list[int]:
         if lengths[place] == len(ends) - len(places) - 1:
             places.append(place)
     return places
+
+
+def _merged(is_first: np.ndarray, first: np.ndarray, second: np.ndarray) -> np.ndarray:
+    """In a third of the memory that `np.insert` takes."""
+    both = np.empty(len(is_first), first.dtype)
+    both[is_first], both[~is_first] = first, second
+    return both
 
 
 def _room(points: int, picks: int) -> int:
@@ -179,16 +186,18 @@ class _Search:
         if searched >= _MOST_SEARCHED * len(keys) * len(self.picks):
             return None
         closeness = self.measured(pairs) if closeness is None else closeness
-        found = [np.empty(0, np.int64)]
+        found, room = [np.empty(0, np.int64)], _room(len(keys), len(self.picks)) - len(pairs)
         for more in self._searches(pairs, closeness, gaps, new, known < 0):
-            if more is None:
+            if more is None or (room := room - len(more)) < 0:
                 return None
             found.append(more)
         (more := np.concatenate(found)).sort()
+        del found
         if not len(more):
             return pairs, closeness
-        at = pairs.searchsorted(more)
-        return np.insert(pairs, at, more), np.insert(closeness, at, self.measured(more))
+        is_old = np.ones(len(pairs) + len(more), bool)
+        is_old[pairs.searchsorted(more) + np.arange(len(more))] = False
+        return _merged(is_old, pairs, more), _merged(is_old, closeness, self.measured(more))
 
     def _searches(
         self, pairs: np.ndarray, closeness: np.ndarray, gaps: _Gaps, new: np.ndarray, is_unknown: np.ndarray

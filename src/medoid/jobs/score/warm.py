@@ -27,6 +27,7 @@ from medoid.rows.schema import HASH, VECTOR, to_matrix
 
 _MANY_PICKS = 4096
 """With fewer, leaving records would slow a cold job, and measuring them again would be most of a warm one."""
+_MUCH_WORK = 3_000_000  # picks times dimensions. From here on, leaving them adds 3% to the pass at most
 _SAMPLED = 20  # picks in a label
 _LEAST_LIKENESS = 0.5
 _LEAST_KIN = 0.95  # of the picks. Two lists that have parted further each keep their own memos
@@ -108,7 +109,8 @@ def cover(
 def _has_records(job: Job, picks: int) -> bool:
     request = job.request
     is_plain = estimates.is_plain(request) and not (request.weight or job.attachments.get("given"))
-    return is_picking(request) and is_plain and (is_refresh(job) or picks >= _MANY_PICKS)
+    is_long = picks >= _MANY_PICKS and picks * job.schema.dim >= _MUCH_WORK
+    return is_picking(request) and is_plain and (is_refresh(job) or is_long)
 
 
 def _sampled(picks: int) -> np.ndarray:
