@@ -6,6 +6,7 @@ record before it has gone. So only three kinds of pair need a search: a new poin
 with every point, and a point with the picks in the *gap* after a record that it has lost.
 
 Points and picks are recognised by their vectors, so any earlier records are safe to offer.
+See journal/rescoring.md.
 """
 
 import math
