@@ -38,7 +38,7 @@ Each machine reads its four files at once, so no file is left for a fast one to 
 Now, once half of the feeds have ended, the tenth with the most rows left get a second reader. It begins at the last part that was written, which it only compares, and the first to write a part goes on alone.
 It gives up after three parts, and a feed is tried ever more seldom. No times are compared, and a wrong guess costs a few parts' reading.
 
-- Only a Parquet file with a time or a tag is entered in the middle. A change then shows by its tags and that one part, which is what a lone reader has to go by too.
+- Only a Parquet file with a time or a tag is entered in the middle. A change was to show by its tags and that one part, [which was not enough](bugs/second-reader-mixes-versions.md).
   A node that takes over after a failure still reads and compares all the earlier parts. Other files get a second reader only if the first has made no part.
 - **Wrong guess:** that any late feed should be raced. A test whose commits were slow got a fifth commit for four parts. A feed that waits for room or for its turn is now left alone.
 

@@ -186,6 +186,17 @@ class File:
         """A server may give neither a time nor a tag."""
         return self.changed != str([None] * len(_VERSION_KEYS))
 
+    def edition(self) -> str:
+        """The same for two readers only if they are given the same bytes, or empty if that is not known.
+
+        It is stricter than `check_unchanged`, which allows for mirrors, and for copies that keep their time.
+        """
+        with reading(self.name):
+            if self.is_local:
+                info = self.filesystem.info(self.path)
+                return str([info[key] for key in ("ino", "created", "mtime")])
+            return self.filesystem.edition(self.path) if listing.is_web(self.filesystem) else self.version
+
     def first(self, size: int) -> bytes:
         with reading(self.name), self.open(in_order=False) as source:
             return source.read(size)

@@ -91,7 +91,9 @@ class ReadPart(msgspec.Struct, frozen=True, kw_only=True):
     first_row: int = 0
     """The count of their rows."""
     skips: bool = False
-    """Whether a node may begin there, and not read them again. Then only its tags show a file's change."""
+    """Whether a node may begin there, and not read them again, if it is given the same edition."""
+    edition: str = ""
+    """One of the file that is known to give the earlier parts."""
 
     @property
     def can_skip(self) -> bool:
@@ -106,6 +108,7 @@ class ReadPart(msgspec.Struct, frozen=True, kw_only=True):
             earlier=digest([self.earlier, part.name]),
             first_row=self.first_row + part.rows + part.skipped_rows,
             skips=False,
+            edition=part.edition,
         )
 
 
@@ -117,6 +120,8 @@ class Part(msgspec.Struct, frozen=True, kw_only=True):
     skipped: list[SkippedRow]
     doubts: list[str]
     is_last: bool
+    edition: str = ""
+    """The file's, if it can be entered in the middle and has had no other since its reader opened it."""
     taken: Taken | None = None
 
 

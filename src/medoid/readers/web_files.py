@@ -116,6 +116,9 @@ class _Remote:
         if not self._copy and (is_unproven or self._ask() != self.info):
             self.download()
 
+    def edition(self) -> str:
+        return "" if self._copy else "".join(self.info.get(key, "") for key in sorted(_VERSION))
+
     def read(self, start: int, end: int) -> bytes:
         take, wanted = partial(self._part, start, end), f"bytes={start}-{end - 1}"
         data = None if self._copy else self._fetch(take, Range=wanted)
@@ -190,6 +193,9 @@ class WebFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     def info(self, path: str, **_: Any) -> dict[str, Any]:
         return self._remote(path).info
+
+    def edition(self, path: str) -> str:
+        return self._remote(path).edition()
 
     def invalidate_cache(self, path: str | None = None) -> None:
         if path:

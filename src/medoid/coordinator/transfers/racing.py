@@ -34,6 +34,7 @@ class Feed:
         self._readers: dict[str, asyncio.Task[None]] = {}
         self.leader = first.feed
         self._looks = self._parts_then = 0
+        self._waited = self._most_waited = 0  # looks, for this part and for an earlier one
 
     async def read(self) -> None:
         self._start(self._last, self._last.shards[0].files[0].origin)
@@ -47,11 +48,12 @@ class Feed:
             self._keep_only(None)
 
     def race(self) -> None:
-        """Ever more seldom, since it may be the files' server that is slow."""
-        self._looks += 1
-        if self._looks.bit_count() > 1:
+        """Ever more seldom, since the files' server may be slow. A stall starts the count again."""
+        self._looks, self._waited = self._looks + 1, self._waited + 1
+        is_stuck = self._waited > 2 * self._most_waited + 1
+        if (self._waited if is_stuck else self._looks).bit_count() > 1:
             return
-        is_stuck, self._parts_then = self._parts == self._parts_then, self._parts
+        self._parts_then = self._parts
         if self._last.can_skip or is_stuck:  # or the second would first have to read all the earlier parts
             self._keep_only(self.leader)
             # From the last part that was made, which shows that it reads the same rows.
@@ -78,6 +80,7 @@ class Feed:
     def _take(self, order: ReadPart, part: Part) -> None:
         self._count(order, part)
         self._last, self._parts, self.has_ended = order, self._parts + 1, part.is_last
+        self._waited, self._most_waited = 0, max(self._most_waited, self._waited)
         self.rows_left -= part.rows + part.skipped_rows
         if order.feed != self.leader or self._parts >= self._parts_then + _RACED:
             self.leader = order.feed

@@ -56,6 +56,9 @@ def _make(
     left = _open.pop((order.feed, order.number), None)
     parts = left[0] if left else _reopened(order, confined())
     part, rows = next(parts)
+    if (left or order.skips) and order.edition not in ("", part.edition):
+        del rows  # they may not belong with the earlier parts, which this reader may never have seen
+        part, rows = next(parts := _reopened(replace(order, skips=False), confined()))
 
     def checked(schema: Schema) -> pa.Table:
         return rows if _fit(order.recipe.schema, schema) else check_rows(rows, schema)
@@ -68,7 +71,8 @@ def _make(
 
 def _reopened(order: ReadPart, confinement: Confinement) -> _Parts:
     """From the order's part on. Tags may not show a change, so the earlier parts must be those written."""
-    if order.skips and not order.first_row % order.recipe.batch_rows:  # or it would cut other batches
+    may_skip = order.skips and (order.edition or not order.number)
+    if may_skip and not order.first_row % order.recipe.batch_rows:  # or it would cut other batches
         return _parts(order, confinement, order.first_row)
     parts, again = _parts(order, confinement), replace(order, number=0, earlier="")
     for part, _ in islice(parts, order.number):
@@ -81,6 +85,8 @@ def _reopened(order: ReadPart, confinement: Confinement) -> _Parts:
 def _parts(order: ReadPart, confinement: Confinement, first_row: int = 0) -> _Parts:
     """It keeps none of a part's rows while it waits."""
     doubts = list[str]()
+    edition = order.shards[0].files[0].on(confinement.at).edition if order.can_skip else str
+    at_first = edition()
 
     def batches() -> Iterator[Batch]:
         for shard in order.shards:
@@ -101,6 +107,7 @@ def _parts(order: ReadPart, confinement: Confinement, first_row: int = 0) -> _Pa
             ],
             doubts=list(doubts),
             is_last=is_last,
+            edition=at_first if edition() == at_first else "",
         )
         doubts.clear()
         return part, rows
