@@ -27,7 +27,7 @@ as guests they would cost a sweep over the snapshot only to be gathered again.
 
 The rows are a match's pieces, under the same names, so the searches for those find them. A match deletes its pieces when it ends.
 A select cannot, as assignments and later columns need them. The search of orphaned files skips kept jobs, since a match cannot be kept.
-So `jobs keep` deletes the pieces, which also keeps them out of backups. A kept job then refuses new columns, and says to use `score`.
+So `jobs keep` first deleted the pieces. That was [a bug](bugs/kept-job-loses-outside-rows.md): now the search takes a kept job's pieces too, and only backups leave them out.
 
 ## Time
 
@@ -48,7 +48,20 @@ The same job varied by a third, so only the first row's cost stands out: about 0
 541 drawn jobs in process mixed the three sets with objectives, filters, least gains, routings, types and 3 to 200,000 rows.
 The 516 answers matched NumPy to 1e-7. The other 25 were refused, as no pick could score or none was far enough from the rows to avoid.
 They showed an older fault: with a target of one row, `--objective coverage --threshold auto` was refused as scoring 0 in 39 of 40 trials, inside the
-collection as well as outside. With three rows it never was.
+collection as well as outside. With three rows it never was. It is [fixed](bugs/auto-misses-a-one-point-target.md).
+
+A tester who wrote none of it then tried these on real processes, against NumPy and the in-process mode. Nothing else failed.
+
+| trial | outcome |
+|---|---|
+| 26 files, folders and collections, and 12 objects in Python | read alike, or refused with the cause |
+| each set with 21 other options, then scored and refreshed | the same bits as in process, or a documented refusal |
+| the same picks scored in turn for other sets and filters | no cache mixed them up |
+| both coordinators killed 0 to 0.8 s into a job with 600,000 rows, and one during an upload | the same gains |
+| 349,525 x 768, which is the limit, in each role | 10 to 14 s; the target's value matched to 1e-15 |
+| a token revoked between two pieces, and a full quota | the job ends, and no piece stays |
+| purges of the other collection, of its export, and of an export of the job's own | no byte stays |
+| a restore | the kept job pins the other snapshot again, but [lacks its rows](bugs/kept-job-loses-outside-rows.md) |
 
 ## The next batch
 

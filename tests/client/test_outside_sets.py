@@ -159,3 +159,12 @@ def test_refusals_name_the_cause(options, message):
 def test_a_set_past_the_limit_is_refused_before_it_is_read():
     with pytest.raises(TooLarge, match="--given-from has 1,000,000,000 rows"):
         points().select(5, given_from=np.broadcast_to(GIVEN[0], (10**9, DIM)))
+
+
+@pytest.mark.parametrize("copies", [1, 50])
+@pytest.mark.parametrize(("objective", "name"), [("coverage", "threshold"), ("rbf", "gamma")])
+def test_auto_reaches_a_target_that_is_one_point(copies, objective, name):
+    for seed in range(6):
+        target = 3 * blobs(1, seed + 9).repeat(copies, 0)
+        result = points().select(1, represent_from=target, objective=objective, **{name: "auto"})
+        assert result.value >= 0.36 * copies

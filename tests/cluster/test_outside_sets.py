@@ -91,7 +91,9 @@ def test_the_command_line_with_files_and_what_a_finished_job_gives(cluster, rows
     assert pq.read_table("there.parquet").equals(pq.read_table("here.parquet"))
     assert told["outside"]["given_from"] in (tmp_path / "page.html").read_text()
     cli("jobs", "keep", told["job"])
-    assert cli_json(*later)["ids"] == told["ids"] and "medoid score" in refusal(*later, "--columns", "half")
+    again = cli_json(*later, "--columns", "half", "--assignments", "kept.parquet")
+    assert again["gains"] == told["gains"] and again["columns"] == {"half": [row % 2 for row in told["ids"]]}
+    assert pq.read_table("kept.parquet").equals(pq.read_table("here.parquet"))
     assert "also an input" in refusal("select", "rows", "-k", 9, *common, "--out", "target.npy")
 
 
@@ -156,13 +158,16 @@ def test_a_job_over_http_waits_for_its_rows_and_outlives_its_coordinator(cluster
     assert http.call("DELETE", path)["state"] == "cancelled" and len(pieces(cluster)) == held
 
 
-@pytest.mark.parametrize("source", ["collection", "export", "dropped"])
+@pytest.mark.parametrize("source", ["collection", "export", "own export", "dropped"])
 def test_a_purge_of_an_outside_row_reaches_the_job(cluster, steward, client, tmp_path, source):
     ours, theirs = Crowd(cluster), Crowd(cluster)
+    theirs = ours if source == "own export" else theirs
     spared = ours.points.select(3, represent_from=theirs.points)
     theirs.write([late := f"{theirs.name}-late"])
     client.export(theirs.name, tmp_path / "export")
-    rows = tmp_path / "export" if source == "export" else theirs.points
+    rows = tmp_path / "export" if "export" in source else theirs.points
+    if source == "own export":  # so that the jobs' own snapshot stays
+        ours.points.delete([late])
     doomed, kept = ours.points.select(3, represent_from=rows), spared
     if source == "dropped":  # a kept job would refuse that
         theirs.points.drop()
@@ -178,3 +183,19 @@ def test_a_purge_of_an_outside_row_reaches_the_job(cluster, steward, client, tmp
         "done",
     ]
     assert client.job(kept.job).wait().ids == kept.ids
+    if source != "dropped":
+        cause = "since a purge" if "export" in source else "no longer repeatable"
+        assert cause in refusal("jobs", "result", kept.job, "--columns", "note")
+
+
+def test_a_full_quota_refuses_the_rows_and_keeps_none(cluster, rows, client):
+    reader, held = team_client(cluster, "read", "small").collection("rows"), len(pieces(cluster))
+    client.set_team("small", disk=1 << 20)
+    cluster.restart("coordinator")  # so that it knows the limit now
+    client.create_collection("large", DIM).insert(
+        range(20 * ROWS), many := np.tile(POOL.astype("f4"), (20, 1))
+    )
+    for source in many, "large":
+        with pytest.raises(medoid.TooLarge, match="team 'small'"):
+            reader.select(3, represent_from=source)
+        assert len(pieces(cluster)) == held

@@ -53,6 +53,7 @@ from medoid.catalog.purges import BAR_FILES, BARS, PURGES, Bar, Moment, Purge, i
 from medoid.catalog.rolls import ASK_AGAIN
 from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.catalog.used_names import add_marks, was_used
+from medoid.jobs.match.against import AGAINST
 from medoid.errors import BadRequest, Conflict, Error, Unavailable
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.digest import MODULUS
@@ -289,7 +290,9 @@ async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
             continue
         owner.jobs.append(job)
         files = await BLOBS.scan(store, job_blob(job.info, ""), revision)
-        owner.blobs |= {file.key: file.record for file in files}
+        # A purge searches a backup's jobs only by their own collection, so outside rows stay out.
+        pieces = job_blob(job.info, AGAINST)
+        owner.blobs |= {file.key: file.record for file in files if not file.key.startswith(pieces)}
     return list(saved.values())
 
 

@@ -354,8 +354,7 @@ class JobCatalog:
             stored.record, info=msgspec.structs.replace(stored.record.info, kept=True)
         )
         when = [JOBS.unchanged(stored), *map(SNAPSHOTS.exists, snapshot_keys(kept))]
-        pieces = BLOBS.delete_under(job_blob(kept.info, AGAINST))  # no purge searches a kept job's
-        return (await self._etcd.txn(when, [*storing(kept), pieces])).succeeded
+        return (await self._etcd.txn(when, storing(kept))).succeeded
 
     async def delete(self, stored: Stored[JobRecord], lease: int) -> bool:
         """False if the job, which must have ended, has changed."""
@@ -384,6 +383,7 @@ class JobCatalog:
         if stored := await JOBS.get(self._etcd, job):
             old = stored.record
             lists = [BLOBS.delete(job_blob(old.info, name)) for name in old.attachments]
+            lists.append(BLOBS.delete_under(job_blob(old.info, AGAINST)))
             await self._etcd.txn(
                 [JOBS.unchanged(stored), *when],
                 [JOBS.put(job, unrepeatable(old)), *lists, *also],

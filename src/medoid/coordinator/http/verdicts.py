@@ -106,8 +106,8 @@ class VerdictRoutes:
             if stored := await blobs.put_if(still_running(info), name, piece):
                 return pa.py_buffer(await self._data.replicas.read(stored)) == piece
         try:
-            if not info.options:  # a select holds its pieces until it is kept
-                return not info.kept and pa.py_buffer(await blobs.read(name)) == piece
+            if not info.options:  # a select holds on to its pieces
+                return pa.py_buffer(await blobs.read(name)) == piece
             result = decode_table(await blobs.read(job_blob(info, "result")))
         except NotFound:
             return True

@@ -69,7 +69,8 @@ class Erasure:
             await clock.refresh()
             info = replace(self.stored.record.info, state="collecting")
             await self._note(info=info, at=await clock.now(), erased=self._etcd.revision)
-        return self.stored.record != purge or any([reach.snapshots, reach.kept, reach.lists, has_mended])
+        has_erased = any([reach.snapshots, reach.kept, reach.lists, reach.pieces])
+        return self.stored.record != purge or has_erased or has_mended
 
     async def _retire(self) -> None:
         holding, uid = self.reach.snapshots, self.stored.record.uid
@@ -89,6 +90,7 @@ class Erasure:
         """Each compares with what was searched: a job that has been kept since waits for the next step."""
         jobs, reach = JobCatalog(self._etcd), self.reach
         await jobs.erase({job: reach.gone[job] for job in reach.results + reach.refusals}, kept=False)
+        await self._etcd.in_batches(map(BLOBS.delete_under, reach.pieces))
         for blob, content in reach.lists:  # first, since a backup's request is found through its result
             async with self._data.blobs.staged({blob.key: content}) as (in_time, named):
                 await self._etcd.txn([BLOBS.unchanged(blob), *in_time], named)

@@ -38,7 +38,7 @@ async def add_orphans(
 ) -> None:
     """`clean` names the searches that found nothing, and gains more."""
     columns, gone, unanswered = dict[str, set[str]](), dict[str, str](), set[str]()
-    lineage = await Lineage.read(data.context.etcd)
+    kept, lineage = set[str](), await Lineage.read(data.context.etcd)
     aim = lineage.aim_of(purge, asked_at)
     async for stored in breathing(stock.jobs):
         for source in sources_reached(stored, aim, lineage):
@@ -47,7 +47,8 @@ async def add_orphans(
                 if info.state == "refused" and info.failure != ERASED:
                     reach.refusals.append(stored.key)
                     reach.gone[stored.key] = gone[stored.key]
-                elif info.state != "refused" and not info.kept:
+                elif info.state != "refused":
+                    kept.update([stored.key] * info.kept)
                     columns.setdefault(stored.key, set()).add(source.column)
                     unanswered.update([stored.key] * (info.state != "done"))
     async for blob in breathing(stock.blobs if columns else []):
@@ -55,6 +56,8 @@ async def add_orphans(
         if job not in columns or job in reach.gone or part.startswith(f"{REQUEST}-"):
             continue
         if job in unanswered and not part.startswith((AGAINST, REQUEST)):  # all else comes from those
+            continue
+        if job in kept and not part.startswith(AGAINST):  # all else comes from the snapshots that it pins
             continue
         if (searched := f"{blob.record.name} {sorted(columns[job])}") in clean:
             continue
@@ -65,8 +68,11 @@ async def add_orphans(
             elif part == REQUEST:
                 clean.add(searched)
             elif await asyncio.to_thread(_has_any, table := decode_table(content), part, columns[job], ids):
-                reach.results.append(job)
-                reach.gone[job] = gone[job]
+                if job in kept:
+                    reach.pieces.add(blob.key.removesuffix(part) + AGAINST)
+                else:
+                    reach.results.append(job)
+                    reach.gone[job] = gone[job]
             elif ID in columns[job] and _has_groups(table):
                 reach.lists.append((blob, await asyncio.to_thread(_without_other_rows, table)))
             else:

@@ -75,6 +75,8 @@ class Reach:
     """For each kept job that must change, its result, and what may stay of that."""
     lists: list[tuple[Stored[File], pa.Buffer | bytes]] = field(default_factory=list)
     """The files of jobs on snapshots that stay which name the IDs, each with what takes its place."""
+    pieces: set[str] = field(default_factory=set)
+    """For each kept job that was sent some of the rows, how the names of its outside sets' files begin."""
     backups: list[InBackup] = field(default_factory=list)
     formers_in: set[str] = field(default_factory=set)
     """The backups that have the rows in an earlier collection of this name."""
@@ -110,7 +112,7 @@ class Reach:
     @property
     def in_catalog(self) -> bool:
         """Whether the catalog may still list anything with the rows."""
-        of_jobs = self.results, self.refusals, self.kept, self.lists, self.unsearched_jobs
+        of_jobs = self.results, self.refusals, self.kept, self.lists, self.pieces, self.unsearched_jobs
         return any([self.segments.files, self.snapshots, self.frames, self.in_annotations, *of_jobs])
 
     def told(self, info: PurgeInfo) -> PurgeInfo:

@@ -195,7 +195,7 @@ def check_default(
     else:
         return
     name = PARAMETERS[request.objective]
-    if spacing := measure(request, request.k, sample, inputs):
+    if points > 1 and (spacing := measure(request, request.k, sample, inputs)):
         raise BadRequest(
             f"the default {name} of {DEFAULTS[name]:g} does not suit these vectors: {fault}. "
             f"Use --{name} auto, which here is {number_for(request, spacing.distance)!r}, or name a number"
@@ -258,14 +258,19 @@ def measure(
             yield to_matrix(piece[VECTOR])[rows], picks, groups(piece)[rows]
 
     picks, rows = picks_for(points)
+    # With less, no candidate might cover any row of a target. Its rounding takes off under 0.5%.
+    least = 0.0
+    if has_target(request) and len(rows):
+        least = 1.01 * float(_of_pairs(request, to_matrix(points[VECTOR])[rows], picks)[0])
     if len(rows) < 2:
-        return None
+        return Spacing(least, np.empty(0)) if least else None
     own, pool = (groups(each.filter(~each[IS_EXTRA].to_numpy())) for each in (points, candidates or points))
     seen = np.bincount(own, minlength=groups(points).max() + 1)
     room = np.bincount(pool, minlength=len(seen))[: len(seen)] * allowed // len(pool)
     allotment = np.maximum(apportion.allotments(k + given, seen > 0 if request.balance else seen, room), 1)
     points = points.take(rows)
-    return _spacing(objective, points, picks, groups(points), allotment, threads, further_picks)
+    found = _spacing(objective, points, picks, groups(points), allotment, threads, further_picks)
+    return Spacing(least, np.empty(0)) if least > (found.distance if found else 0) else found
 
 
 def number_for(request: Request, distance: float) -> float:

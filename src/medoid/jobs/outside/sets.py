@@ -47,8 +47,8 @@ def stage(job: Job) -> Stage:
         pieces = sorted(name for name in job.attachments if name.startswith(against.start_of(role)))
         if not pieces:
             raise BadRequest(
-                f"a kept job no longer holds the rows of {spelled_option(role)}. For other columns or "
-                "assignments, give its picks to `medoid score` with the same options"
+                f"since a purge or a restore, the job lacks the rows of {spelled_option(role)}. For other "
+                "columns or assignments, give its picks to `medoid score` with the same options"
             )
         size = share_bytes(job, sum(job.attachments[name] for name in pieces))
         return Task(index=index, attachments=tuple(pieces), memory=_COPIES * size, seconds=size * 2e-9)
