@@ -16,7 +16,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from medoid.api.collections import Link, Name
+from medoid.api.collections import ClientFiles, Link, Name
 from medoid.jobs.match.against import MAX_PIECES
 from medoid.jobs.request import OutsideRole, Request
 from medoid.jobs.score.summary import Examples, Group, MapPoints
@@ -31,7 +31,7 @@ Ids = list[int | str]
 JOB_ID = r"^[A-Za-z0-9_-]{8,64}\Z"
 JobId = Annotated[str, msgspec.Meta(pattern=JOB_ID)]
 Timeout = Annotated[float, msgspec.Meta(gt=0, le=604_800)]
-Role = Literal["with", "against", OutsideRole]
+Role = Literal["with", "update", "against", OutsideRole]
 Priority = Literal["low", "normal", "high"]
 State = Literal["running", "done", "refused", "cancelled"]
 
@@ -171,7 +171,9 @@ class JobInfo(msgspec.Struct, kw_only=True):
     exported_from: str | UnsetType = UNSET
     """The collection of which those pieces are an export."""
     exported_uid: str | UnsetType = UNSET
+    against_files: ClientFiles | UnsetType = UNSET
     save_as: str | UnsetType = UNSET
+    """The annotation that it makes or updates."""
     state: State
     submitted: float
     """Unix time."""
@@ -185,6 +187,11 @@ class JobInfo(msgspec.Struct, kw_only=True):
     """The result and its snapshot stay until the job is deleted."""
     repeatable: bool = True
     """False once a finished job's snapshot or one of its lists is gone. Its picks and their figures stay."""
+
+    @property
+    def updated(self) -> Cited | None:
+        """The annotation as it was before this job, if that is an update."""
+        return next((each for each in self.reads or () if each.role == "update"), None)
 
     @property
     def awaited(self) -> dict[str, int]:

@@ -14,7 +14,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 from xxhash import xxh3_128_hexdigest
 
-from medoid.api.collections import Name
+from medoid.api.collections import ClientFiles, Name
 from medoid.api.jobs import Cited, JobId, Priority, StageTrace, Timeout
 from medoid.jobs.match.against import MAX_PIECES
 
@@ -41,11 +41,17 @@ class SubmitVerdicts(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     timeout: Timeout | None = None
 
 
-class SubmitDedup(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class SubmitUpdatable(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    update: Name | UnsetType = UNSET
+    """An annotation that such a job saved. Judge only what has changed, with that job's options."""
+
+
+class SubmitDedup(SubmitUpdatable, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Drop near copies: every row is kept, or has a kept row with a cosine of at least `threshold`."""
 
     kind: ClassVar[str] = "dedup"
-    threshold: float
+    threshold: float | None = None
+    """Only an update needs none."""
     prefer: str | None = None
     """A column. Among near copies, the row with the highest value is kept."""
 
@@ -58,7 +64,7 @@ class SubmitDownsample(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown
     """A share, as "30%" or 0.3, or a whole number of rows."""
 
 
-class SubmitMatch(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class SubmitMatch(SubmitUpdatable, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Find each row's nearest among other rows. Give one of `above`, `below` and `top`."""
 
     kind: ClassVar[str] = "match"
@@ -70,6 +76,8 @@ class SubmitMatch(SubmitVerdicts, frozen=True, kw_only=True, forbid_unknown_fiel
     """The collection that those rows are from. Its purges then reach the answer."""
     exported_uid: Name | msgspec.UnsetType = msgspec.UNSET
     """That collection's. Without it, so do the purges of all that have had its name."""
+    against_files: ClientFiles | UnsetType = UNSET
+    """Where those rows were read. The annotation shows it, so that a client can send them for an update."""
     above: float | None = None
     """Only the rows with this cosine or more."""
     below: float | None = None
@@ -87,6 +95,8 @@ class Verdicts(msgspec.Struct, kw_only=True, omit_defaults=True):
     snapshot: str
     snapshot_digest: str
     reads: list[Cited] = []
+    updated: str | None = None
+    """The annotation, if this was an update. Its figures and rows are then of the rows that it judged."""
     against_digest: str | None = None
     """Of the rows that were sent to be matched against."""
     exported_from: str | None = None

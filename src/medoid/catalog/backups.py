@@ -53,8 +53,8 @@ from medoid.catalog.purges import BAR_FILES, BARS, PURGES, Bar, Moment, Purge, i
 from medoid.catalog.rolls import ASK_AGAIN
 from medoid.catalog.tables import TABLES, InBackup, Stored, Table
 from medoid.catalog.used_names import add_marks, was_used
-from medoid.jobs.match.against import AGAINST
 from medoid.errors import BadRequest, Conflict, Error, Unavailable
+from medoid.jobs.match.against import AGAINST
 from medoid.protocol.nodes import NodeInfo
 from medoid.rows.digest import MODULUS
 from medoid.rows.schema import Schema

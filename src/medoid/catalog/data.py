@@ -1,12 +1,12 @@
 """The records of collections and their files. Each table's comment gives its key."""
 
-from typing import ClassVar, Literal, Self
+from typing import Any, ClassVar, Literal, Self
 
 import msgspec
 from msgspec import UNSET, UnsetType
 from xxhash import xxh3_64_hexdigest
 
-from medoid.api.collections import ImportPlan
+from medoid.api.collections import ClientFiles, ImportPlan
 from medoid.api.tables import TableInfo, TableVersion
 from medoid.catalog.etcd import Op
 from medoid.catalog.segment_names import OLD_SEGMENTS
@@ -50,12 +50,41 @@ class Relative(msgspec.Struct, frozen=True, array_like=True):
         return Relative(collection.name, collection.uid, collection.owner)
 
 
-class Judged(msgspec.Struct, frozen=True):
+class Recipe(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What an update must know of the job that gave an annotation's verdicts."""
+
+    kind: str
+    options: dict[str, Any]
+    where: str | None
+    seed: int
+    allow_unjudged: bool
+    with_: list[str]
+    epochs: dict[str, int]
+    """Those of the annotations that it read, by uid."""
+    against: str | None = None
+    against_files: ClientFiles | None = None
+    against_digest: str = ""
+
+
+class Judged(msgspec.Struct, frozen=True, omit_defaults=True):
     """The snapshot of its parent on which a job gave an annotation's verdicts."""
 
     snapshot: str
     epoch: int
     are_picks: bool
+    recipe: Recipe | None = None
+    since: int = 0
+    """The annotation's own first epoch with these verdicts."""
+    earlier: tuple["Judged", ...] = ()
+    """Those before updates, oldest first, as far as the annotation's snapshots still have them."""
+
+    @property
+    def bare(self) -> "Judged":
+        return msgspec.structs.replace(self, recipe=None, earlier=())
+
+    def at(self, epoch: int) -> "Judged":
+        """Of the annotation."""
+        return next((each for each in (self, *self.earlier[::-1]) if each.since <= epoch), self)
 
 
 class Collection(msgspec.Struct, frozen=True, kw_only=True):
@@ -86,6 +115,10 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def least_format(self) -> int:
         return 7 if self.turn else 5 if self.annotates else 1
+
+    @property
+    def recipe(self) -> Recipe | None:
+        return self.judged.recipe if self.judged else None
 
     @property
     def relatives(self) -> dict[str, Relative]:
@@ -261,13 +294,19 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     draft: Collection | UnsetType = UNSET
     """Its annotation, if that did not exist when it started."""
     job: str = ""
-    """The job whose verdicts it saves. Its commit then creates the `draft`."""
+    """The job whose verdicts it saves. Its commit then creates the `draft`, or else records `judged`."""
+    judged: Judged | UnsetType = UNSET
     id_columns: list[str] | None = None
     left_out_columns: list[str] | None = None
     used: int = 0
     """The cluster's clock when it was last seen at work, give or take an hour."""
     superseded: bool = False
     """A later import of the same paths has been finished, so snapshots do not wait for this one."""
+
+    @property
+    def creates(self) -> bool:
+        """Whether its commit makes the annotation."""
+        return bool(self.job and not self.judged)
 
     @property
     def least_format(self) -> int:

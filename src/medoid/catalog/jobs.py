@@ -88,7 +88,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def least_format(self) -> int:
         """A release that cannot keep jobs would let a kept one expire."""
         info = self.info
-        if info.request.refresh or any(getattr(info.request, role) for role in OUTSIDE):
+        if info.updated or info.request.refresh or any(getattr(info.request, role) for role in OUTSIDE):
             return 7
         return 5 if self.sources or info.options or info.reads or info.save_as else 2 if info.kept else 1
 

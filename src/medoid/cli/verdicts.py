@@ -10,7 +10,7 @@ from medoid.cli.display import RoundProgress, list_skipped, note, print_json
 from medoid.cli.paths import TakesPaths
 from medoid.cli.selecting import FOR_OTHER_FILES, FROM, TARGET, take_files, wait_or_cancel
 from medoid.client import writers
-from medoid.client.against import open_against, open_like_rows
+from medoid.client.against import FilesToMatch, open_like_rows
 from medoid.client.verdicts import Verdicts
 from medoid.readers.files import File
 
@@ -24,12 +24,16 @@ _COMMON = options.together(
     options.reading,
     options.placing,
 )
+_UPDATE = click.option(
+    "--update", metavar="NAME", help="Judge only what has changed since this annotation, with its options."
+)
 
 
 @click.command(cls=TakesPaths)
 @TARGET
-@click.option("--threshold", type=float, required=True, metavar="T", help="The least cosine of a near copy.")
+@click.option("--threshold", type=float, metavar="T", help="The least cosine of a near copy.")
 @click.option("--prefer", metavar="COLUMN", help="Among near copies, keep the row with the highest value.")
+@_UPDATE
 @_COMMON
 def dedup(**values: Any) -> None:
     """Drop near copies: every dropped row has a kept one within the threshold.
@@ -55,10 +59,11 @@ def downsample(**values: Any) -> None:
 
 @click.command(cls=TakesPaths)
 @TARGET
-@click.option("--against", required=True, metavar="FILE|COLLECTION[@SNAPSHOT]", help="The rows to look for.")
+@click.option("--against", metavar="FILE|COLLECTION[@SNAPSHOT]", help="The rows to look for.")
 @click.option("--above", type=float, metavar="T", help="Only the rows with a cosine of T or more to one.")
 @click.option("--below", type=float, metavar="T", help="Only the other rows.")
 @click.option("--top", type=int, metavar="N", help="Only the N rows with the highest cosines.")
+@_UPDATE
 @_COMMON
 def match(**values: Any) -> None:
     """Find each row's nearest among other rows, exactly.
@@ -73,6 +78,12 @@ def _run(kind: str, values: dict[str, Any]) -> None:
     out, as_json = values.pop("out"), values.pop("as_json")
     target, paths, reading = take_files(values, FOR_OTHER_FILES if kind == "match" else ())
     request = options.chosen(values)
+    if paths and "update" in request:
+        raise click.UsageError("annotations live on a cluster, so --update does not go with --from")
+    if (needed := {"dedup": "threshold", "match": "against"}.get(kind)) and not {needed, "update"} & {
+        *request
+    }:
+        raise click.UsageError(f"Missing option '--{needed}'.")
     if (detach := request.pop("detach", False)) and (paths or out):
         raise click.UsageError("--detach goes with neither --from nor --out; see `medoid jobs result`")
     if out:
@@ -89,11 +100,14 @@ def _run(kind: str, values: dict[str, Any]) -> None:
     name, snapshot = options.split_target(target)
     with RoundProgress("prepare  snapshot"):
         collection = Client().collection(name)
-        if kind == "match" and not paths and not collection.names_collection(request["against"]):
-            request["against"] = open_against(request["against"], reading)
-            _spare(request["against"].files_read, out)
+        if "against" in request and not paths and not collection.names_collection(request["against"]):
+            request["against"] = FilesToMatch.open(request["against"], reading)
         elif reading:
             raise click.UsageError(f"--{next(iter(reading)).replace('_', '-')} applies only to files")
+        elif kind == "match" and "against" not in request:
+            request["against"] = collection.files_matched(request["update"])
+        if isinstance(request.get("against"), FilesToMatch):
+            _spare(request["against"].source.files_read, out)
         job = getattr(collection, f"submit_{kind}")(**request, snapshot=snapshot)
     if detach:
         return print_json(job.info) if as_json else click.echo(job.id)
@@ -140,7 +154,7 @@ def deliver(verdicts: Verdicts, out: str | None, as_json: bool, is_saved: bool =
         verdicts.write(out)
     if as_json:
         click.echo(verdicts.to_json())
-    elif out or is_saved:
+    elif out or is_saved or verdicts.updated:
         click.echo(summary)
     else:
         note(summary)

@@ -42,7 +42,7 @@ from medoid.api.purges import PurgeInfo
 from medoid.api.tables import TableInfo
 from medoid.api.transfers import KnownFiles
 from medoid.api.verdicts import SubmitDedup, SubmitDownsample, SubmitMatch, SubmitVerdicts
-from medoid.client.against import open_against, rows_to_match
+from medoid.client.against import FilesToMatch, open_against, rows_to_match
 from medoid.client.job import Job
 from medoid.client.nearest import exported_from
 from medoid.client.options import (
@@ -473,10 +473,18 @@ class Collection:
         return self._submit(with_subject(options, ids=ids))
 
     def dedup(
-        self, threshold: float, *, prefer: str | None = None, **options: Unpack[VerdictJobOptions]
+        self,
+        threshold: float | None = None,
+        *,
+        prefer: str | None = None,
+        update: str | None = None,
+        **options: Unpack[VerdictJobOptions],
     ) -> Verdicts:
-        """Drop near copies: every row is kept, or has a kept row with a cosine of at least `threshold`."""
-        return self.submit_dedup(threshold, prefer=prefer, **options).wait()
+        """Drop near copies: every row is kept, or has a kept row with a cosine of at least `threshold`.
+
+        With `update`, bring that annotation up to date, with the options of the job that saved it.
+        """
+        return self.submit_dedup(threshold, prefer=prefer, update=update, **options).wait()
 
     def downsample(self, keep: float | str, **options: Unpack[VerdictJobOptions]) -> Verdicts:
         """Keep so many rows, or a share such as "30%" or 0.3, that represent all rows well."""
@@ -484,17 +492,21 @@ class Collection:
 
     def match(
         self,
-        against: Any,
+        against: Any = None,
         *,
         above: float | None = None,
         below: float | None = None,
         top: int | None = None,
+        update: str | None = None,
         **options: Unpack[VerdictJobOptions],
     ) -> Verdicts:
-        """Each row's nearest in "COLLECTION[@SNAPSHOT]", or in files, an array or a table, if it passes."""
-        return self.submit_match(against, above=above, below=below, top=top, **options).wait()
+        """Each row's nearest in "COLLECTION[@SNAPSHOT]", or in files, an array or a table, if it passes.
 
-    def submit_dedup(self, threshold: float, **options: Any) -> Job:
+        `update` is as for `dedup`. It needs `against` only if that was an array or a table.
+        """
+        return self.submit_match(against, above=above, below=below, top=top, update=update, **options).wait()
+
+    def submit_dedup(self, threshold: float | None = None, **options: Any) -> Job:
         """Start `dedup` without waiting for it."""
         return self._submit_verdicts(SubmitDedup, threshold=threshold, **options)
 
@@ -502,8 +514,12 @@ class Collection:
         """Start `downsample` without waiting for it."""
         return self._submit_verdicts(SubmitDownsample, keep=keep, **options)
 
-    def submit_match(self, against: Any, **options: Any) -> Job:
+    def submit_match(self, against: Any = None, **options: Any) -> Job:
         """Start `match`, and wait only until the cluster has the rows to match against."""
+        if against is None and options.get("update") is None:
+            raise BadRequest("a match needs --against, unless it is an --update")
+        if against is None and (against := self.files_matched(options["update"])) is None:
+            return self._submit_verdicts(SubmitMatch, **options)
         if isinstance(against, Collection):
             uid = against.refresh().uid
             job = self._submit_verdicts(SubmitMatch, against=against.name, **options)
@@ -511,12 +527,28 @@ class Collection:
         if isinstance(against, str) and self.names_collection(against):
             return self._submit_verdicts(SubmitMatch, against=against, **options)
         if isinstance(against, str | os.PathLike):
-            against = open_against(against, {})
+            against = FilesToMatch.open(against, {})
+        if isinstance(against, FilesToMatch):
+            if against.noted and (options.get("save_as") or options.get("update")):
+                options["against_files"] = against.noted
+            against = against.source
         if isinstance(against, Source) and "exported_from" not in options:
             options |= exported_from(against)
         pieces = list(in_even_pieces([rows_to_match(against, self.schema)]))
         job = self._submit_verdicts(SubmitMatch, against_pieces=len(pieces), **options)
         return self._with_pieces(job, {"against": pieces})
+
+    def files_matched(self, annotation: str) -> FilesToMatch | None:
+        """Those of the match that saved the annotation, opened again, if it ran against files."""
+        info = self._transport.call("GET", path_of("collections", checked_name(annotation)), CollectionInfo)
+        if not info.against_files or info.annotates_uid != self.info.uid:
+            return None
+        try:
+            return FilesToMatch.open(info.against_files.path, json.loads(info.against_files.options))
+        except BadRequest as error:
+            raise BadRequest(
+                f"give --against, as the files of {annotation!r} cannot be read: {error}"
+            ) from None
 
     def _with_pieces(self, job: Job, pieces: Mapping[str, list[pa.Table]]) -> Job:
         """Sends them, by their roles."""
@@ -555,6 +587,8 @@ class Collection:
         options.pop("recompute", None)  # these jobs always do
         check_names(options, [name for name in kind.__struct_fields__ if name not in ("collection", "job")])
         _check_finite(options)
+        if kind is SubmitDedup and options["threshold"] is None and options.get("update") is None:
+            raise BadRequest("a dedup needs --threshold, unless it is an --update")
         fields = _take_optional(options) | {name: plain(value) for name, value in options.items()}
         return self._send(kind(collection=self.name, job=new_id(), **fields))
 
@@ -652,12 +686,12 @@ def _reading(job: Job, uids: Mapping[str, str]) -> Job:
 
 def _take_optional(options: dict[str, Any]) -> dict[str, Any]:
     """Those that are not used are left out."""
-    names = "with_", "allow_unjudged", "given_where", "save_as", "priority"
+    names = "with_", "allow_unjudged", "given_where", "save_as", "update", "priority"
     taken = {name: options.pop(name, None) for name in names}
     taken["allow_unjudged"] = plain(taken["allow_unjudged"]) or None
     taken["given_where"] = all_of(plain(taken["given_where"]))
-    if taken["save_as"] is not None:
-        checked_name(taken["save_as"])
+    for name in (taken[each] for each in ("save_as", "update") if taken[each] is not None):
+        checked_name(name)
     return {name: value for name, value in taken.items() if value is not None}
 
 

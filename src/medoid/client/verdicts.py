@@ -49,7 +49,8 @@ class Verdicts(verdicts.Verdicts, dict=True):
 
     def __str__(self) -> str:
         verb, count = ("found", self.rows) if self.kept is None else ("kept", self.kept)
-        return f"{verb} {count:,} of {self.points:,} points of {self.collection}@{self.snapshot}"
+        told = f"{verb} {count:,} of {self.points:,} points of {self.collection}@{self.snapshot}"
+        return f"updated {self.updated}: {told} that had to be judged" if self.updated else told
 
     def __repr__(self) -> str:
         return f"<Verdicts {self.job}: {self}>"

@@ -16,6 +16,8 @@ from medoid.jobs.queries import counting, describe, id_filter, on_ids
 from medoid.jobs.refresh import plan as refresh
 from medoid.jobs.regions import framing
 from medoid.jobs.request import Request, checked, with_roles
+from medoid.jobs.update import dedup as dedup_update
+from medoid.jobs.update import lapsed
 from medoid.rows.schema import Schema
 
 KINDS: dict[str, Kind] = {
@@ -32,6 +34,8 @@ KINDS: dict[str, Kind] = {
     "downsample": downsample.KIND,
     "match": match.KIND,
     "vectors": against.KIND,
+    "lapsed": lapsed.KIND,
+    "dedup-update": dedup_update.KIND,
 }
 
 

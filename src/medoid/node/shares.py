@@ -42,10 +42,14 @@ class Shares:
     async def _mapped(self, wanted: Rows) -> AsyncIterator[pa.Table]:
         async with reading(self._shelf, ()) as opened:
 
+            def table() -> pa.Table:
+                live = opened.live(wanted.piece, wanted.epoch)
+                if wanted.since is not None:
+                    live = live.without(live.without(opened.live(wanted.piece, wanted.since)))
+                return live.table(wanted.schema)
+
             async def load() -> pa.Table:
                 await opened.turn_to([wanted.piece])
-                return await self._shelf.work(
-                    lambda: opened.live(wanted.piece, wanted.epoch).table(wanted.schema)
-                )
+                return await self._shelf.work(table)
 
             yield await opened.retried(load)

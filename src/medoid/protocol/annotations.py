@@ -50,10 +50,12 @@ async def fetch_entries(peers: Peers, partition: PartitionRef) -> Callable[[pa.T
         kinds = {
             own: schema.attributes[name] for name, own in join.names.items() if name in schema.attributes
         }
-        shape = Schema(dim=0, id_type=schema.id_type, attributes=kinds)
-        return (
-            await fetch_rows(peers, [Rows(piece, join.epoch, shape) for piece in join.pieces])
-        ).combine_chunks()
+        shape = Schema(dim=0, id_type=schema.id_type, attributes=kinds if join.since is None else {})
+        wanted = [Rows(piece, join.epoch, shape, join.since) for piece in join.pieces]
+        entries = (await fetch_rows(peers, wanted)).combine_chunks()
+        for name in () if join.since is None else kinds:
+            entries = entries.append_column(name, pa.repeat(True, len(entries)))
+        return entries
 
     def fill(rows: pa.Table) -> pa.Table:
         for join, entries in zip(needed, tables, strict=True):

@@ -35,6 +35,8 @@ class Rows(msgspec.Struct, frozen=True):
     piece: Piece
     epoch: int
     schema: Schema
+    since: int | None = None
+    """Only those that were live at this earlier epoch too."""
 
 
 class Join(msgspec.Struct, frozen=True, array_like=True):
@@ -45,6 +47,8 @@ class Join(msgspec.Struct, frozen=True, array_like=True):
     names: dict[str, str]
     """For each of those columns, its name there."""
     size: int
+    since: int | None = None
+    """In place of stored values, its column is true for the rows that have not changed since this epoch."""
 
 
 class PartitionRef(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

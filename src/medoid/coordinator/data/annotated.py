@@ -9,17 +9,20 @@ from medoid.rows.annotating import Names
 from medoid.rows.placement import Span
 from medoid.rows.schema import Schema
 
+Other = tuple[Sequence[PartitionRef], Names, int | None]
+"""Its partitions, and the `names` and `since` of their joins."""
 
-def with_joins(
-    own: Sequence[PartitionRef], others: Sequence[tuple[Sequence[PartitionRef], Names]], schema: Schema
-) -> list[PartitionRef]:
+
+def with_joins(own: Sequence[PartitionRef], others: Sequence[Other], schema: Schema) -> list[PartitionRef]:
     return [
-        replace(each, schema=schema, joins=tuple(_join(each.index, len(own), *other) for other in others))
+        replace(
+            each, schema=schema, joins=(*each.joins, *(_join(each.index, len(own), *it) for it in others))
+        )
         for each in own
     ]
 
 
-def _join(index: int, count: int, others: Sequence[PartitionRef], names: Names) -> Join:
+def _join(index: int, count: int, others: Sequence[PartitionRef], names: Names, since: int | None) -> Join:
     """Both began with the same count of partitions, and either may have doubled it since."""
     first, pieces = index * len(others) // count, []
     for other in others[first : max((index + 1) * len(others) // count, first + 1)]:
@@ -30,4 +33,4 @@ def _join(index: int, count: int, others: Sequence[PartitionRef], names: Names) 
             stop = min((index + 1) * ours, piece.span.stop * theirs)
             if piece.segments and start < stop:
                 pieces.append(Piece(piece.segments, Span(start, stop, finest)))
-    return Join(tuple(pieces), others[first].epoch, names, others[first].size * len(others) // count)
+    return Join(tuple(pieces), others[first].epoch, names, others[first].size * len(others) // count, since)

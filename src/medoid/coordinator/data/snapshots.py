@@ -85,6 +85,18 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     owner: str = ""
     relatives: tuple[tuple[str, Relative], ...] = ()
     judged: Judged | None = None
+    plain: "Snapshot | None" = None
+    """If it has `extras`: itself without them."""
+    extras: tuple["Extra", ...] = ()
+
+    def with_extras(self, extras: Sequence["Extra"]) -> "Snapshot":
+        added = {
+            name: each.snapshot.schema.attributes[own] if each.since is None else "bool"
+            for each in extras
+            for name, own in each.names.items()
+        }
+        schema = msgspec.structs.replace(self.schema, attributes=self.schema.attributes | added)
+        return msgspec.structs.replace(self, schema=schema, plain=self, extras=tuple(extras))
 
     def sources(self, ids_as: str) -> list[Source]:
         """For a job whose answer has this snapshot's IDs in that column."""
@@ -103,6 +115,14 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
         return Cited(
             role=role, collection=self.collection, uid=self.uid, snapshot=self.name, digest=self.digest
         )
+
+
+class Extra(msgspec.Struct, frozen=True):
+    """Columns that a job reads for its own use, by ID from another snapshot. The fields are as in Join."""
+
+    snapshot: Snapshot
+    names: Names
+    since: int | None = None
 
 
 class Snapshots:
@@ -253,7 +273,7 @@ class Snapshots:
             has_frame=bool(record.frame),
             owner=collection.owner,
             relatives=tuple(collection.relatives.items()),
-            judged=collection.judged or None,
+            judged=collection.judged.at(record.epoch) if collection.judged else None,
         )
 
     async def create(
@@ -387,6 +407,8 @@ class Snapshots:
 
         `with_later` adds the files that have only what was written since.
         """
+        if snapshot.plain:
+            return await self._partitions_with_extras(snapshot, await self.partitions(snapshot.plain))
         if snapshot.joined:
             return await self._joined_partitions(snapshot)
         uid, count = snapshot.uid, len(snapshot.rows)
@@ -430,12 +452,24 @@ class Snapshots:
         own, *names = names_of({each.collection: each.schema for each in snapshot.joined}).values()
         # A column of the parent's that has another name here is read as an annotation's is.
         renamed = {name: stored for name, stored in own.items() if name != stored}
-        others = [each for each in zip(located, [renamed, *names], strict=True) if each[1]]
+        others = [(*each, None) for each in zip(located, [renamed, *names], strict=True) if each[1]]
 
         async def build() -> list[list[PartitionRef]]:
             return [await asyncio.to_thread(with_joins, located[0], others, snapshot.schema), *located]
 
         return (await self._joins.get(tuple(map(id, located)), build))[0]  # it keeps those lists alive
+
+    async def _partitions_with_extras(
+        self, snapshot: Snapshot, own: list[PartitionRef]
+    ) -> list[PartitionRef]:
+        others = [(await self.partitions(each.snapshot), each.names, each.since) for each in snapshot.extras]
+
+        async def build() -> list[list[PartitionRef]]:
+            joined = await asyncio.to_thread(with_joins, own, others, snapshot.schema)
+            return [joined, own, *(located for located, *_ in others)]
+
+        key = id(own), *((id(located), *names, since) for located, names, since in others), "extras"
+        return (await self._joins.get(key, build))[0]
 
     async def _await_resumed_purges(self, annotation: Collection) -> None:
         """A restore hides an unfinished purge's rows at once, but their entries take a search."""

@@ -89,9 +89,12 @@ class SavedVerdicts:
 
 
 def _refusal(annotation: str, collection: str, judged: Judged, count: int) -> Conflict:
+    again = "Run that job again with --save-as"
+    if judged.recipe:
+        again = f"Run `medoid {judged.recipe.kind} {collection} --update {annotation}`"
     return Conflict(
         f"annotation {annotation!r} has no verdict on {count:,} of the rows, which are new or have been "
-        f"replaced: its job judged {collection}@{judged.snapshot}. Run that job again with --save-as, use "
+        f"replaced: its job judged {collection}@{judged.snapshot}. {again}, use "
         "that snapshot, or leave those rows out with --where. With --allow-unjudged, new rows have nulls and "
         "replaced ones their old verdicts"
     )

@@ -127,8 +127,10 @@ class JobRoutes:
 
     async def _submit(self, call: Call) -> JobInfo:
         """Start a job. Once this returns, the job survives any restart."""
-        if call.body.save_as and call.caller.role == "read":
-            raise Forbidden("--save-as makes an annotation, so it needs a token with the role write")
+        updates = getattr(call.body, "update", None)
+        if (call.body.save_as or updates) and call.caller.role == "read":
+            does = "--update changes" if updates else "--save-as makes"
+            raise Forbidden(f"{does} an annotation, so it needs a token with the role write")
         uid = call.uid
         if call.fence and not uid:
             uid = (await collection_to_change(self._data, call, call.body.collection, None)).record.uid
@@ -136,7 +138,7 @@ class JobRoutes:
         call.concludes_on(JOBS, asked.job or "", self._as_committed)
         others = filter(None, (getattr(asked, role, None) for role in ("against", *OUTSIDE)))
         may_be_fresh = not asked.snapshot or asked.with_ or any("@" not in each for each in others)
-        call.request[NOTHING_TO_LOSE] = not (may_be_fresh or asked.save_as)
+        call.request[NOTHING_TO_LOSE] = not (may_be_fresh or asked.save_as or updates)
         return for_the_record(await self._jobs.submit(asked, call.caller.team, uid, call.caller.digest))
 
     async def _as_committed(self, record: JobRecord) -> JobInfo:

@@ -43,7 +43,7 @@ class GatheringRun(Run):
     async def _gathered(self) -> dict[str, File]:
         """The pieces, once all are stored."""
         info, store = self._record.info, self._data.context.etcd
-        others = [each for each in info.reads or () if each.role != "with"]
+        others = [each for each in info.reads or () if each.role not in ("with", "update")]
         for cited in others:
             other = await self._data.snapshots.cited(cited.collection, cited.uid, cited.snapshot)
             if len(await pieces_of(store, info, cited.role)) < len(other.rows):

@@ -36,7 +36,7 @@ from medoid.coordinator.jobs.execution import Execution, Work
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.frames import out_of_reach
 from medoid.coordinator.jobs.requests import REFUSED, Requests
-from medoid.coordinator.jobs.saving import commit, save
+from medoid.coordinator.jobs.saving import Saving, commit
 from medoid.errors import (
     BadRequest,
     Cancelled,
@@ -53,6 +53,7 @@ from medoid.jobs.match.against import AGAINST
 from medoid.jobs.score.summary import Summary
 from medoid.jobs.select import by_challengers
 from medoid.jobs.tasks import NO_FRAME, Job, Output
+from medoid.jobs.update.lapsed import GONE
 from medoid.net.loops import SingleFlight, running, until_beat
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.schema import ID
@@ -89,7 +90,7 @@ async def end_job(
     )
     unpin = unpinning(record)
     useless = [BLOBS.delete(job_blob(info, name)) for name in record.attachments if error]
-    useless += [BLOBS.delete(job_blob(info, _PICKS))] if info.save_as else []
+    useless += [BLOBS.delete(job_blob(info, GONE if info.options else _PICKS))] if info.save_as else []
     if info.options or error:
         useless += [BLOBS.delete_under(job_blob(info, start)) for start in [AGAINST, *[ROWS] * bool(error)]]
     async with data.blobs.staged(files) as (in_time, named):
@@ -270,7 +271,9 @@ class Run:
         )
         async with self._executor.execute(self._work(job, snapshot, lists, "-verdicts")) as execution:
             self._execution, self._obstacle = execution, None
-            await save(self._data, record, execution, lambda index: int(execution.driver.result(index)[2]))
+            await (await Saving.of_new(self._data, record)).write(
+                execution, lambda index: int(execution.driver.result(index)[2])
+            )
 
     async def _patiently(self, step: Callable[[], Awaitable[T]]) -> T:
         """Wait out a while in which the catalog or the files cannot be reached."""

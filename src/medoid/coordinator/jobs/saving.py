@@ -1,31 +1,33 @@
-"""`--save-as`: a job's verdicts become a new annotation, through an import whose parts the nodes write.
+"""`--save-as` and `--update`: a job's verdicts enter an annotation, by an import whose parts the nodes write.
 
-The annotation is created by that import's commit, which also ends the job. So a failed job leaves nothing.
+That import's commit creates or changes the annotation, and also ends the job. So a failed job leaves nothing.
 """
 
 from collections.abc import Awaitable, Callable
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.collections import ImportInfo, Write
-from medoid.catalog.data import COLLECTIONS, IMPORTS, SNAPSHOTS, Collection, Import, Judged, Relative
+from medoid.catalog.data import COLLECTIONS, SNAPSHOTS, Collection, Import, Judged, Recipe, Relative
 from medoid.catalog.etcd import Compare, Op, permitted_by
 from medoid.catalog.jobs import JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.catalog.tokens import permit_of
 from medoid.coordinator.data.imports.earlier import abandon_earlier, require_upgrade
-from medoid.coordinator.data.imports.stages import import_id_of, name_taken
+from medoid.coordinator.data.imports.stages import id_in, import_id_of, name_taken
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.intake import ByNode
 from medoid.coordinator.jobs.execution import Execution
-from medoid.errors import Conflict, Unavailable
+from medoid.errors import BadRequest, Conflict, Unavailable
 from medoid.protocol.files import Taken
 from medoid.protocol.outputs import Slices
 from medoid.protocol.storing import SAVE, WITHIN, Save
 from medoid.protocol.transfers import BatchOrder
 from medoid.rows.annotating import NEAREST, REPRESENTATIVE
 from medoid.rows.schema import AttributeType, IdType
+from medoid.storage.preparing import IdsToDelete
 
 
 async def require_free(data: Data, name: str) -> None:
@@ -36,40 +38,75 @@ async def require_free(data: Data, name: str) -> None:
             raise name_taken(name)
 
 
-async def save(
-    data: Data,
-    record: JobRecord,
-    execution: Execution,
-    size_of: Callable[[int], int],
-    nearest: IdType | None = None,
-) -> None:
-    """The outputs of the last stage are the rows. `size_of` gives about the bytes of each.
+class Saving:
+    """A job's import, once it has begun."""
 
-    `nearest` is the type of that column, which only a match has.
-    """
-    await require_free(data, record.info.save_as or "")
-    draft = await _draft(data, record, nearest)
-    with permitted_by(permit := await permit_of(data.context.etcd, record.token, record.work)):
-        await data.imports.begin_save(draft, _import_of(record), still_running(record.info))
-    stored, import_id = Stored(draft.name, draft, 0, 0), import_id_of(draft.uid, _import_of(record))
-    # A purge searches the stages once it has retired the snapshots, so nothing may come after that.
-    unpurged = [*still_running(record.info), *map(SNAPSHOTS.exists, snapshot_keys(record))], ()
+    def __init__(self, data: Data, record: JobRecord, annotation: Collection, import_id: str) -> None:
+        self._data = data
+        self._record = record
+        self._stored = Stored(annotation.name, annotation, 0, 0)
+        self._import_id = import_id
+        self._deletes = 0
 
-    async def write(index: int, output: Slices) -> bool:
-        async def ask(order: BatchOrder) -> tuple[Taken | None, str]:
-            is_there, taken = await data.context.peers.call(url, SAVE, Save(output, order), (), WITHIN)
-            if not is_there:
-                raise Unavailable("a part of the answer was lost before it was saved")
-            return taken, "verdicts"
+    @staticmethod
+    async def of_new(
+        data: Data, record: JobRecord, nearest: IdType | None = None, recipe: Recipe | None = None
+    ) -> "Saving":
+        """`nearest` is the type of that column, which only a match has."""
+        await require_free(data, record.info.save_as or "")
+        draft = await _draft(data, record, nearest, recipe)
+        with permitted_by(await permit_of(data.context.etcd, record.token, record.work)):
+            await data.imports.begin_save(draft, _import_of(record), still_running(record.info))
+        return Saving(data, record, draft, import_id_of(draft.uid, _import_of(record)))
 
-        url = output.wanted[0].holder
-        node = next((each.name for each in data.context.members.nodes.values() if each.url == url), "")
-        part = Write(import_id=import_id, part=index)
-        with permitted_by(permit):
-            await data.intake.write(stored, part, ByNode(node, ask), size_of(index), "", along=unpurged)
-        return True
+    @staticmethod
+    async def of_update(data: Data, record: JobRecord, follows: Judged, recipe: Recipe) -> "Saving":
+        info = record.info
+        assert info.updated is not None
+        annotation = (await data.collections.get(info.updated.collection, info.updated.uid)).record
+        if (against := await _against(data, record)) and against != annotation.matched_against:
+            raise BadRequest(
+                f"{annotation.name!r} is not linked to {against.name!r}, or to an earlier collection of that "
+                "name, so purges would miss its entries. Run a whole job with --save-as"
+            )
+        in_use = {follows.at(each.record.epoch).bare for each in await data.snapshots.stored(annotation.uid)}
+        earlier = *(each for each in follows.earlier if each in in_use), follows.bare
+        own = replace(
+            _import_of(record), judged=Judged(info.snapshot, record.epoch, False, recipe, 0, earlier)
+        )
+        with permitted_by(await permit_of(data.context.etcd, record.token, record.work)):
+            import_id = await data.imports.begin_update(annotation, own, still_running(info))
+        return Saving(data, record, annotation, import_id)
 
-    await execution.hand_over(write)
+    async def delete(self, ids: pa.ChunkedArray) -> None:
+        """Those entries. Rows that are written afterwards win, since their parts have higher numbers."""
+        await self._write(self._deletes, IdsToDelete(ids), ids.nbytes)
+        self._deletes += 1
+
+    async def write(self, execution: Execution, size_of: Callable[[int], int]) -> None:
+        """The outputs of the last stage are the rows. `size_of` gives about the bytes of each."""
+        context = self._data.context
+
+        async def write(index: int, output: Slices) -> bool:
+            async def ask(order: BatchOrder) -> tuple[Taken | None, str]:
+                is_there, taken = await context.peers.call(url, SAVE, Save(output, order), (), WITHIN)
+                if not is_there:
+                    raise Unavailable("a part of the answer was lost before it was saved")
+                return taken, "verdicts"
+
+            url = output.wanted[0].holder
+            node = next((each.name for each in context.members.nodes.values() if each.url == url), "")
+            await self._write(self._deletes + index, ByNode(node, ask), size_of(index))
+            return True
+
+        await execution.hand_over(write)
+
+    async def _write(self, number: int, rows: IdsToDelete | ByNode, size: int) -> None:
+        data, record, part = self._data, self._record, Write(import_id=self._import_id, part=number)
+        # A purge searches the stages once it has retired the snapshots, so nothing may come after that.
+        unpurged = [*still_running(record.info), *map(SNAPSHOTS.exists, snapshot_keys(record))], ()
+        with permitted_by(await permit_of(data.context.etcd, record.token, record.work)):
+            await data.intake.write(self._stored, part, rows, size, "", along=unpurged)
 
 
 async def commit(
@@ -78,35 +115,38 @@ async def commit(
     also_if: list[Compare],
     end: Callable[[list[Compare], list[Op]], Awaitable[None]],
 ) -> None:
-    """Create the annotation in the transaction with which `end` ends the job."""
-    store, uid = data.context.etcd, _uid_of(record)
+    """Create or change the annotation in the transaction with which `end` ends the job."""
+    store, info = data.context.etcd, record.info
 
     async def apply(when: list[Compare], ops: list[Op], _: ImportInfo) -> bool:
         await end([*when, *also_if], ops)
-        return not (await store.txn(still_running(record.info), ())).succeeded
+        return not (await store.txn(still_running(info), ())).succeeded
 
-    running = await IMPORTS.get(store, f"{uid}/{(import_id := import_id_of(uid, _import_of(record)))}")
-    if not (running and running.record.draft):
-        raise Conflict("the job has ended meanwhile")
-    await data.commits.commit(running.record.draft, import_id, None, apply)
+    uid = info.updated.uid if info.updated else _uid_of(record)
+    if not (running := await data.imports.of_job(uid, _import_of(record))):
+        raise Conflict("the job has ended meanwhile, or its import was abandoned")
+    annotation = running.record.draft or (await data.collections.get(info.save_as or "", uid)).record
+    await data.commits.commit(annotation, id_in(running), None, apply)
 
 
-async def _draft(data: Data, record: JobRecord, nearest: IdType | None) -> Collection:
-    info = record.info
+async def _against(data: Data, record: JobRecord) -> Relative | None:
+    """The collection whose IDs a match finds."""
+    for cited in (each for each in record.info.reads or () if each.role == "against"):
+        return Relative.of((await data.collections.get(cited.collection, cited.uid)).record)
+    sent = record.info.kind == "match" and record.exported_from
+    return Relative(sent.name, sent.uid, sent.owner) if sent else None
+
+
+async def _draft(data: Data, record: JobRecord, nearest: IdType | None, recipe: Recipe | None) -> Collection:
+    info, uid = record.info, _uid_of(record)
     parent = (await data.collections.get(info.collection, record.collection_uid)).record
     columns: dict[str, AttributeType] = {"similarity": "float64"}
-    against = (
-        Relative(sent.name, sent.uid, sent.owner) if (sent := nearest and record.exported_from) else None
-    )
-    for cited in (each for each in info.reads or () if each.role == "against"):
-        against = Relative.of((await data.collections.get(cited.collection, cited.uid)).record)
     columns |= {NEAREST: nearest} if nearest else {"kept": "bool", REPRESENTATIVE: parent.schema.id_type}
-    uid = _uid_of(record)
     new = await data.collections.draft_annotation(
-        info.save_as or "", parent, info.team, uid, columns, against
+        info.save_as or "", parent, info.team, uid, columns, await _against(data, record)
     )
     return replace(
-        new, uid=uid, judged=Judged(info.snapshot, record.epoch, are_picks=not info.options)
+        new, uid=uid, judged=Judged(info.snapshot, record.epoch, not info.options, recipe)
     ).in_turn(1)
 
 

@@ -37,7 +37,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot, refuse_shared_names
-from medoid.coordinator.jobs import refreshing
+from medoid.coordinator.jobs import refreshing, updating
 from medoid.coordinator.jobs.columns import reads_of, with_short_names
 from medoid.coordinator.jobs.execution import HAND_OVER_SECONDS
 from medoid.coordinator.jobs.executor import Executor
@@ -300,6 +300,9 @@ class Jobs:
     ) -> JobRecord | None:
         """Record a job. None means try again: its ID was taken, or its snapshot deleted, meanwhile."""
         as_of = self._context.etcd.revision
+        if (updated := await updating.annotation_of(self._data, own, team)) and own:
+            own = updating.filled_in(own, updated)
+            asked = common_part(own)
         asked, earlier = await refreshing.filled_in(self._data, asked, team)
         snapshot = await self._data.snapshots.take(asked.collection, asked.snapshot, asked.partial, uid, team)
         if not snapshot.schema.dim:
@@ -313,6 +316,8 @@ class Jobs:
         kind, own_info = (own.kind, own_fields(own, snapshot)) if own else (asked.kind, {})
         asked, others = await take_outside(self._data, asked, snapshot, team)
         others |= await take_against(self._data.snapshots, own, snapshot, team)
+        if updated:
+            others["update"] = await updating.take(self._data, updated, snapshot, asked.partial, team)
         fields = {name: getattr(asked, name) for name in Request.__struct_fields__}
         fields["where"] = all_of(asked.where)
         several = await asyncio.to_thread(_several, asked, snapshot)
@@ -347,7 +352,7 @@ class Jobs:
                 *(each.cited_as(role) for role, each in others.items()),
             ]
             or msgspec.UNSET,
-            save_as=asked.save_as,
+            save_as=updated.name if updated else asked.save_as,
             pieces=asked.pieces,
             **own_info,
         )
@@ -368,7 +373,8 @@ class Jobs:
         # After a restore an epoch's number goes to other rows, while nodes may still hold outputs.
         rows, picking = (snapshot.uid, snapshot.epoch, snapshot.digest), replace(request, columns=())
         contents |= {each.uid: digest_of(each.epoch, each.digest) for each in annotations}
-        sources = *snapshot.sources(ID), *(one for each in others.values() for one in each.sources(NEAREST))
+        outside = (each for role, each in others.items() if role != "update")
+        sources = *snapshot.sources(ID), *(one for each in outside for one in each.sources(NEAREST))
         for sent in await sent_source(self._context.etcd, own or asked):
             sources, info.exported_from, info.exported_uid = (*sources, sent), sent.name, sent.uid
         record = JobRecord(

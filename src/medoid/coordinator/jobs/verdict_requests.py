@@ -6,7 +6,7 @@ from msgspec import UNSET
 from msgspec.structs import asdict
 
 from medoid.api.jobs import Role, Submit
-from medoid.api.verdicts import SubmitMatch, SubmitVerdicts
+from medoid.api.verdicts import SubmitMatch, SubmitUpdatable, SubmitVerdicts
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.jobs import Source
 from medoid.coordinator.data.lineage import Lineage
@@ -17,8 +17,9 @@ from medoid.jobs.match import against
 from medoid.rows.annotating import NEAREST
 
 _NO_OPTIONS = (
-    *SubmitVerdicts.__struct_fields__,
+    *SubmitUpdatable.__struct_fields__,
     "against",
+    "against_files",
     "against_pieces",
     "exported_from",
     "exported_uid",
@@ -30,11 +31,16 @@ def common_part(asked: SubmitVerdicts) -> Submit:
     return Submit(**{name: getattr(asked, name) for name in SubmitVerdicts.__struct_fields__}, recompute=True)
 
 
+def options_in(asked: SubmitVerdicts) -> dict[str, Any]:
+    """Those of its kind that are given."""
+    return {name: it for name, it in asdict(asked).items() if name not in _NO_OPTIONS and it is not None}
+
+
 def own_fields(asked: SubmitVerdicts, snapshot: Snapshot) -> dict[str, Any]:
     """Those of its JobInfo."""
-    options = {name: value for name, value in asdict(asked).items() if name not in _NO_OPTIONS}
     return {
-        "options": accept_options(options, asked.kind, snapshot.schema),
+        "options": accept_options(options_in(asked), asked.kind, snapshot.schema),
+        "against_files": getattr(asked, "against_files", UNSET),
         "against_pieces": getattr(asked, "against_pieces", None) or UNSET,
     }
 

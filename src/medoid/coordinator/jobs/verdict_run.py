@@ -1,20 +1,35 @@
 """One accepted job that gives verdicts. The nodes store its rows as files of the job, a *part* each."""
 
+import contextlib
+from collections.abc import AsyncGenerator
+from functools import partial
+
 import msgspec
 import pyarrow as pa
+from msgspec.structs import replace
 
+from medoid.api.jobs import Cited
 from medoid.api.verdicts import PIECES_KEY, VERDICTS_KEY, Verdicts, digest_of_pieces
-from medoid.catalog.data import BLOBS
-from medoid.catalog.jobs import ROWS, job_blob, part_name
+from medoid.catalog.data import BLOBS, Recipe
+from medoid.catalog.jobs import ROWS, job_blob, part_name, still_running
+from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.jobs import updating
 from medoid.coordinator.jobs.execution import Execution
 from medoid.coordinator.jobs.gathering import GatheringRun, rows_in
-from medoid.coordinator.jobs.saving import save
+from medoid.coordinator.jobs.saving import Saving
+from medoid.errors import Conflict, TooLarge
 from medoid.jobs.kinds import kind_named
+from medoid.jobs.match.options import UPDATE
 from medoid.jobs.plan import largest_sure_stage
+from medoid.jobs.request import Request
 from medoid.jobs.tasks import Job
+from medoid.jobs.update.lapsed import GONE, check_gone
 from medoid.rows.annotating import NEAREST
 from medoid.rows.ids import id_type_of
-from medoid.rows.ipc import decode_table
+from medoid.rows.ipc import decode_table, encode_table
+from medoid.rows.schema import ARROW_TYPES, ID
+
+_DELETED_AT_ONCE = 8 << 20  # bytes of IDs
 
 
 class VerdictRun(GatheringRun):
@@ -33,8 +48,16 @@ class VerdictRun(GatheringRun):
             attachments=rows_in(pieces, snapshot.schema),
             options=info.options or {},
         )
+        request = {"where": job.request.where, **job.options}
+        sent = [file.digest for file in pieces.values()] if info.against_pieces else []
+        cited = (each.digest for each in info.reads or () if each.role == "against")
+        digest = digest_of_pieces(sent) if sent else next(cited, "")
+        recipe, saving = updating.recipe_of(record, snapshot, job.request.where, digest), None
+        if info.updated:
+            job, snapshot, saving = await self._as_update(job, snapshot, info.updated, recipe)
         self._executor.crews.fleet().with_room(largest_sure_stage(job))
-        reports = await self._store(job, snapshot, part_name, then=self._save_parts if info.save_as else None)
+        save = partial(self._save_parts, saving, recipe) if info.save_as else None
+        reports = await self._store(job, snapshot, part_name, then=save)
         figures = kind_named(job.kind).figures
         assert figures is not None
         verdicts = Verdicts(
@@ -48,24 +71,69 @@ class VerdictRun(GatheringRun):
             exported_uid=record.exported_from.uid if record.exported_from else "",
             algorithm=record.algorithm,
             partitions=len(job.rows),
-            request={"where": job.request.where, **job.options},
+            updated=info.updated.collection if info.updated else None,
+            against_digest=digest if sent else None,
+            request=request,
             seed=job.request.seed,
             parts=len(reports),
             seconds=self.info.seconds,
             trace=self.info.trace,
             **figures(job, reports),
         )
-        sent = [file.digest for file in pieces.values()] if info.against_pieces else []
-        if sent:
-            verdicts.against_digest = digest_of_pieces(sent)
         stored = {VERDICTS_KEY: verdicts, PIECES_KEY: sent}
         return pa.table({}, metadata={key: msgspec.json.encode(value) for key, value in stored.items()})
 
-    async def _save_parts(self, execution: Execution) -> None:
+    async def _as_update(
+        self, job: Job, snapshot: Snapshot, annotation: Cited, recipe: Recipe | None
+    ) -> tuple[Job, Snapshot, Saving]:
+        """Stages the deletes of the entries that have lapsed, and gives the job that judges the rest."""
+        if recipe is None:
+            raise TooLarge("the update's options are too long to be recorded")
+        change = await updating.Change.of(self._data, annotation, snapshot, recipe)
+        saving = await Saving.of_update(self._data, self._record, change.follows, recipe)
+        gone, size = [pa.array([], ARROW_TYPES[job.schema.id_type])], 0
+        async with contextlib.aclosing(self._lapsed(job, change)) as lapsed:
+            async for ids in lapsed:
+                await saving.delete(ids)
+                if job.kind == "dedup":
+                    gone += ids.chunks
+                    check_gone(size := size + ids.nbytes)
+        if job.kind == "match":
+            snapshot, where = change.for_match(job.request.where)
+            job = replace(
+                job, request=replace(job.request, where=where), options=job.options | {UPDATE: True}
+            )
+            return replace(job, schema=snapshot.schema), snapshot, saving
+        info, listed, snapshot = self._record.info, pa.table({ID: pa.chunked_array(gone)}), change.for_dedup()
+        await self._data.quota.reserve(info.team, jobs=size)
+        if not await self._data.blobs.put_if(still_running(info), job_blob(info, GONE), encode_table(listed)):
+            raise Conflict("the job has ended meanwhile")
+        job = replace(job, kind="dedup-update", schema=snapshot.schema, attachments={GONE: len(listed)})
+        return job, snapshot, saving
+
+    async def _lapsed(self, job: Job, change: updating.Change) -> AsyncGenerator[pa.ChunkedArray, None]:
+        """The IDs of those entries, in lists that are the same for every driver."""
+        waiting: list[pa.Table] = []
+        for number, view in enumerate(change.views_of_entries):
+            request = job.request if view.schema.dim else Request()
+            own = Job(kind="lapsed", request=request, schema=view.schema, rows=view.rows)
+            async with self._executor.execute(self._work(own, view, {}, f"-lapsed-{number}")) as execution:
+                self._execution, self._obstacle = execution, None
+                async for output in execution.outputs():
+                    waiting += [output.table] * bool(len(output.table))
+                    if sum(each.nbytes for each in waiting) >= _DELETED_AT_ONCE:
+                        yield pa.concat_tables(waiting)[ID]
+                        waiting = []
+            self._preparation, self._execution = self._preparation + execution.trace, None
+        if waiting:
+            yield pa.concat_tables(waiting)[ID]
+
+    async def _save_parts(self, saving: Saving | None, recipe: Recipe | None, execution: Execution) -> None:
         info, data, nearest = self._record.info, self._data, None
         files = await BLOBS.scan(data.context.etcd, job_blob(info, ROWS))
         sizes = dict(enumerate(each.record.size for each in files))
-        if info.kind == "match":  # the column must be there even if no row is
+        if info.kind == "match" and not saving:  # the column must be there even if no row is
             smallest = part_name(min(sizes, key=sizes.__getitem__, default=0))
             nearest = id_type_of(decode_table(await data.blobs.read(job_blob(info, smallest)))[NEAREST].type)
-        await save(data, self._record, execution, lambda index: sizes.get(index, 0), nearest)
+        saving = saving or await Saving.of_new(data, self._record, nearest, recipe)
+        await saving.write(execution, lambda index: sizes.get(index, 0))

@@ -41,13 +41,13 @@ _USUAL_ID_BYTES = 64
 _encode = msgspec.msgpack.encode
 
 
-def _regions_for(points: int) -> int:
+def regions_for(points: int) -> int:
     regions = points // max(REGION_ROWS, math.isqrt(points))
     return regions if regions >= _LEAST_REGIONS else 1
 
 
 def _sample_size(points: int) -> int:
-    return max(atlas.sample_size(_regions_for(points)), piles.LEAST_SAMPLE) + piles.PROBES
+    return max(atlas.sample_size(regions_for(points)), piles.LEAST_SAMPLE) + piles.PROBES
 
 
 def next_stage(job: Job, reports: Reports) -> Stage | None:
@@ -58,7 +58,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
 
 
 def _preparing(job: Job, reports: Reports, points: int) -> Stage:
-    regions, sampled = _regions_for(points), min(_sample_size(points), points)
+    regions, sampled = regions_for(points), min(_sample_size(points), points)
     task = on_sample(job, sampled, regions, sampling.id_bytes(job, reports), regions)
     if "piles" not in reports:
         return Stage(name="piles", round=0, tasks=(task,))
@@ -77,7 +77,7 @@ def _preparing(job: Job, reports: Reports, points: int) -> Stage:
 
 
 def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
-    regions, id_bytes, partitions = _regions_for(points), sampling.id_bytes(job, reports), (0, len(job.rows))
+    regions, id_bytes, partitions = regions_for(points), sampling.id_bytes(job, reports), (0, len(job.rows))
     ranges = numbering.ranges_for(points * max(1, id_bytes // _USUAL_ID_BYTES))
 
     def of_range(index: int, *pulls: Pull) -> Task:
@@ -120,7 +120,7 @@ def _in_rounds(job: Job, reports: Reports, points: int) -> Stage | None:
 
 
 def _by_region(job: Job, reports: Reports, points: int, ranges: int) -> Stage | None:
-    regions, id_bytes = _regions_for(points), sampling.id_bytes(job, reports)
+    regions, id_bytes = regions_for(points), sampling.id_bytes(job, reports)
     loads = msgspec.msgpack.decode(reports["map"][0], type=list[int])
     if "route" not in reports:
         return routing(job, regions, loads, id_bytes)

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from medoid.jobs.kind import Kind
 from medoid.jobs.match import against
-from medoid.jobs.match.options import Options
+from medoid.jobs.match.options import UPDATE, Options
 from medoid.jobs.regions.sampling import on_shares
 from medoid.jobs.request import with_seed
 from medoid.jobs.shares import eligible
@@ -42,7 +42,8 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     level = sum(name.startswith("gather") for name in reports)
     last = f"gather-{level}" if level else "match"
     counts = [msgspec.msgpack.decode(report, type=Counts) for report in reports[last]]
-    eligible.check_matched(job, sum(points for points, *_ in counts))
+    if UPDATE not in job.options:
+        eligible.check_matched(job, sum(points for points, *_ in counts))
     if len(counts) == 1 or (level and "top" not in job.options):
         return None
     # Any two lists fit one task, so the best of them end up in one.

@@ -57,6 +57,22 @@ class Atlas:
         _, region, is_visit = _destinations(to_matrix(rows[VECTOR]), self.centres, 0, threads)
         return region[~is_visit]
 
+    def all_shards_at_home(self, vectors: np.ndarray, threads: int) -> tuple[np.ndarray, np.ndarray]:
+        """A row and a shard, for each shard of each row's own region."""
+        row, region, _ = _destinations(vectors, self.centres, 0, threads, 1)
+        ends = self.shards.cumsum()[region]
+        return row.repeat(self.shards[region]), search.places_of_runs(ends - self.shards[region], ends)
+
+    def visited(
+        self, vectors: np.ndarray, lots: np.ndarray, reach: float, most: int, threads: int
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """A row and a shard, for each of the `most` regions in which a row may have a copy."""
+        row, region, _ = _destinations(vectors, self.centres, reach, threads, most)
+        return row, self._shard(region, lots[row])
+
+    def _shard(self, region: np.ndarray, lots: np.ndarray) -> np.ndarray:
+        return (self.shards.cumsum() - self.shards)[region] + lots.view(np.int64) % self.shards[region]
+
     def send(
         self, rows: pa.Table, lots: np.ndarray, reach: float, threads: int, labels: np.ndarray | None = None
     ) -> tuple[pa.Table, np.ndarray]:
@@ -65,7 +81,7 @@ class Atlas:
         With a label for each task, the copies have STOPS.
         """
         row, region, is_visit = _destinations(to_matrix(rows[VECTOR]), self.centres, reach, threads)
-        shard = (self.shards.cumsum() - self.shards)[region] + lots.view(np.int64)[row] % self.shards[region]
+        shard = self._shard(region, lots[row])
         order, offsets = by_bucket(self.task[shard], int(self.task[-1]) + 1)
         slots = pa.array((2 * shard + is_visit)[order], pa.int32())
         if labels is not None:
@@ -145,7 +161,7 @@ def _by_halves(codes: Codes, least: int) -> np.ndarray:
 
 
 def _destinations(
-    vectors: np.ndarray, centres: np.ndarray, reach: float, threads: int
+    vectors: np.ndarray, centres: np.ndarray, reach: float, threads: int, most: int = VISITS
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """The row and the region of each, and whether it is a visit.
 
@@ -155,7 +171,7 @@ def _destinations(
         return np.arange(len(vectors)), np.zeros(len(vectors), np.int32), np.zeros(len(vectors), bool)
     space = Space.around(centres, True)
     codes = space.encode(vectors, threads)
-    region, distance = search.top(codes, space.encode(centres, threads), min(VISITS, len(centres)), threads)
+    region, distance = search.top(codes, space.encode(centres, threads), min(most, len(centres)), threads)
     # Embeddings vary in far fewer directions than they have.
     margin = 2 * _DEVIATIONS / math.sqrt(min(vectors.shape[1], 64)) * reach * np.sqrt(distance.clip(0))
     row, rank = np.nonzero(distance - distance[:, :1] <= margin)

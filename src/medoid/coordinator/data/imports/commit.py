@@ -120,7 +120,7 @@ class Commits:
         last = max((each.revision for each in (*parts, *deletes)), default=0)
         no_more = [table.none_under(open_one.under, written_after=last) for table in (PARTS, IMPORT_DELETES)]
         # All that was written before its turn must be sealed. Later writes win whenever they are.
-        await asyncio.gather(*map(self._sealer.seal, [stage] if running.job else [stage, collection]))
+        await asyncio.gather(*map(self._sealer.seal, [stage] if running.creates else [stage, collection]))
         await self._erase_purged(collection, open_one, erased)
         async with self._sealer.holding_off(collection), self._clock.stamp() as stamp:
             await self._erase_purged(collection, open_one, erased)
@@ -146,6 +146,7 @@ class Commits:
                 deleted=sum(each.ended for each in patches),
                 plan=UNSET,
                 draft=UNSET,
+                judged=UNSET,
             )
             info, record = (
                 stages.info_of(collection, done),
@@ -166,7 +167,7 @@ class Commits:
         return int((await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)}))["ID"])
 
     async def _head(self, collection: Collection, running: Import | None = None) -> Stored[Head]:
-        if running and running.job:  # the annotation has yet to be created
+        if running and running.creates:  # the annotation has yet to be created
             return Stored(collection.uid, Head(schema=collection.schema), 0, 0)
         return await self._layouts.head(collection)
 
@@ -208,7 +209,7 @@ class Commits:
         if (old.record.epoch, staged.record.epoch, staging.record.uid) != (epoch, staged_epoch, stage.uid):
             return None
         when, ops = stages.ending(running, staging)
-        own, same, writing = await self._collection(collection, now)
+        own, same, writing = await self._collection(collection, now, graft.epoch if graft else epoch)
         when += [same, HEADS.unchanged(staged), await no_restore(self._etcd)]
         ops += [*writing, *await self._superseding(running)]
         if running.record.claim:  # a later one is made with the collection's record, which is compared
@@ -226,7 +227,7 @@ class Commits:
             fallback = await FALLBACKS.get(self._etcd, uid + "/")
             _, in_place, listing = await self._layouts.replacing(own, old, fallback, before, new, stamp)
             when, ops = when + in_place, ops + listing
-        elif running.record.job:
+        elif running.record.creates:
             ops.append(HEADS.put(uid, old.record))
         # Last, as any step of a purge fails the compare. One that is not bounded yet erases the rows itself.
         purges = await PURGES.scan(self._etcd, uid + "/")
@@ -246,13 +247,13 @@ class Commits:
         return any(each.created == revision for each in waiting)
 
     async def _collection(
-        self, collection: Collection, open_one: Open
+        self, collection: Collection, open_one: Open, epoch: int
     ) -> tuple[Collection, Compare, list[Op]]:
-        """Its record with the import's attributes, and what writes that."""
+        """Its record with the import's attributes, and what writes that. The commit ends at `epoch`."""
         running, stored = open_one.running.record, await COLLECTIONS.get(self._etcd, collection.name)
-        if running.job and stored:
+        if running.creates and stored:
             raise stages.name_taken(collection.name)
-        if not (running.job or (stored and stored.record.uid == collection.uid)):
+        if not (running.creates or (stored and stored.record.uid == collection.uid)):
             raise NotFound(f"collection {collection.name!r} has been dropped")
         old = stored.record if stored else collection
         schema = _with_attributes(old.schema, open_one.stage.record.schema)
@@ -262,6 +263,10 @@ class Commits:
             noted_id_columns=_united(old.id_columns, running.id_columns),
             noted_left_out=_united(old.left_out_columns, running.left_out_columns),
         )
+        if running.judged:
+            if not old.judged or old.judged.bare != running.judged.earlier[-1]:
+                raise stages.updated_meanwhile(old.name)
+            new = replace(new, judged=replace(running.judged, since=epoch))
         put = COLLECTIONS.put(new.name, new)
         if stored:
             return new, COLLECTIONS.unchanged(stored), [put] * (new != old)

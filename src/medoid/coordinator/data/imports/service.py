@@ -173,9 +173,32 @@ class Imports:
             ops = [IMPORTS.put(key, record), *await self._new_stage(draft, record)]
             await self._etcd.txn([IMPORTS.absent(key), *still_running], ops)
 
+    async def begin_update(self, annotation: Collection, record: Import, still_running: list[Compare]) -> str:
+        """The same for an annotation that exists, in which it takes a turn. Returns the import's ID."""
+        while (await self._etcd.txn(still_running, ())).succeeded:
+            stored = await COLLECTIONS.get(self._etcd, annotation.name)
+            if stored is None or stored.record.uid != annotation.uid:
+                raise NotFound(f"collection {annotation.name!r} has been dropped")
+            if begun := await self.of_job(annotation.uid, record):
+                return id_in(begun)
+            now = stored.record.in_turn(stored.record.imports + 1)
+            import_id = stages.import_id_of(now.uid, own := replace(record, number=now.turn))
+            own = replace(own, stage=stages.stage_name(now, import_id))
+            ops = [COLLECTIONS.put(now.name, now), IMPORTS.put(stages.key_of(now, import_id), own)]
+            ops += await self._new_stage(now, own)
+            if (await self._etcd.txn([COLLECTIONS.unchanged(stored), *still_running], ops)).succeeded:
+                return import_id
+        raise Conflict("the job has ended meanwhile")
+
+    async def of_job(self, uid: str, like: Import) -> Stored[Import] | None:
+        found = await IMPORTS.scan(self._etcd, uid + "/")
+        return next(
+            (it for it in found if (it.record.job, it.record.started) == (like.job, like.started)), None
+        )
+
     async def _new_stage(self, collection: Collection, record: Import) -> list[Op]:
         await self._quota.reserve(collection.owner, catalog=collection_bytes(collection.schema))
-        head = None if record.job else await self._layouts.head(collection)
+        head = None if record.creates else await self._layouts.head(collection)
         return stages.new_stage(
             collection, collection.partitions_of(head.record) if head else collection.partitions, record
         )

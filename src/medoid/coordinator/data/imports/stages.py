@@ -73,6 +73,10 @@ def name_taken(name: str) -> Conflict:
     return Conflict(f"collection {name!r} exists already: drop it, or give --save-as another name")
 
 
+def updated_meanwhile(name: str) -> Conflict:
+    return Conflict(f"another job has updated {name!r} meanwhile, so this one changed nothing")
+
+
 def cannot_resume(name: str, import_id: str, why: str) -> Conflict:
     return Conflict(
         f"import {import_id} cannot be resumed: {why}. To write all its rows anew, also those that have been "
@@ -144,7 +148,7 @@ async def parts_of(store: Etcd, under: str) -> dict[int, Stored[Receipt]]:
 def ending(running: Stored[Import], stage: Stored[Collection] | None) -> tuple[list[Compare], list[Op]]:
     """What both its commit and its discarding do."""
     ops = [IMPORTS.delete(running.key), *(forgetting(stage.record) if stage else [])]
-    if running.record.stage and not running.record.job:
+    if running.record.stage and not running.record.creates:
         ops.append(IMPORT_ENDS.put(running.key.partition("/")[0] + "/", running.key))
     return [IMPORTS.unchanged(running)], ops
 

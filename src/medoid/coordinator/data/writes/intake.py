@@ -122,7 +122,7 @@ class _Once(NamedTuple):
         """The uid under which its IDs are remembered. So a late write cannot overtake a part either."""
         return (
             self.staging.collection.uid
-            if self.staging and not self.staging.running.record.job
+            if self.staging and not self.staging.running.record.creates
             else collection.uid
         )
 

@@ -1,0 +1,1 @@
+"""`--update`: judging only the rows whose saved verdicts no longer hold."""

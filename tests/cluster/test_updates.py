@@ -1,0 +1,248 @@
+"""`dedup --update` and `match --update`, against NumPy and against whole jobs."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import medoid
+from medoid.catalog.data import BLOBS, IMPORTS, PINS
+from tests.client.helpers import cli, cli_json, refusal
+from tests.support.backups import back_up
+from tests.support.cluster import team_client
+from tests.support.copies import assert_covers, unit, with_copies
+from tests.support.purging import Crowd, scan
+
+pytestmark = pytest.mark.simulated
+
+DIM, THRESHOLD = 24, 0.95
+OTHERS = with_copies(2000)[0][::20]
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(nodes=3, coordinators=1)
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch, client):
+    monkeypatch.chdir(tmp_path)
+
+
+class Weeks:
+    """A collection that changes, and what it should hold."""
+
+    def __init__(self, client, name, first=1500, most=2000, **options):
+        self.client, self.name, self.saved = client, name, f"{name}-saved"
+        self.rows = client.create_collection(name, DIM, **{"partitions": 2, "split_at": 900} | options)
+        self.vectors, self.random = with_copies(most)[0], np.random.default_rng(1)
+        self.score, self.live, self.next = self.random.integers(9, size=most), set(), first
+        self.write(range(first))
+
+    def write(self, ids):
+        self.rows.insert(ids := list(ids), self.vectors[ids], score=self.score[ids])
+        self.live.update(ids)
+
+    def change(self, count=60):
+        """Returns the rows that are new or replaced, and those that are deleted."""
+        replaced, deleted = self.random.permutation(sorted(self.live))[: 2 * count].reshape(2, -1).tolist()
+        self.vectors[replaced] = self.random.permutation(self.vectors)[:count]
+        self.score[replaced] = self.random.integers(9, size=count)
+        self.write(written := [*replaced, *range(self.next, self.next + count)])
+        self.rows.delete(deleted)
+        self.live, self.next = self.live - {*deleted}, self.next + count
+        return {*written}, {*deleted}
+
+    def entries(self, name=None, columns=("kept", "representative", "similarity")):
+        annotation = self.client.collection(name or self.saved)
+        table = pa.concat_tables(annotation.read_rows(annotation.snapshot().name))
+        return table.select(["$id", *columns]).sort_by("$id")
+
+    def matches(self):
+        return by_id(self.entries(columns=("nearest", "similarity")))
+
+
+def by_id(table):
+    return {row[0]: row[1:] for row in zip(*(each.to_pylist() for each in table.columns), strict=True)}
+
+
+def assert_nothing_left(cluster):
+    assert not scan(cluster, PINS) and not scan(cluster, IMPORTS)
+    assert not [each for each in scan(cluster, BLOBS) if each.key.endswith("/gone")]
+
+
+@pytest.mark.parametrize(
+    ("size", "options"),
+    [(1500, {}), (1500, {"prefer": "score", "where": "score > 0", "seed": 3}), (60_000, {"prefer": "score"})],
+)
+def test_verdicts_stand_unless_a_row_or_its_representative_has_changed(cluster, client, name, size, options):
+    weeks = Weeks(client, name, size, size + 500, split_at=size * 3 // 5)
+    weeks.rows.dedup(THRESHOLD, save_as=weeks.saved, **options)
+    for _ in range(2):
+        before, (written, deleted) = by_id(weeks.entries()), weeks.change()
+        told = weeks.rows.dedup(update=weeks.saved)
+        passing = sorted(row for row in weeks.live if weeks.score[row] or "where" not in options)
+        kept = assert_covers(table := weeks.entries(), weeks.vectors, THRESHOLD, passing)
+        after, judged, gone = by_id(table), by_id(told.to_arrow()), written | deleted
+        assert (
+            judged.keys()
+            == {row for row in passing if row in written or before[row][1] in gone}
+            > written & {*passing}
+        )
+        assert after == {row: judged.get(row) or before[row] for row in passing}
+        assert (told.updated, told.points, told.kept) == (weeks.saved, len(judged), len(told.ids))
+        assert told.request == {"threshold": THRESHOLD, "where": None} | {
+            name: options[name] for name in options.keys() - {"seed"}
+        }
+        settled = np.setdiff1d(kept, told.ids)
+        near = unit(weeks.vectors[told.ids]) @ unit(weeks.vectors[settled]).T >= THRESHOLD
+        if "prefer" in options:
+            assert all(weeks.score[row] <= weeks.score[each[1]] for row, each in judged.items())
+            near &= weeks.score[told.ids][:, None] <= weeks.score[settled]
+        assert not near.any()
+        assert weeks.rows.select(1, with_=weeks.saved, where="kept").points == len(kept)
+    assert weeks.rows.dedup(update=weeks.saved).to_arrow().shape == (0, 4) and by_id(weeks.entries()) == after
+    assert_nothing_left(cluster)
+
+
+@pytest.mark.parametrize(
+    "option", [{"above": 0.9}, {"below": 0.9}, {"top": 50}, {"above": 1.0, "where": "score = 1"}]
+)
+def test_an_updated_match_is_that_of_a_whole_job(client, name, option):
+    weeks, other = Weeks(client, name), client.create_collection(f"{name}-test", DIM, id_type="string")
+    other.insert(list(map(str, range(len(OTHERS)))), OTHERS + 0.01)
+    weeks.rows.match(other.name, save_as=weeks.saved, **option)
+    for week in range(3):
+        written, _ = weeks.change()
+        if week == 1:
+            other.insert(["late"], weeks.vectors[[5]] + 0.01)
+        told, whole = weeks.rows.match(update=weeks.saved), weeks.rows.match(other.name, **option)
+        assert (
+            weeks.rows.select(1, with_=weeks.saved, where="nearest is null").points
+            == len(weeks.live) - whole.rows
+        )
+        assert not whole.rows or weeks.matches() == by_id(whole.to_arrow())
+        judged = sum(weeks.score[row] == 1 or "where" not in option for row in written)
+        assert told.points == (whole.points if week == 1 or "top" in option else judged)
+
+
+def test_a_filter_on_another_annotation_is_read_anew(client, name):
+    weeks, unique = Weeks(client, name), f"{name}-unique"
+    (flags := weeks.rows.annotate(f"{name}-flags")).insert(range(0, 1500, 5), is_bad=True)
+    filtered = {"with_": [flags.name, unique], "where": "kept and is_bad is null"}
+    weeks.rows.dedup(THRESHOLD, with_=flags.name, where="is_bad is null", save_as=unique)
+    weeks.rows.match(OTHERS, below=0.9, save_as=weeks.saved, **filtered)
+    weeks.change(), flags.delete(range(0, 700, 5)), flags.insert(range(1, 700, 5), is_bad=True)
+    with pytest.raises(medoid.Conflict, match=f"medoid dedup {name} --update {unique}"):
+        weeks.rows.match(OTHERS, update=weeks.saved)
+    weeks.rows.dedup(update=unique)
+    passing = sorted(weeks.live - {*range(700, 1500, 5), *range(1, 700, 5)})
+    assert_covers(weeks.entries(unique), weeks.vectors, THRESHOLD, passing)
+    weeks.rows.match(OTHERS, update=weeks.saved)
+    assert weeks.matches() == by_id(weeks.rows.match(OTHERS, below=0.9, **filtered).to_arrow())
+
+
+def test_earlier_snapshots_of_the_annotation_keep_their_verdicts_and_their_refusals(client, name):
+    weeks = Weeks(client, name)
+    for week in range(3):
+        weeks.rows.snapshot(f"w{week}")
+        weeks.rows.dedup(THRESHOLD, **{"update" if week else "save_as": weeks.saved})
+        client.collection(weeks.saved).snapshot(f"w{week}")
+        weeks.change()
+    for week in range(3):
+        asked = {"with_": f"{weeks.saved}@w{week}", "where": "kept or not kept"}
+        assert weeks.rows.select(1, snapshot=f"w{week}", **asked).points == 1500
+        with pytest.raises(medoid.Conflict, match="has no verdict"):
+            weeks.rows.select(1, snapshot=f"w{(week + 1) % 3}", **asked)
+    with pytest.raises(medoid.Conflict, match="later than 'w1'"):
+        weeks.rows.dedup(update=weeks.saved, snapshot="w1")
+
+
+def test_the_command_line_reads_the_files_again(client, name, tmp_path, monkeypatch):
+    weeks, unique = Weeks(client, name), f"{name}-unique"
+    pq.write_table(pa.table({"key": range(7, 107), "a": list(OTHERS), "b": list(-OTHERS)}), "test.parquet")
+    files = "--against", "test.parquet", "--vector-column", "a", "--id-column", "key", "--above", 0.9
+    cli("match", name, *files, "--save-as", weeks.saved)
+    cli("dedup", name, "--threshold", THRESHOLD, "--save-as", unique)
+    weeks.change()
+    cli("match", name, *files, "--out", "whole.parquet")
+    monkeypatch.chdir(tmp_path.parent)
+    assert cli_json("match", name, "--update", weeks.saved)["points"] == 120
+    assert weeks.matches() == by_id(pq.read_table(tmp_path / "whole.parquet"))
+    assert weeks.rows.match(update=weeks.saved).points == 0
+    assert f"updated {unique}: kept" in cli("dedup", name, "--update", unique).out
+    assert "also an input" in refusal(
+        "match", name, "--update", weeks.saved, "--out", tmp_path / "test.parquet"
+    )
+    (tmp_path / "test.parquet").unlink()
+    assert "give --against" in refusal("match", name, "--update", weeks.saved)
+
+
+def test_refusals_change_nothing(cluster, client, name):
+    weeks, other = Weeks(client, name), Weeks(client, f"{name}-other")
+    weeks.rows.dedup(THRESHOLD, save_as=(saved := weeks.saved))
+    weeks.rows.match(OTHERS, above=0.9, save_as=(leaks := f"{name}-leaks"))
+    weeks.rows.select(3, save_as=f"{name}-picks"), weeks.change()
+    before = weeks.entries(), weeks.entries(leaks, ["nearest"])
+    for words, message in [
+        (("dedup", name), "--threshold"),
+        (("match", name, "--above", 0.9), "--against"),
+        (("dedup", name, "--update", "nothing"), "nothing"),
+        (("dedup", other.name, "--update", saved), "is no annotation of"),
+        (("dedup", name, "--update", f"{name}-picks"), "cannot be updated"),
+        (("dedup", name, "--update", leaks), "saved by a match"),
+        (("dedup", name, "--update", saved, "--threshold", 0.9), "had --threshold 0.95"),
+        (("dedup", name, "--update", saved, "--where", "score = 1"), "had no --where"),
+        (("dedup", name, "--update", saved, "--save-as", "new"), "only one of them"),
+        (("dedup", "--from", "rows.npy", "--update", saved), "does not go with --from"),
+        (("match", name, "--update", leaks), "give --against again"),
+        (("match", name, "--update", leaks, "--against", other.name), "purges would miss"),
+    ]:
+        assert message in refusal(*words)
+    for role, message in ("read", "role write"), ("write", "only team"):
+        with pytest.raises(medoid.Forbidden, match=message):
+            team_client(cluster, role).collection(name).dedup(update=saved)
+    assert (weeks.entries(), weeks.entries(leaks, ["nearest"])) == before
+
+
+def test_over_http_the_first_to_end_wins_and_one_outlives_its_coordinator(cluster, client, name):
+    def begin():
+        asked = {"collection": name, "update": weeks.saved, "against_pieces": 1}
+        return "/v1/jobs/" + http.call("POST", "/v1/jobs/match", message=asked)["job"]
+
+    def finish(path):
+        rows = [{"id": row, "vector": each.tolist()} for row, each in enumerate(OTHERS)]
+        http.call("POST", f"{path}/against", message={"rows": rows})
+        return http.call("GET", path, query={"wait": 120})
+
+    weeks, http = Weeks(client, name), cluster.transport()
+    weeks.rows.match(OTHERS, above=0.9, save_as=weeks.saved)
+    weeks.change()
+    late = begin()
+    weeks.change()
+    first = begin()
+    cluster.restart("coordinator")
+    assert finish(first)["state"] == "done"
+    assert "meanwhile" in finish(late)["failure"]["error"]
+    assert weeks.matches() == by_id(weeks.rows.match(OTHERS, above=0.9).to_arrow())
+
+
+def test_a_purged_representative_is_replaced_and_leaves_nothing(cluster, steward, client, tmp_path):
+    crowd = Crowd(cluster)
+    saved, ring = f"{crowd.name}-saved", [f"{crowd.name}-copy-{at}" for at in range(4)]
+    crowd.points.insert(ring, 1 + np.eye(4, 16) / 100, score=[3, 2, 1, 0])
+    crowd.written |= {each: [] for each in ring}
+    crowd.points.dedup(0.99, prefer="score", save_as=saved)
+    crowd.points.delete(ring[:1])
+    assert crowd.points.dedup(update=saved).ids == [ring[1]]
+    back_up(cluster, tmp_path / "backup")
+    state = crowd.purge(ring[:2])
+    steward.until()
+    assert state()["state"] == "done" and not crowd.left_of(ring[:2])
+    told = by_id(crowd.points.dedup(update=saved).to_arrow())
+    assert {row: each[:2] for row, each in told.items()} == {
+        ring[2]: (True, ring[2]),
+        ring[3]: (False, ring[2]),
+    }
+    crowd.restore(tmp_path / "backup")
+    assert by_id(crowd.points.dedup(update=saved).to_arrow()) == told
