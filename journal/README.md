@@ -61,6 +61,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 
 | Users and operators | |
 |---|---|
+| [updating-verdicts.md](updating-verdicts.md) | `--update`: what has changed, one commit, and judging new rows against kept ones |
 | [outside-sets.md](outside-sets.md) | targets, given points and rows to avoid from elsewhere; which next batch trains best |
 | [reading-files.md](reading-files.md), [export.md](export.md), [filters.md](filters.md) | files as people save them; files that come back the same; what a condition means |
 | [which-files.md](which-files.md), [what-files-hold.md](what-files-hold.md), [readers-second-look.md](readers-second-look.md) | rules in place of the readers' guesses |

@@ -355,7 +355,7 @@ class Snapshots:
             record = each.record
             if not record.is_staged:
                 await refuse_beside_save(self._etcd, collection)
-            is_awaited = name and record.stage and not record.superseded
+            is_awaited = name and record.stage and not (record.superseded or record.job)
             if (is_awaited or not record.is_staged) and not partial:
                 raise Conflict(
                     f"import {each.key.partition('/')[2]} into {collection.name!r} is unfinished: "
