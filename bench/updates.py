@@ -68,9 +68,8 @@ def main() -> None:
             "CLI": lambda kind: command(f"{kind} c --update {kind}"),
             "HTTP": lambda kind: over_http(curl, kind),
         }
-        print(
-            f"| {used:,} x {vectors.shape[1]} | whole: s, CPU s | update: s, CPU s | its share |\n|---|---|---|---|"
-        )
+        print(f"| {used:,} x {vectors.shape[1]} | whole: s, CPU s | update: s, CPU s | its share |")
+        print("|---|---|---|---|")
         old = random.permutation(used)[: 6 * step].reshape(3, 2, step)
         for week, ((way, update), (replaced, deleted)) in enumerate(zip(ways.items(), old, strict=True)):
             new = np.arange(used, used := used + 4 * step)
