@@ -39,14 +39,14 @@ MEDOID_INLINE int store_nonzero(Ints bits, Ints places, int32_t* to_bits, int32_
   const auto close_up = [&](Ints lanes) { return (Ints)_mm512_mask_compress_epi32((__m512i)lanes, some, (__m512i)lanes); };
 #elif defined(MEDOID_AVX2)
   static constexpr auto kOrders = [] {
-    std::array<std::array<int32_t, 8>, 256> orders{};
+    std::array<std::array<int8_t, 8>, 256> orders{};  // in bytes, to stay in the first cache
     for (int zeros = 0; zeros < 256; zeros++)
       for (int lane = 0, next = 0; lane < 8; lane++)
         if (!(zeros >> lane & 1)) orders[zeros][next++] = lane;
     return orders;
   }();
   const unsigned zeros = negative(bits == 0), some = zeros ^ 255;
-  const __m256i order = (__m256i)load(kOrders[zeros].data());
+  const __m256i order = _mm256_cvtepu8_epi32(_mm_loadl_epi64(reinterpret_cast<const __m128i*>(kOrders[zeros].data())));
   const auto close_up = [&](Ints lanes) { return (Ints)_mm256_permutevar8x32_epi32((__m256i)lanes, order); };
 #else
   const unsigned some = negative(bits != 0);
@@ -169,6 +169,19 @@ MEDOID_INLINE Ints gaps(const int8_t* x, const int8_t* s, Ints counted) {
   return join_halves(sum);
 #else
   return sum;
+#endif
+}
+
+// At most the sum of each of kLanes registers, in a lane. No number is negative.
+MEDOID_INLINE Ints at_most_sums(Ints* shares) {
+#if defined(MEDOID_AVX2)
+  // Two registers become one in two instructions, not three, and few shares are large enough to saturate.
+  const auto merged = [&](Ints a, Ints b) MEDOID_LAMBDA { return join_halves((Ints)_mm256_packs_epi32((__m256i)a, (__m256i)b)); };
+  const auto four = [&](const Ints* from) MEDOID_LAMBDA { return (__m256i)merged(merged(from[0], from[1]), merged(from[2], from[3])); };
+  const __m256i low = four(shares), high = four(shares + 4);
+  return (Ints)_mm256_blend_epi32(low, high, 0xf0) + (Ints)_mm256_permute2x128_si256(low, high, 0x21);
+#else
+  return fold_each<kLanes / 2>(shares, std::make_integer_sequence<int, kLanes>{});
 #endif
 }
 

@@ -10,28 +10,43 @@ constexpr int kTileVectors = kLanes == 16 ? 4 : 2, kTilePoints = kTileVectors * 
 
 #define MEDOID_EACH_SUM MEDOID_UNROLL for (int i = 0; i < kTilePicks; i++) MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++)
 
+// For each pair, which is pick * kTilePoints + lane, the number that a tile's registers hold in that lane.
+MEDOID_INLINE Ints of_lanes(const Ints* numbers, Ints pairs) {
+#if defined(MEDOID_VNNI)
+  const auto of = [&](int v) MEDOID_LAMBDA { return (Ints)_mm512_permutex2var_epi32((__m512i)numbers[v], (__m512i)pairs, (__m512i)numbers[v + 1]); };
+  return pairs & 2 * kLanes ? of(2) : of(0);
+#elif defined(MEDOID_AVX2)
+  const auto of = [&](int v) MEDOID_LAMBDA { return (Ints)_mm256_permutevar8x32_epi32((__m256i)numbers[v], (__m256i)pairs); };
+  return pairs & kLanes ? of(1) : of(0);
+#else
+  for (int i = 0; i < kLanes; i++) pairs[i] = reinterpret_cast<const int32_t*>(numbers)[pairs[i] % kTilePoints];
+  return pairs;
+#endif
+}
+
 struct Tile {
   const Picks& picks;
   int32_t* words;  // a row of its points for each word, and then for each level's terms and errors
   float* reaches;  // in steps; negative for a point that no pick matters to
   int level;       // that all its pairs are taken to
-  const int8_t* codes[kTilePoints];
+  int8_t* rows;    // its points' codes side by side, if pairs go on from there
 
   static int64_t size(const Picks& picks) { return (picks.ends.back() + 2 * picks.levels) * kTilePoints; }
 
   // Takes the first of the `count` points at `places`. Past the end, the last repeats.
   void pack(const Rungs& points, const int32_t* places, int64_t count) {
     for (int first = 0; first < kTilePoints; first += kLanes) {
-      const int32_t *rows[kLanes], *own_errors[kLanes];
+      const int32_t *codes[kLanes], *own_errors[kLanes];
       for (int i = 0; i < kLanes; i++) {
         const int64_t lane = first + i, place = places[std::min(lane, count - 1)], later = places[std::min(lane + kLanes, count - 1)];
         prefetch(points.code(later), points.width), __builtin_prefetch(points.error(later));
-        rows[i] = reinterpret_cast<const int32_t*>(codes[lane] = points.code(place));
+        codes[i] = reinterpret_cast<const int32_t*>(points.code(place));
+        if (rows) std::memcpy(rows + lane * points.stride, codes[i], points.stride);
         own_errors[i] = reinterpret_cast<const int32_t*>(points.error(place));
         for (int64_t j = 0; kWordParts < 4 && j < points.width; j++)
           reinterpret_cast<Part*>(words + j / kWordParts * kTilePoints + lane)[j % kWordParts] = points.code(place)[j];
       }
-      if (kWordParts == 4) to_lanes(rows, picks.ends.back(), words + first, kTilePoints);
+      if (kWordParts == 4) to_lanes(codes, picks.ends.back(), words + first, kTilePoints);
       to_lanes(own_errors, picks.levels - picks.lowest, errors(picks.lowest) + first, kTilePoints);
       Ints term{}, pairs{};
       for (int level = 0, step = 0; level < picks.levels; level++) {

@@ -29,10 +29,12 @@ class Screen {
       : points_(points), picks_(picks), has_rungs_(picks.lowest + 1 < picks.levels),
         longest_run_(std::clamp<int64_t>(kRunBytes / (4 * kAmxRows * picks.ends.back()), 1, kMostRun / kAmxRows) * kAmxRows),
         words_(batch / kTilePoints * Tile::size(picks) + kAmxWords * kTilePoints), reaches_(batch),
+        rows_(has_rungs_ * batch * points.stride),
         hits_(new Hit[kHitsAtOnce + std::min(longest_run_, picks.last - picks.first) * kTilePoints]),
         sums_(picks.go_on ? std::size(listed_) : 0) {
     for (int64_t i = 0; i < batch / kTilePoints; i++)
-      tiles_.push_back({picks, &words_[i * Tile::size(picks)], &reaches_[i * kTilePoints], (picks.lowest + picks.levels) / 2, {}});
+      tiles_.push_back({picks, &words_[i * Tile::size(picks)], &reaches_[i * kTilePoints], (picks.lowest + picks.levels) / 2,
+                        has_rungs_ ? &rows_[i * kTilePoints * points.stride] : nullptr});
   }
 
   // Points in a batch: enough to pay for streaming the picks, unless that would leave threads idle.
@@ -74,6 +76,7 @@ class Screen {
 
  private:
   static constexpr int64_t kBatchBytes = 384 << 10, kRunBytes = 192 << 10, kMostTiles = 1152 / kTilePoints, kFirstRun = 64;
+  static constexpr int64_t kFirstRound = kLanes == 8 ? 64 : 96;  // bytes at most, after which about a pair in ten is left
   static constexpr double kFall = 5;  // each 1% more dimensions lets about so many per cent fewer pairs pass in vain
 
   // The places by rising reach, roughly: a counting sort. A tile's farthest point decides how far it goes.
@@ -115,42 +118,48 @@ class Screen {
     return hits;
   }
 
-  // Takes the listed pairs on from their tile's sums, two cache lines at a time. Keeps those that pass to the end, and
-  // returns how many.
+  // Takes the listed pairs on from their tile's sums, in rounds that grow, each with the bars of the level that it reaches.
+  // Keeps those that pass to the end, and returns how many.
   __attribute__((noinline)) int go_on(const Tile& tile, int64_t first, int listed) {
-    alignas(64) int32_t lowered[kTilePoints];
-    for (int lane = 0; lane < kTilePoints; lane += kLanes) store(lowered + lane, tile.bar(lane, tile.level) - tile.bar(lane, picks_.levels - 1));
     const int32_t* const sums = reinterpret_cast<const int32_t*>(kept_);
     volatile int32_t* const to = sums_.data();  // or GCC builds vectors of single loads, at more cost
-    MEDOID_PRAGMA(GCC unroll 4) for (int i = 0; i < listed; i++)
-      to[i] = 2 * (sums[listed_[i]] + lowered[listed_[i] % uint32_t{kTilePoints}]);
-    for (int64_t at = picks_.ends[tile.level] * kWordParts, stop; listed && at < points_.width; at = stop) {
-      stop = std::min((at / kLine + 2) * kLine, points_.stride);
-      listed = add_gaps<2 * kLine / sizeof(Ints)>(tile, first, listed, at, stop);
+    MEDOID_PRAGMA(GCC unroll 8) for (int i = 0; i < listed; i++) to[i] = sums[listed_[i]];
+    int level = tile.level, doubled = 1;  // a tile's sums are half squares
+    for (int64_t at = picks_.ends[level] * kWordParts, stop; listed && at < points_.width; at = stop, doubled = 0) {
+      stop = std::min<int64_t>((at + (doubled ? kFirstRound : 2 * kLine)) / sizeof(Ints) * sizeof(Ints), points_.stride);
+      const int before = level;
+      while (level + 1 < picks_.levels && picks_.ends[level] * kWordParts < stop) level++;
+      alignas(64) Ints raised[kTileVectors];
+      MEDOID_UNROLL for (int v = 0; v < kTileVectors; v++) raised[v] = 2 * (tile.bar(v * kLanes, level) - tile.bar(v * kLanes, before));
+      listed = add_gaps<2 * kLine / sizeof(Ints)>(tile, first, listed, at, stop, doubled, raised);
     }
     return listed;
   }
 
   // Adds the bytes from `at` up to `stop`, which ends a register.
   template <int Registers>
-  MEDOID_INLINE int add_gaps(const Tile& tile, int64_t first, int listed, int64_t at, int64_t stop) {
-    const int64_t start = stop - Registers * int64_t{sizeof(Ints)}, stride = points_.stride;
+  MEDOID_INLINE int add_gaps(const Tile& tile, int64_t first, int listed, int64_t at, int64_t stop, int doubled, const Ints* raised) {
+    const int64_t start = stop - Registers * int64_t{sizeof(Ints)};
     if constexpr (Registers > 1)
-      if (at - start >= int64_t{sizeof(Ints)}) return add_gaps<Registers - 1>(tile, first, listed, at, stop);
+      if (at - start >= int64_t{sizeof(Ints)}) return add_gaps<Registers - 1>(tile, first, listed, at, stop, doubled, raised);
     Ints lanes;
     for (int lane = 0; lane < kLanes; lane++) lanes[lane] = lane;
     const Ints counted = lanes >= int32_t(at - start) / 4;
-    const int8_t* const picks = picks_.codes.code(first) + start;
-    store(listed_ + listed, Ints{});
+    const int8_t *points = tile.rows + start, *picks = picks_.codes.code(first) + start;
+    __asm__("" : "+r"(points), "+r"(picks));  // or GCC adds the start again for each pair
+    const int32_t stride = points_.stride;
+    int32_t *const list = listed_, *const so_far = sums_.data();
+    store(list + listed, Ints{});
     int kept = 0;
     for (int next = 0; next < listed; next += kLanes) {
+      const Ints pairs = load(list + next);
+      alignas(64) volatile uint32_t own[kLanes], theirs[kLanes];  // or GCC takes each out of its register, at more cost
+      *reinterpret_cast<volatile Words*>(own) = (Words)pairs % kTilePoints * stride;
+      *reinterpret_cast<volatile Words*>(theirs) = (Words)pairs / kTilePoints * stride;
       alignas(64) Ints sums[kLanes];
-      MEDOID_UNROLL for (int i = 0; i < kLanes; i++) {
-        const uint64_t pair = uint32_t(listed_[next + i]);
-        sums[i] = gaps<Registers>(tile.codes[pair % kTilePoints] + start, picks + pair / kTilePoints * stride, counted);
-      }
-      const Ints sum = fold_each<kLanes / 2>(sums, std::make_integer_sequence<int, kLanes>{}) + load(&sums_[next]);
-      kept += store_nonzero(sum & (sum < 0) & (lanes < listed - next), load(listed_ + next), &sums_[kept], listed_ + kept);
+      MEDOID_UNROLL for (int i = 0; i < kLanes; i++) sums[i] = gaps<Registers>(points + own[i], picks + theirs[i], counted);
+      const Ints sum = at_most_sums(sums) + (Ints)((Words)load(so_far + next) << doubled) - of_lanes(raised, pairs);
+      kept += store_nonzero(sum & (sum < 0) & (lanes < listed - next), pairs, so_far + kept, list + kept);
     }
     return kept;
   }
@@ -170,7 +179,7 @@ class Screen {
       const int32_t* pairs = listed_ + next;
       unsigned near = near_pairs<Sum>(stride, [&](int i) MEDOID_LAMBDA {
         const uint64_t pair = uint32_t(pairs[i]), lane = pair % kTilePoints, pick = pair / kTilePoints;
-        return Pair{tile.codes[lane], picks + pick * stride, terms[lane] + (Sum == Form::kProducts ? their_terms[pick] : 0)};
+        return Pair{tile.rows + lane * stride, picks + pick * stride, terms[lane] + (Sum == Form::kProducts ? their_terms[pick] : 0)};
       });
       for (near &= (1u << std::min(listed - next, kLanes)) - 1; near; near &= near - 1)
         listed_[kept++] = pairs[__builtin_ctz(near)];
@@ -199,6 +208,7 @@ class Screen {
   const int64_t longest_run_;
   Aligned<int32_t> words_;
   Aligned<float> reaches_;
+  Aligned<int8_t> rows_;
   std::vector<Tile> tiles_;
   Rows sorted_;
   std::unique_ptr<Hit[]> hits_;
