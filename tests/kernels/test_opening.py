@@ -64,3 +64,19 @@ def test_gains_over_a_fixed_cover(kernel, earlier, monkeypatch):
     np.testing.assert_allclose(
         gains_above(objective, closeness, points, candidates, None, 2), expected, 1e-14
     )
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize(
+    ("picks", "dim", "dtype"), [(1, 128, np.float16), (7, 131, np.float32), (14, 250, np.float16)]
+)
+def test_measuring_all_pairs_of_a_few_picks_changes_no_bit(shape, picks, dim, dtype, monkeypatch):
+    points, picks = draw(shape, 0, 45, picks, dim, dtype)
+    for objective in map(objective_of, OBJECTIVES):
+        parts = [cover(objective, some, picks, None) for some in np.split(points, 3)]  # too few for that
+        for threads, kernel in enumerate(KERNELS[:-1], 1):
+            with monkeypatch.context() as patch:
+                patch.setenv("MEDOID_KERNEL", kernel)
+                found = cover(objective, points, picks, None, threads)
+            np.testing.assert_array_equal(found.sums, add_sums([part.sums for part in parts]))
+            np.testing.assert_array_equal(found.closeness, np.concatenate([part.closeness for part in parts]))

@@ -171,6 +171,8 @@ struct Pass {
   }
 
   void scan(Rows point_rows, const Rows& pick_rows, int threads) {
+    if (measuring_all_pays(point_rows.size(), pick_rows.size(), points.dim))
+      return measure_all(points, point_rows, Widened(picks, pick_rows), threads, [&] { return Judge(*this, point_rows, pick_rows); });
     const Rows first(pick_rows.begin(), pick_rows.size() <= kMostOpened ? pick_rows.end() : pick_rows.begin() + kSketchFrom);
     if (first.size() > kFewPicks && opening_pays(point_rows.size(), first.size(), points.dim)) {
       open_with(grid_for(point_rows, first), points, point_rows, picks, first, in_turn, opened.data(), threads,

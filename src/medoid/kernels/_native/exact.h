@@ -33,8 +33,10 @@ MEDOID_INLINE Doubles to_doubles(const uint16_t* from, int half) { return to_dou
 template <class Stored>
 MEDOID_INLINE void to_doubles(const Stored* from, int64_t dim, double* to) {
   int64_t i = 0;
-  for (; i + kLanes <= dim; i += kLanes)
-    MEDOID_UNROLL for (int half = 0; half < 2; half++) reinterpret_cast<Doubles*>(to + i)[half] = to_doubles(from + i, half);
+  for (; i + kLanes <= dim; i += kLanes) {
+    const Doubles low = to_doubles(from + i, 0), high = to_doubles(from + i, 1);
+    reinterpret_cast<Doubles*>(to + i)[0] = low, reinterpret_cast<Doubles*>(to + i)[1] = high;
+  }
   for (; i < dim; i++) to[i] = widen(from[i]);
 }
 
@@ -51,6 +53,13 @@ MEDOID_INLINE Vector fold_each(Vector* sums, std::integer_sequence<int, Lane...>
     }
     return fold_each<Stride / 2>(sums, lanes);
   }
+}
+
+// Registers of running sums, folded in halves down to one.
+template <int Count, int Stride = 1>
+MEDOID_INLINE Doubles fold_parts(const Doubles* sums) {
+  if constexpr (Count == 1) return *sums;
+  else return fold_parts<Count / 2, 2 * Stride>(sums) + fold_parts<Count / 2, 2 * Stride>(sums + Stride);
 }
 
 // The dot product, or else the squared distance: sixteen running sums, folded in halves down to one register.
@@ -79,27 +88,7 @@ MEDOID_INLINE Doubles in_lanes(const Stored* a, const Stored* b, int64_t dim) {
     std::copy(b + i, b + dim, last_b);
     add(last_a, last_b);
   }
-  MEDOID_UNROLL for (int half = kParts / 2; half; half /= 2)
-    MEDOID_UNROLL for (int part = 0; part < half; part++) sums[part] += sums[part + half];
-  return sums[0];
-}
-
-// The same bits for two pairs that share a row, from widened copies that zeros pad to whole sixteens.
-template <bool Dot>
-MEDOID_INLINE void two_in_lanes(const double* a, const float* const (&b)[2], int64_t padded, Doubles* out) {
-  constexpr int kParts = 16 / kDoubleLanes;
-  Doubles sums[2][kParts] = {};
-  for (int64_t i = 0; i < padded; i += 16)
-    MEDOID_UNROLL for (int part = 0; part < kParts; part++)
-      MEDOID_UNROLL for (int pair = 0; pair < 2; pair++) {
-        const Doubles u = reinterpret_cast<const Doubles*>(a + i)[part], v = to_doubles(b[pair] + i + part / 2 * kLanes, part % 2);
-        sums[pair][part] = Dot ? fused(sums[pair][part], u, v) : sums[pair][part] + (u - v) * (u - v);
-      }
-  MEDOID_UNROLL for (int pair = 0; pair < 2; pair++) {
-    MEDOID_UNROLL for (int half = kParts / 2; half; half /= 2)
-      MEDOID_UNROLL for (int part = 0; part < half; part++) sums[pair][part] += sums[pair][part + half];
-    out[pair] = sums[pair][0];
-  }
+  return fold_parts<kParts>(sums);
 }
 
 template <bool Dot, class Stored>

@@ -6,6 +6,8 @@
 #pragma once
 #include "grid.h"
 #include "rounding.h"
+#include "scan.h"
+#include "widened.h"
 
 MEDOID_BEGIN
 
@@ -112,23 +114,20 @@ inline bool opening_pays(int64_t points, int64_t picks, int64_t dim) {
 template <class Stored, class MakeJudge>
 void open_with(const Grid& grid, const Vectors<Stored>& points, const Rows& point_rows, const Vectors<Stored>& picks,
                const Rows& pick_rows, bool in_turn, uint8_t* finished, int threads, MakeJudge make_judge) {
-  const int64_t count = point_rows.size(), sites = pick_rows.size(), padded = divide_up(points.dim, 16) * 16;
+  const int64_t count = point_rows.size(), sites = pick_rows.size();
   const int64_t bytes = points.dim * sizeof(Stored), tiles = divide_up(sites, kStrip) * (Hopes::kPoints / kBlock);
   Scaled coded(grid, sites);
-  Aligned<float> widened(sites * padded);
-  for (int64_t site = 0; site < sites; site++) {
-    coded.set(site, picks, pick_rows[site]);
-    float* const to = &widened[site * padded];
-    if (const float* from = floats(picks.row(pick_rows[site]), picks.dim, to); from != to) std::copy_n(from, picks.dim, to);
-  }
+  for (int64_t site = 0; site < sites; site++) coded.set(site, picks, pick_rows[site]);
+  const Widened<Stored> widened(picks, pick_rows);
+  static_assert(Hopes::kMost <= Measurer<Stored>::kMost);
 
   constexpr int64_t kTask = 8 * Hopes::kPoints;
   const int64_t size = std::min(kTask, divide_up(count, int64_t{Hopes::kPoints} * threads) * Hopes::kPoints);
   parallel(divide_up(count, size), threads, [&](Tasks& tasks) {
     Scaled own(grid, Hopes::kPoints);
     Panel<int8_t> panel(own.codes());
-    Strip<int8_t> strip(coded.codes());
-    Aligned<double> wide(padded);
+    Strip<int8_t> strip(coded.codes(), strips_at_once(coded.codes()));
+    Measurer<Stored> measurer(points, widened);
     const auto hopes = std::make_unique<Hopes>(own, coded, in_turn);
     auto judge = make_judge();
 
@@ -137,22 +136,10 @@ void open_with(const Grid& grid, const Vectors<Stored>& points, const Rows& poin
       if (listed > Hopes::kMost) return false;
       if (!listed) return true;
       const Hopes::Hope* const hoped = hopes->of(lane);
-      const int32_t point = point_rows[place];
       int32_t places[Hopes::kMost + kDoubleLanes];
-      // A template forgets that these registers may lie anywhere.
-      alignas(64) Doubles sums[Hopes::kMost + kDoubleLanes], measured[Hopes::kMost / kDoubleLanes];
       for (int i = 0; i < listed; i++) places[i] = hoped[i].pick;
-      std::fill_n(places + listed, kDoubleLanes, places[listed - 1]), std::fill_n(sums + listed, kDoubleLanes, Doubles{});
-      to_doubles(points.row(point), points.dim, wide.data());
-      for (int i = 0; i < listed; i += 2) {
-        const float* const two[2] = {&widened[places[i] * padded], &widened[places[i + 1] * padded]};
-        points.unit ? two_in_lanes<true>(wide.data(), two, padded, sums + i) : two_in_lanes<false>(wide.data(), two, padded, sums + i);
-      }
-      for (int first = 0; first < listed; first += kDoubleLanes)
-        measured[first / kDoubleLanes] = points.closeness(picks, sums + first, [&](int i) MEDOID_LAMBDA {
-          return std::pair(point, pick_rows[places[first + i]]);
-        });
-      const double* const close = reinterpret_cast<const double*>(measured);
+      prefetch(points.row(point_rows[std::min<int64_t>(place + 1, count - 1)]), bytes);
+      const double* const close = measurer.measure(point_rows[place], places, listed);
       bool is_right = true;
       for (int i = 0; i < listed; i++) is_right &= points.distance_within(close[i]) <= hoped[i].distance * grid.step();
       if (is_right) judge.decide(place, places, close, listed);
@@ -179,14 +166,7 @@ void open_with(const Grid& grid, const Vectors<Stored>& points, const Rows& poin
           for (const int64_t last = std::min(bytes, byte + 64 * each); byte < last; byte += 64) __builtin_prefetch(row + byte, 0, 2);
           if (byte >= bytes) byte = 0, coming++;
         };
-        for (int64_t site = 0; site < sites; site += kStrip) {
-          strip.fill(site, sites);
-          for (int lane = 0; lane < rows; lane += kBlock) {
-            Floats distance[kStrip][2];
-            distance_tile(panel, lane, strip, distance, fetch);
-            hopes->see(lane, site, distance);
-          }
-        }
+        each_tile(panel, strip, 0, sites, *hopes, [] {}, fetch);
         for (int lane = 0; lane < rows; lane++)
           balance += (finished[point_rows[first + lane]] = finish(lane, first + lane)) ? 1 : -1;
       }

@@ -4,6 +4,30 @@
 
 MEDOID_BEGIN
 
+// Strips to hold at once. A long panel does not fit the first cache, so each of its blocks meets them all while it is there.
+template <class Code>
+int strips_at_once(const Codes<Code>& sites) {
+  return sites.width * sizeof(PartOf<Code>) <= kSpan ? 1 : 16;
+}
+
+// Shows a Search the tiles of a panel and some sites, which each lane meets in order. `fetch` is called before each tile,
+// and `at_line` within it.
+template <class Search, class Code, class Fetch, class AtLine>
+MEDOID_INLINE void each_tile(const Panel<Code>& panel, Strip<Code>& strip, int64_t site, int64_t end, Search& search,
+                             Fetch fetch, AtLine at_line) {
+  for (int held; site < end; site += held * kStrip) {
+    held = std::min<int64_t>(strip.count, divide_up(end - site, kStrip));
+    for (int i = 0; i < held; i++) strip.turn_to(i), strip.fill(site + i * kStrip, end);
+    for (int first = 0; first < panel.rows; first += kBlock)
+      for (int i = 0; i < held; i++) {
+        Floats distance[kStrip][2];
+        fetch(), strip.turn_to(i);
+        distance_tile(panel, first, strip, distance, at_line);
+        search.see(first, site + i * kStrip, distance);
+      }
+  }
+}
+
 // Streams some sites past a panel of points. A Search sees every tile, in order of site.
 // The `coming` points, which the next panel will take, are fetched meanwhile.
 template <class Search, class Code, class Rows>
@@ -12,19 +36,14 @@ MEDOID_INLINE void stream(const Panel<Code>& panel, Strip<Code>& strip, int64_t 
   const int64_t bytes = panel.codes.width * sizeof(Code);
   const int64_t at_once = divide_up(coming, divide_up(end - site + 1, kStrip) * divide_up(panel.rows, kBlock));
   int64_t fetched = 0;
-  for (; site < end; site += kStrip) {
-    strip.fill(site, end);
-    for (int first = 0; first < panel.rows; first += kBlock) {
-      for (const int64_t stop = std::min(fetched + at_once, coming); fetched < stop; fetched++) {
-        const char* const row = reinterpret_cast<const char*>(panel.codes.row(next[fetched]));
-        for (int64_t byte = 0; byte < bytes; byte += 64) __builtin_prefetch(row + byte, 0, 2);
-        __builtin_prefetch(row + bytes - 1, 0, 2);
-      }
-      Floats distance[kStrip][2];
-      distance_tile(panel, first, strip, distance, [](int64_t) {});
-      search.see(first, site, distance);
+  const auto fetch = [&]() MEDOID_LAMBDA {
+    for (const int64_t stop = std::min(fetched + at_once, coming); fetched < stop; fetched++) {
+      const char* const row = reinterpret_cast<const char*>(panel.codes.row(next[fetched]));
+      for (int64_t byte = 0; byte < bytes; byte += 64) __builtin_prefetch(row + byte, 0, 2);
+      __builtin_prefetch(row + bytes - 1, 0, 2);
     }
-  }
+  };
+  each_tile(panel, strip, site, end, search, fetch, [](int64_t) {});
 }
 
 // All sites, past each panel of the points.
@@ -34,7 +53,7 @@ void scan(const Codes<Code>& points, const Codes<Code>& sites, int threads, Outp
   const int64_t size = panel_rows(points.rows, threads);
   parallel(divide_up(points.rows, size), threads, [&](Tasks& tasks) {
     Panel<Code> panel(points);
-    Strip<Code> strip(sites);
+    Strip<Code> strip(sites, strips_at_once(sites));
     Search search(sites.rows, outputs...);
     for (int64_t task; tasks.next(task);) {
       panel.fill(From{task * size}, std::min(size, points.rows - task * size));

@@ -69,24 +69,29 @@ struct From {
 // What a search needs of a strip's row but its code, on one cache line.
 struct alignas(16) Facts {
   float twice_scale, norm, limit;
+  int32_t bias = 0;  // takes a paired row's own term out again
 };
 
+// It has room for `count` strips, and is one of them at a time.
 template <class Code>
 struct Strip {
   const Codes<Code>& codes;
   const int64_t steps;  // words in a row
-  Aligned<PartOf<Code>> parts;
+  const int count;
   const bool paired = kQuantised<Code> && can_pair(codes.width) && pairing_pays();
   const Amx amx{kQuantised<Code> && can_pair(codes.width) && !paired, kStrip};  // a single span gains nothing
-  Facts facts[kStrip];
-  int32_t bias[kStrip];  // takes a paired row's own term out again
+  PartOf<Code>* parts;
+  Facts* facts;
 
-  explicit Strip(const Codes<Code>& codes)
-      : codes(codes), steps(codes.width * sizeof(PartOf<Code>) / 4), parts(kStrip * codes.width) {}
+  explicit Strip(const Codes<Code>& codes, int count = 1)
+      : codes(codes), steps(codes.width * sizeof(PartOf<Code>) / 4), count(count), all_parts_(count * kStrip * codes.width),
+        all_facts_(count * kStrip) { turn_to(0); }
+
+  MEDOID_INLINE void turn_to(int strip) { parts = &all_parts_[strip * kStrip * codes.width], facts = &all_facts_[strip * kStrip]; }
 
   // All the rows in one loop. A loop for each would cost more than a short row's copy.
   MEDOID_INLINE void set(const Code* const (&from)[kStrip]) {
-    PartOf<Code>* __restrict const to = parts.data();
+    PartOf<Code>* __restrict const to = parts;
     const int64_t width = codes.width;
     int64_t i = 0;
 #if defined(MEDOID_VNNI)
@@ -99,7 +104,7 @@ struct Strip {
           store(reinterpret_cast<int32_t*>(to + slot * width + i), shifted);
           if (slot < kPairedRows) own[slot] = multiply_add(own[slot], shifted, (Ints)_mm512_srli_epi64((__m512i)plain, 32));
         }
-      MEDOID_UNROLL for (int slot = 0; slot < kPairedRows; slot++) bias[slot] = -_mm512_reduce_add_epi32((__m512i)own[slot]);
+      MEDOID_UNROLL for (int slot = 0; slot < kPairedRows; slot++) facts[slot].bias = -_mm512_reduce_add_epi32((__m512i)own[slot]);
     }
 #endif
     if constexpr (kQuantised<Code> && kShift)
@@ -110,7 +115,7 @@ struct Strip {
   }
   __attribute__((noinline)) void set_rest(const Code* const* from, int64_t first) {
     for (int64_t slot = 0, width = codes.width; slot < kStrip; slot++) {
-      PartOf<Code>* __restrict const to = parts.data() + slot * width;
+      PartOf<Code>* __restrict const to = parts + slot * width;
       const Code* __restrict const row = from[slot];
       for (int64_t i = first; i < width; i++) to[i] = kQuantised<Code> ? PartOf<Code>(row[i] + kShift) : row[i];
     }
@@ -125,7 +130,11 @@ struct Strip {
     }
     set(from);
   }
-  const int32_t* words(int slot) const { return reinterpret_cast<const int32_t*>(parts.data()) + slot * steps; }
+  const int32_t* words(int slot) const { return reinterpret_cast<const int32_t*>(parts) + slot * steps; }
+
+ private:
+  Aligned<PartOf<Code>> all_parts_;
+  Aligned<Facts> all_facts_;
 };
 
 template <class Code>
@@ -220,37 +229,45 @@ MEDOID_INLINE void distance_tile(const Panel<int8_t>& panel, int first, const St
   const int32_t *block = panel.words.data() + first * steps, *rows = strip.words(0), *bias = panel.bias.data() + first;
   Ints dot[kStrip][Halves];
   int64_t step = 0;
-  const auto add_line = [&]() MEDOID_LAMBDA {
-    at_line(step * 4 / sizeof(Part));
-#if defined(MEDOID_AVX2)
-    if constexpr (Halves == 2)
-      if (step + kLineSteps <= steps) {
-        multiply_words<kLineSteps, true>(&dot[0][0], block + step * kBlock, rows + step, steps);
-        step += kLineSteps;
-        return;
-      }
-#endif
+  const auto add_words = [&](Ints (&sums)[kStrip][Halves]) MEDOID_LAMBDA {
     const int64_t stop = std::min(steps, step + kLineSteps);
     do {
       Ints lanes[Halves];
       MEDOID_UNROLL for (int half = 0; half < Halves; half++) lanes[half] = load(block + step * kBlock + half * kLanes);
-      MEDOID_EACH_DOT dot[i][half] = multiply_add(dot[i][half], splat(rows[i * steps + step]), lanes[half]);
+      MEDOID_EACH_DOT sums[i][half] = multiply_add(sums[i][half], splat(rows[i * steps + step]), lanes[half]);
     } while (++step < stop);
   };
-  MEDOID_EACH_DOT dot[i][half] = load(bias + half * kLanes);
 #if defined(MEDOID_AVX2)
-  add_line();
-  MEDOID_EACH_DOT dot[i][half] = join_halves(dot[i][half]);
-  while (step < steps) {
-    volatile Ints before[kStrip][Halves];  // the registers do not hold both
+  // Each kind of span has sums of its own, or GCC 12 takes them through memory.
+  const auto span = [&](auto is_whole, auto take) MEDOID_LAMBDA {
+    Ints sums[kStrip][Halves];
+    at_line(step * 4);
+    MEDOID_EACH_DOT sums[i][half] = load(bias + half * kLanes);
+    if constexpr (is_whole() && Halves == 2)
+      multiply_words<kLineSteps, true>(&sums[0][0], block + step * kBlock, rows + step, steps), step += kLineSteps;
+    else
+      add_words(sums);
+    MEDOID_EACH_DOT take(i, half, join_halves(sums[i][half]));
     bias += kPanel;
-    MEDOID_EACH_DOT before[i][half] = dot[i][half], dot[i][half] = load(bias + half * kLanes);
-    add_line();
-    MEDOID_EACH_DOT dot[i][half] = join_halves(dot[i][half]) + before[i][half];
+  };
+  const auto keep = [&](int i, int half, Ints sum) MEDOID_LAMBDA { dot[i][half] = sum; };
+  if (steps == kLineSteps) {
+    span(std::true_type{}, keep);
+  } else if (steps < kLineSteps) {
+    span(std::false_type{}, keep);
+  } else {
+    volatile Ints totals[kStrip][Halves];  // the registers do not hold both
+    const auto add = [&](int i, int half, Ints sum) MEDOID_LAMBDA { totals[i][half] = totals[i][half] + sum; };
+    MEDOID_EACH_DOT totals[i][half] = Ints{};
+    do span(std::true_type{}, add);
+    while (step + kLineSteps <= steps);
+    if (step < steps) span(std::false_type{}, add);
+    MEDOID_EACH_DOT dot[i][half] = totals[i][half];
   }
 #else
+  MEDOID_EACH_DOT dot[i][half] = load(bias + half * kLanes);
   if (kPairedRows && strip.paired) {
-    MEDOID_EACH_DOT if (i < kPairedRows) dot[i][half] = load(panel.paired_bias + first + half * kLanes) + strip.bias[i];
+    MEDOID_EACH_DOT if (i < kPairedRows) dot[i][half] = load(panel.paired_bias + first + half * kLanes) + strip.facts[i].bias;
     do {
       if (step % kLineSteps == 0) at_line(step * 4);
       Ints even[Halves], odd[Halves];
@@ -270,7 +287,7 @@ MEDOID_INLINE void distance_tile(const Panel<int8_t>& panel, int first, const St
     MEDOID_EACH_DOT dot[i][half] += load(sums + i * kBlock + half * kLanes);
 #endif
   } else {
-    do add_line();
+    do at_line(step * 4 / sizeof(Part)), add_words(dot);
     while (step < steps);
   }
 #endif
@@ -286,7 +303,7 @@ template <int Halves, class AtLine>
 MEDOID_INLINE void distance_tile(const Panel<float>& panel, int first, const Strip<float>& strip,
                                  Floats (&distance)[kStrip][Halves], AtLine at_line) {
   const int64_t steps = panel.steps;
-  const float *block = reinterpret_cast<const float*>(panel.words.data() + first * steps), *rows = strip.parts.data();
+  const float *block = reinterpret_cast<const float*>(panel.words.data() + first * steps), *rows = strip.parts;
   MEDOID_EACH_DOT distance[i][half] = Floats{};
   for (int64_t step = 0; step < steps; step++) {
     if (step % 16 == 0) at_line(4 * step);
