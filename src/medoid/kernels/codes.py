@@ -168,7 +168,7 @@ def on_lines(rows: int, width: int, dtype: DTypeLike = np.int8) -> np.ndarray:
 def embed(vectors: np.ndarray, unit: bool, threads: int = 1) -> np.ndarray:
     """The vectors as an objective sees them: float32, and of length 1 if `unit`."""
     out = np.empty(vectors.shape, np.float32)
-    loops(reference).embed(_stored(vectors), unit, out, threads)
+    loops(reference).embed(stored(vectors), unit, out, threads)
     return out
 
 
@@ -184,7 +184,7 @@ def group_sums(
     weight = np.ones(len(vectors)) if weight is None else np.ascontiguousarray(weight, np.float64)
     sums, squares = np.zeros((groups, vectors.shape[1])), np.zeros(groups)
     group = np.ascontiguousarray(group, np.int32)
-    vectors = np.ascontiguousarray(vectors) if vectors.dtype == np.int8 else _stored(vectors)
+    vectors = np.ascontiguousarray(vectors) if vectors.dtype == np.int8 else stored(vectors)
     loops(reference).group_sums(vectors, unit, group, weight, sums, squares, threads)
     return sums, squares
 
@@ -206,7 +206,7 @@ def scramble(numbers: np.ndarray, salt: int = 0) -> np.ndarray:
     return bits
 
 
-def _stored(vectors: np.ndarray) -> np.ndarray:
+def stored(vectors: np.ndarray) -> np.ndarray:
     if vectors.dtype == np.float16:
         return np.ascontiguousarray(vectors).view(np.uint16)
     return np.ascontiguousarray(vectors, np.float32)
@@ -219,7 +219,7 @@ def _width(dim: int) -> int:
 def _quantise(vectors: np.ndarray, unit: bool, centre: np.ndarray, signs: np.ndarray, threads: int) -> Codes:
     rows, dim = vectors.shape
     codes = Codes(on_lines(rows, _width(dim)), *np.empty((2, rows), np.float32))
-    loops(reference).encode(_stored(vectors), unit, centre, signs, *codes.arrays, threads)
+    loops(reference).encode(stored(vectors), unit, centre, signs, *codes.arrays, threads)
     return codes
 
 

@@ -12,6 +12,7 @@ from numpy import ndarray
 _LARGEST = np.float32(1e17)
 _BLOCK_PAIRS = 1 << 22
 _PEAK, _PAIRED_PEAK, _SPAN, _HALF_LENGTH = 90, 63, 64, 178
+SUMS = 32
 
 
 def _squared_lengths(rows: ndarray) -> ndarray:
@@ -56,6 +57,38 @@ def rotated(rows: ndarray, signs: ndarray) -> ndarray:
 
 def embed(vectors: ndarray, unit: bool, out: ndarray, threads: int) -> None:
     out[:] = _read(vectors, unit)
+
+
+def _sum_of_squares(rows: ndarray) -> ndarray:
+    squares = np.square(np.pad(rows, ((0, 0), (0, -rows.shape[1] % SUMS))))
+    sums = squares.reshape(len(rows), squares.shape[1] // SUMS, SUMS).cumsum(axis=1)[:, -1]
+    for half in (16, 8, 4, 2, 1):
+        sums = sums[:, :half] + sums[:, half:]
+    return sums[:, 0]
+
+
+def _read_with_factors(vectors: ndarray, unit: bool, size: int) -> tuple[ndarray, ndarray]:
+    rows = (vectors.view(np.float16) if vectors.dtype == np.uint16 else vectors).astype(np.float32)
+    with np.errstate(over="ignore"):
+        square = _sum_of_squares(rows)
+    is_usual = (square < np.float32(1e30)) & ((square > np.float32(1e-20)) | (not unit))
+    rows[~is_usual] = _read(vectors[~is_usual], unit)
+    factors = 1 / np.sqrt(np.where(is_usual & unit, square, np.float32(1)))
+    return np.pad(rows, ((0, 0), (0, size - rows.shape[1]))), factors[:, None]
+
+
+def hash_rows(vectors: ndarray, unit: bool, signs: ndarray, out: ndarray) -> None:
+    _, steps, half = signs.shape
+    (rows, factors), out[:] = _read_with_factors(vectors, unit, steps * half), 0
+    for side, step in np.ndindex(2, steps):
+        out[:, side * half :][:, :half] += rows[:, step * (half - side) :][:, :half] * signs[side, step]
+    out *= factors
+
+
+def stored_distances(vectors: ndarray, unit: bool, sites: ndarray, listed: ndarray, out: ndarray) -> None:
+    rows, factors = _read_with_factors(vectors, unit, sites.shape[1])
+    for place, column in enumerate(listed.T):
+        out[:, place] = _sum_of_squares(rows * factors - sites[column])
 
 
 def _measured(rows: ndarray) -> tuple[ndarray, ndarray]:

@@ -16,6 +16,7 @@ from medoid.greedy.shortlist import shortlist
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space, total
+from medoid.kernels.hashed import HashedSites
 from medoid.kernels.objectives import Rbf
 from medoid.kernels.threads import map_in_threads
 from medoid.kernels.unread import BLOCK_NUMBERS, Unread, by_blocks
@@ -25,6 +26,7 @@ from medoid.tree.tuning import TUNING
 
 _NARROW = 128  # numbers of a rotated row. They find its centre as well as all do, unless it has no near one
 _SPAN = 64
+_MANY_CENTRES = 1500  # from which half as many numbers pay, unless hubs may hide
 _RIVALS, _SPARE_RIVALS, _RIVAL_PAIRS = 2, 64, 500
 _DRAWN = 0.3  # of the rivals' centres start from rows drawn by loss, as greedy on a sample favours piles
 _STEPS, _HUB_STEPS = 2, 5  # of k-means
@@ -47,6 +49,8 @@ class Centres:
     """The first so many belong to the first answer's picks."""
     bar: np.ndarray
     """For each, a squared distance that few sampled rows beat."""
+    width: int = _NARROW
+    """The numbers on which a long row's centres are found."""
 
     def challengers(
         self, vectors: np.ndarray | Unread, rows: np.ndarray, count: int, threads: int
@@ -58,11 +62,7 @@ class Centres:
         """
         if len(rows) <= count:
             return rows
-
-        def find(block: np.ndarray, _: object) -> tuple[np.ndarray, ...]:
-            return tuple(each.reshape(-1, 2) for each in self.nearest(self.space.encode(block), 1))
-
-        centre, distance = map(np.ravel, by_blocks(find, vectors, rows, threads))
+        centre, distance = self.nearest(vectors, rows, threads)
         order, turn = _by_centre(centre, distance)
         is_due = turn <= np.bincount(turn).cumsum().searchsorted(2 * count)
         order, turn = order[is_due], turn[is_due]
@@ -70,18 +70,38 @@ class Centres:
         best = order[np.lexsort(((distance[order] - bar) / (bar + self._least_bar), turn))] // 2
         return rows[best[np.sort(np.unique(best, return_index=True)[1])[:count]]]
 
-    def nearest(self, rows: Codes, threads: int) -> tuple[np.ndarray, np.ndarray]:
-        """Two centres for each row, with their squared distances.
+    def nearest(
+        self, vectors: np.ndarray | Unread, rows: np.ndarray, threads: int
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Two centres for each of those rising rows, with their squared distances.
 
         The best row for a pick's wide cluster need not be the best for any of the rivals' smaller ones.
         """
-        narrow = _narrowed(rows)
-        own, other = (each.nearest(rows, threads, narrow) for each in self._kinds)
-        return np.c_[own[0], other[0] + self.own].ravel(), np.c_[own[1], other[1]].ravel()
+        find = self._on_hashes if self._hashed else self._on_codes
+        centre, distance = by_blocks(lambda block, _: find(block), vectors, rows, threads)
+        return centre.ravel(), distance.ravel()
+
+    def _on_codes(self, vectors: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        rows = self.space.encode(vectors)
+        own, other = (search.nearest(rows, kind) for kind in (self.codes[: self.own], self.codes[self.own :]))
+        return np.c_[own[0], other[0] + self.own], np.c_[own[1], other[1]]
+
+    def _on_hashes(self, vectors: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        assert self._hashed
+        rows, sites = self._hashed.encode(vectors), self._hashed.codes
+        tried = min(2, self.own) if self.own <= _NARROW // 4 else 1  # few centres are far from their rows
+        own, other = search.top(rows, sites[: self.own], tried)[0], search.nearest(rows, sites[self.own :])[0]
+        centre = np.c_[own, other + self.own]
+        distance = self._hashed.distances(vectors, centre)
+        if tried > 1:
+            is_nearer = distance[:, 0] <= distance[:, 1]
+            for each in (centre, distance):
+                np.copyto(each[:, 1], each[:, 0], where=is_nearer)
+        return centre[:, -2:], distance[:, -2:]
 
     @cached_property
-    def _kinds(self) -> tuple["_Sites", "_Sites"]:
-        return _Sites(self.codes[: self.own]), _Sites(self.codes[self.own :])
+    def _hashed(self) -> HashedSites | None:
+        return HashedSites(self.space, self.codes, self.width) if _is_long(self.codes) else None
 
     @cached_property
     def _least_bar(self) -> np.float32:
@@ -89,18 +109,12 @@ class Centres:
         return np.float32(total(self.bar) / len(self.bar) / 16 + 1e-30)
 
 
-class _Sites:
-    def __init__(self, codes: Codes) -> None:
-        self._codes, self._narrow = codes, _narrowed(codes)
-
-    def nearest(
-        self, rows: Codes, threads: int, narrow: Codes | None = None
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """A near one for each row, and its true squared distance."""
-        if self._narrow is self._codes or len(self._codes) <= _NARROW // 4:
-            return search.nearest(rows, self._codes, threads)
-        site = search.nearest(_narrowed(rows) if narrow is None else narrow, self._narrow, threads)[0]
-        return site, search.listed_distances(rows, self._codes, site[:, None], threads)[:, 0]
+def _near(rows: Codes, sites: Codes, threads: int) -> tuple[np.ndarray, np.ndarray]:
+    """A near site for each row, and its true squared distance."""
+    if not _is_long(sites) or len(sites) <= _NARROW // 4:
+        return search.nearest(rows, sites, threads)
+    site = search.nearest(_narrowed(rows), _narrowed(sites), threads)[0]
+    return site, search.listed_distances(rows, sites, site[:, None], threads)[:, 0]
 
 
 @dataclass(frozen=True)
@@ -133,7 +147,7 @@ def first_answer(
     picks = greedy(rough.codes, rough, k, threads, is_hurried=True)
     own = _moved(space, rows, rows.codes[picks], threads)
     if rough.codes is not rows.codes:  # it has found the places, but not the best row in each
-        order, turn = _by_centre(*_Sites(own).nearest(rows.codes, threads))
+        order, turn = _by_centre(*_near(rows.codes, own, threads))
         picks = order[np.argsort(turn, kind="stable")[:k]]
     left = rough.served(rough.codes[picks], threads)
     evidence = problem.evidence(earned(rows.codes[picks], trial, threads), opening.mean_score)
@@ -152,9 +166,11 @@ def first_answer(
     others = [_moved(space, replace(rows, weight=left.at_stake), rows.codes[seeds], threads)]
     if not evidence.is_safe:
         others += _of_hubs(space, rows, count, problem, evidence.is_served)
-    centres = Centres(space, Codes.concatenate([own, *others]), len(own), np.empty(0))
+    codes = Codes.concatenate([own, *others])
+    width = _NARROW // 2 if evidence.is_safe and len(codes) >= _MANY_CENTRES else _NARROW
+    centres = Centres(space, codes, len(own), np.empty(0), width)
     bits = 8 if space.centre is None else fewest_bits(trial.codes[:512], rows.codes[picks], np.inf)
-    centres, loss = _with_bars(centres, rows.codes, threads), at_stake / total(weight)
+    centres, loss = _with_bars(centres, vectors, np.sort(rest), threads), at_stake / total(weight)
     return FirstAnswer(rest[picks], rest[rivals], centres, bits, heaviest, evidence.earned, loss)
 
 
@@ -178,7 +194,7 @@ def _are_alike(score: float, trial: Demand, rows: Demand, threads: int) -> bool:
 def _moved(space: Space, rows: Demand, centres: Codes, threads: int) -> Codes:
     """By k-means on the rows that they gain. A row pulls as hard as its loss falls with the distance."""
     for _ in range(_STEPS):
-        centre, distance = _Sites(centres).nearest(rows.codes, threads)
+        centre, distance = _near(rows.codes, centres, threads)
         loss = rows.objective.loss(distance)
         pull = rows.weight * (loss < rows.loss) * (1 - loss if isinstance(rows.objective, Rbf) else 1)
         centres = _means(space, rows.codes, centre, pull, threads) if pull.any() else centres
@@ -234,9 +250,9 @@ def _means(space: Space, rows: Codes, cell: np.ndarray, pull: np.ndarray, thread
     return space.encode(space.decode(means), threads) if space.unit else means
 
 
-def _with_bars(centres: Centres, rows: Codes, threads: int) -> Centres:
+def _with_bars(centres: Centres, vectors: np.ndarray, rows: np.ndarray, threads: int) -> Centres:
     """A centre with no rows is taken to be like the others."""
-    centre, distance = centres.nearest(rows, threads)
+    centre, distance = centres.nearest(vectors, rows, threads)
     order, turn = _by_centre(centre, distance)
     best, bar = order[turn < _BAR], np.full(len(centres.codes), -1, np.float32)
     np.maximum.at(bar, centre[best], distance[best])
@@ -244,11 +260,15 @@ def _with_bars(centres: Centres, rows: Codes, threads: int) -> Centres:
     return replace(centres, bar=np.where(bar < 0, known[len(known) // 2], bar))
 
 
+def _is_long(codes: Codes, narrow: int = _NARROW) -> bool:
+    return bool(codes.values.dtype == np.int8 and codes.values.shape[1] >= 2 * narrow)
+
+
 def _narrowed(codes: Codes, narrow: int = _NARROW) -> Codes:
     """On random axes, where distances are roughly kept."""
-    if codes.values.dtype != np.int8 or (width := codes.values.shape[1]) < 2 * narrow:
+    if not _is_long(codes, narrow):
         return codes
-    values = np.ascontiguousarray(codes.values[:, -narrow:])
+    values, width = np.ascontiguousarray(codes.values[:, -narrow:]), codes.values.shape[1]
     scale = codes.scale * np.float32(math.sqrt(width / narrow))
     if width % _SPAN:  # only whole spans of a code keep the bounds that the kernels rely on: see tile.h
         return codes.like(values * scale[:, None])

@@ -356,6 +356,7 @@ def _first(job: Job, task: Task, inputs: Inputs) -> Output:
         "space": pa.table({"centre": np.empty(0, np.float32) if middle is None else middle}),
         "values": pa.table({"values": values.ravel()}),
         "centres": pa.table({"scale": scale, "norm": norm, "bar": centres.bar, "own": is_own}),
+        "width": pa.table({"width": [centres.width]}),
     }
     report = _First(len(scale), answer.bits, answer.heaviest, answer.earned, answer.loss)
     return Output(pack(parts), msgspec.msgpack.encode(report))
@@ -368,7 +369,8 @@ def _answer(job: Job, inputs: Inputs) -> tuple[Candidates, pa.ChunkedArray, Cent
         [column.to_numpy() for column in parts[name].columns] for name in ("space", "values", "centres")
     )
     space = Space(objective_of(job.request).unit, middle if len(middle) else None)
-    centres = Centres(space, Codes(values.reshape(len(scale), -1), scale, norm), int(is_own.sum()), bar)
+    codes = Codes(values.reshape(len(scale), -1), scale, norm)
+    centres = Centres(space, codes, int(is_own.sum()), bar, parts["width"]["width"][0].as_py())
     return Candidates.of(parts["picks"]), parts["rivals"][ID], centres
 
 
