@@ -14,9 +14,12 @@ def draw(stream, shape, below):
     return ((state ^ state >> np.uint64(31)) % np.uint64(below)).astype(np.int64).reshape(shape)
 
 
-def vectors(seed, count, dim, dtype):
-    """Overlapping clusters of very unequal sizes. Every coordinate is exact in float16."""
+def vectors(seed, count, dim, dtype, is_sloped=False):
+    """Overlapping clusters of very unequal sizes. Every coordinate is exact in float16.
+
+    If it `is_sloped`, the first coordinates vary most.
+    """
     centres = draw(3 * seed, (_CLUSTERS, dim), 1001) - 500
     cluster = draw(3 * seed + 1, count, _CLUSTERS) ** 3 // _CLUSTERS**2
     noise = draw(3 * seed + 2, (count, dim), 601) - 300
-    return ((centres[cluster] + noise) / 1024).astype(dtype)
+    return ((centres[cluster] + noise) / (1024 << np.arange(dim) // 96 * is_sloped)).astype(dtype)

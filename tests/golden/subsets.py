@@ -19,6 +19,7 @@ _SHAPES = {  # rows, dimensions, type, partitions
     "large": (300_000, 32, "float32", 6),
     "main": (4_500_000, 16, "float16", 48),
     "long": (460_000, 300, "float16", 5),
+    "sloped": (60_000, 384, "float16", 2),
     "wide": (400_000, 64, "float32", 25),
 }
 _OBJECTIVES = {"cosine": {}, "rbf": {"gamma": 0.5}, "coverage": {"threshold": 0.85}}
@@ -67,6 +68,8 @@ CASES = {
     "wide-by-region": ("wide", {"k": 400, "merge_capacity": 20_000}),
     "wide-by-hash": ("wide", {"k": 400, "merge_capacity": 40_000, "routing": "hash"}),
     "wide-core-sets": ("wide", {"k": 100, "merge_capacity": 200_000}),
+    "sketched-all-rows": ("sloped", {"k": 100, "where": "shelf < 2"}),
+    "sketched-by-region": ("sloped", {"k": 3_000, "merge_capacity": 30_000}),
     "long-challengers": ("long", {"k": 30}),
     "given-and-weights-challengers": ("main", {"k": 50, "given": range(100), "weight": "weight"}),
     "hubs-by-region": (
@@ -86,7 +89,8 @@ def _points(shape):
     ids = [f"row-{number}" for number in range(count)] if shape == "named" else np.arange(count)
     attributes = {"weight": (1 + draw(1000, count, 16) ** 2) / 8, "shelf": np.arange(count) % 10}
     attributes["rare"] = 1.0 * (np.arange(count) % 500 == 0)
-    return medoid.Points(vectors(dim, count, dim, dtype), ids, attributes, partitions=partitions, threads=2)
+    rows = vectors(dim, count, dim, dtype, shape == "sloped")
+    return medoid.Points(rows, ids, attributes, partitions=partitions, threads=2)
 
 
 def answer(case):

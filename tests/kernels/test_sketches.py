@@ -1,11 +1,15 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from bench.corpus import Corpus
+from bench.generators.stream import unit
 from bench.generators.topics import Subspaces
 from medoid.greedy.cells import sketched_if_safe
 from medoid.kernels import search, sketches
 from medoid.kernels._native import KERNELS
+from medoid.kernels.axes import Trial, main_axes
 from medoid.kernels.codes import Space
 from medoid.tree import costs
 
@@ -77,3 +81,35 @@ def test_rare_topics_that_suit_no_cell_are_picked_without_a_sketch():
     assert sketches.sketched(*rare[::-1], MANY_PAIRS, 1)[0].sketch
     assert not sketched_if_safe(*rare[::-1], MANY_PAIRS, 1)[0].sketch
     assert sketched_if_safe(*usual[::-1], MANY_PAIRS, 1)[0].sketch
+
+
+def test_weighted_axes_find_better_sites_than_plain_ones():
+    rows, sites = encoded(Corpus(7000, 768)[np.random.default_rng(2).permutation(7000)])
+    axes, trial = main_axes(sites, 2, 128), Trial(rows, sites, 2)
+    assert trial.of(axes.first(128))[0] < 0.75 * trial.of(axes.codes)[0]
+
+
+def hubs_on_minor_axes():
+    """Each row has a hub, of which the main axes show little."""
+    rng = np.random.default_rng(3)
+    hubs, noise = (
+        unit(rng.normal(size=(2000, 512))),
+        rng.normal(size=(6000, 512)) / np.sqrt(8 + np.arange(512)),
+    )
+    return encoded(np.vstack([0.5 * hubs[rng.integers(2000, size=6000)] + 0.85 * unit(noise), hubs]))
+
+
+def test_final_picks_get_no_sketch_that_misleads():
+    assert sketches.sketched(*hubs_on_minor_axes(), MANY_PAIRS, 1)[0].sketch
+    assert not sketches.sketched(*hubs_on_minor_axes(), MANY_PAIRS, 1, picks=2000)[0].sketch
+
+
+def test_a_screen_is_loosened_for_the_edges_that_it_would_hide(topics):
+    rows, sites = topics
+    rows = replace(rows, sketch=replace(rows.sketch, stretch=rows.sketch.stretch / 2))
+    limit = search.top(rows, sites, 4)[1][:, -1]
+    found, true = (
+        edges(rows, sites, limit, each) for each in (sketches.screen(rows, sites, limit, None), None)
+    )
+    gains = [sum(limit[row] - distance for _, row, distance in each) for each in (found, true)]
+    assert found < true and gains[0] > 0.9 * gains[1]

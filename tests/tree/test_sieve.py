@@ -11,7 +11,7 @@ from bench.corpus import Corpus
 from bench.generators.traps import Recipe, Trap
 from medoid.errors import TooLarge
 from medoid.greedy.evidence import Hubs
-from medoid.jobs.select import mergers
+from medoid.jobs.select import leaves, mergers
 from medoid.jobs.select.intake import Intake
 from medoid.kernels.codes import Space
 from medoid.kernels.objectives import Cosine, Coverage
@@ -123,6 +123,16 @@ def test_a_job_that_passes_its_trial_gets_the_mergers_that_it_needs(monkeypatch)
     trace = medoid.select(Corpus(30_000)[:], 20, partitions=10, threads=2, **options).trace
     tasks = {stage.name: stage.tasks for stage in trace}
     assert tasks["trial"] == 1 and tasks["merge"] > 9
+
+
+@pytest.mark.parametrize(("options", "greedy_runs"), [({}, 10), ({"objective": "rbf", "gamma": 3}, 11)])
+def test_a_trial_runs_no_greedy_if_random_picks_are_safe(monkeypatch, options, greedy_runs):
+    with_little_room(monkeypatch.setattr, 5000)
+    monkeypatch.setattr(mergers, "MAX_MERGERS", 9)
+    monkeypatch.setattr(leaves, "coreset", ran := mock.Mock(wraps=leaves.coreset))
+    options = options | {"merge_capacity": 5000, "where": "id < 11000"}
+    trace = medoid.select(Corpus(30_000)[:], 300, partitions=10, threads=2, **options).trace
+    assert "trial" in [stage.name for stage in trace] and ran.call_count == greedy_runs
 
 
 @pytest.mark.parametrize("objective", [Cosine(), Coverage(0.9)], ids=str)

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.greedy.evidence import Evidence
+from medoid.greedy.greedy import earned
 from medoid.jobs.options import avoid
 from medoid.jobs.request import has_target
 from medoid.jobs.select import idle_picks, stored
@@ -44,6 +45,9 @@ from medoid.tree.tuning import TUNING
 
 NAME, FULL, AGAIN, TRIAL = STAGES = "leaf", "leaf.full", "leaf.again", "trial"
 """If the counts show that the leaves expected too little, they run again before anything is pulled."""
+
+TRIAL_ERROR = 0.04
+"""Of what one leaf's picks earn, against all leaves'."""
 
 HEAVY_ROWS = 65_536
 """Demand that lies in no more rows can go to every leaf."""
@@ -348,6 +352,22 @@ def run_task(job: Job, task: Task, inputs: Inputs) -> Output:
         packed_needs=needs.tobytes() * (task.partition < _LEAVES_WITH_NEEDS),
     )
     return Output(table, msgspec.msgpack.encode(report), np.arange(len(table) + 1))
+
+
+def glance(job: Job, task: Task, inputs: Inputs) -> Output | None:
+    """For the `TRIAL`, while all machines wait. If random picks are safe, no leaf sends more than usual."""
+    assert task.partition is not None
+    if is_uneven(job) or has_target(job.request) or job.request.avoid:
+        return None
+    first = _eligible(job, inputs)[0][: TUNING.trial_rows + min(job.request.k, _TRIAL_ROWS)]
+    vectors, problem = Candidates.of(first).vectors, problem_of(job, inputs)
+    if len(vectors) <= TUNING.trial_rows:
+        return None
+    rows = problem.fitted_opening(vectors, None, frame_of(job, inputs).space)[0]
+    share = earned(rows.codes[TUNING.trial_rows :], rows.take(np.arange(TUNING.trial_rows)), inputs.threads)
+    if not problem.evidence(max(share - TRIAL_ERROR, 0), 0).is_safe:
+        return None
+    return Output(pa.table({}), msgspec.msgpack.encode(LeafReport(task.partition, inputs.scanned, 0, False)))
 
 
 def _eligible(

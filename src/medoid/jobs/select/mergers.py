@@ -11,7 +11,7 @@ from medoid.errors import TooLarge
 from medoid.greedy.tuning import TUNING as GREEDY
 from medoid.jobs.select.common import costs_of, frame_of, problem_of, sizes_of, task_of
 from medoid.jobs.select.intake import Intake, Turns
-from medoid.jobs.select.leaves import TRIAL, LeafReport, Leaves
+from medoid.jobs.select.leaves import TRIAL, TRIAL_ERROR, LeafReport, Leaves
 from medoid.jobs.select.leaves import stage as leaf_stage
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage
 from medoid.rows.ipc import encode_table
@@ -22,8 +22,6 @@ from medoid.tree.packing import Load, deal
 from medoid.tree.problem import Problem
 from medoid.tree.regions import Router
 from medoid.tree.sizes import MAX_MERGERS, Sizes
-
-_TRIAL_ERROR = 0.04  # of what one leaf's picks earn, against all leaves'
 
 _Offered = tuple[Candidates, merge.Offers, Sample]
 """With the judges."""
@@ -235,7 +233,7 @@ def trial(job: Job, reports: Reports) -> Stage | None:
     leaf = Leaves(job, TRIAL, [msgspec.msgpack.decode(reports[TRIAL][0], type=LeafReport)])
     times, most = sum(job.rows) / job.rows[largest], MAX_MERGERS * leaf.costs.most_picks
     # Served rows visit no more mergers than usual, and those can take any number of picks in turns.
-    is_served = replace(leaf.evidence, earned=min(leaf.evidence.earned + _TRIAL_ERROR, 1)).is_served
+    is_served = replace(leaf.evidence, earned=min(leaf.evidence.earned + TRIAL_ERROR, 1)).is_served
     if leaf.count("picks") * times > most and not is_served:
         raise _too_many(job, leaf, round(leaf.count("candidates") * times), most // 2)
     return None

@@ -120,6 +120,8 @@ def run_task(job: Job, stage_name: str, task: Task, inputs: Inputs) -> Output:
         return for_target.run_task(job, stage_name, task, inputs)
     if stage_name in by_challengers.TASKS:
         return by_challengers.TASKS[stage_name](job, task, inputs)
+    if stage_name == leaves.TRIAL and (passed := leaves.glance(job, task, inputs)):
+        return passed
     if stage_name in leaves.STAGES:
         return leaves.run_task(job, task, inputs)
     order = msgspec.msgpack.decode(task.params, type=_Order)
