@@ -32,7 +32,7 @@ So the record keeps the earlier ones for as long as a snapshot has them. The hea
 | option | why it lost, or won |
 |---|---|
 | Send the new rows to every partition, as a match does | Exact, but quadratic. By the match's 2 CPU s for a million rows against 10,000, it passes a whole job at about 6M rows. Not built |
-| **Regions, with kept rows only at home** | Kept rows never meet each other, which is 70% of a whole job. New rows are few, so each visits up to 16 regions, of which there are only twice the root of their number |
+| **Regions, with kept rows only at home** | Kept rows never meet each other, which is 70% of a whole job. New rows are few, so each visits up to 8 regions, of which there are only twice the root of their number |
 
 The rows that find no kept copy then go through the whole job's own stages, with the outputs of `claim` as its partitions.
 In an overfull region kept rows go to every shard. Otherwise a new pile of copies would miss the one row that covers it.

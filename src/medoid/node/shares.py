@@ -45,7 +45,8 @@ class Shares:
             def table() -> pa.Table:
                 live = opened.live(wanted.piece, wanted.epoch)
                 if wanted.since is not None:
-                    live = live.without(live.without(opened.live(wanted.piece, wanted.since)))
+                    changed = live.without(opened.live(wanted.piece, wanted.since))
+                    live = changed if wanted.changed else live.without(changed)
                 return live.table(wanted.schema)
 
             async def load() -> pa.Table:

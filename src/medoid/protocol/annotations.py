@@ -10,7 +10,7 @@ from medoid.net.peers import Peers
 from medoid.net.wire import Rpc
 from medoid.protocol.fetching import fetch_rows
 from medoid.protocol.files import FileRef, Join, PartitionRef, Rows
-from medoid.rows.annotating import Names, filled
+from medoid.rows.annotating import CHANGED, Names, filled
 from medoid.rows.schema import Schema
 
 
@@ -51,7 +51,10 @@ async def fetch_entries(peers: Peers, partition: PartitionRef) -> Callable[[pa.T
             own: schema.attributes[name] for name, own in join.names.items() if name in schema.attributes
         }
         shape = Schema(dim=0, id_type=schema.id_type, attributes=kinds if join.since is None else {})
-        wanted = [Rows(piece, join.epoch, shape, join.since) for piece in join.pieces]
+        wanted = [
+            Rows(piece, join.epoch, shape, join.since, join.since is not None and CHANGED in kinds)
+            for piece in join.pieces
+        ]
         entries = (await fetch_rows(peers, wanted)).combine_chunks()
         for name in () if join.since is None else kinds:
             entries = entries.append_column(name, pa.repeat(True, len(entries)))

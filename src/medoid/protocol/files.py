@@ -36,7 +36,8 @@ class Rows(msgspec.Struct, frozen=True):
     epoch: int
     schema: Schema
     since: int | None = None
-    """Only those that were live at this earlier epoch too."""
+    """Only those that were live at this earlier epoch too. With `changed`, only the others."""
+    changed: bool = False
 
 
 class Join(msgspec.Struct, frozen=True, array_like=True):
@@ -48,7 +49,7 @@ class Join(msgspec.Struct, frozen=True, array_like=True):
     """For each of those columns, its name there."""
     size: int
     since: int | None = None
-    """In place of stored values, its column is true for the rows that have not changed since this epoch."""
+    """In place of stored values, its one column marks the rows that are CHANGED or UNCHANGED since then."""
 
 
 class PartitionRef(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -15,6 +15,8 @@ from medoid.rows.times import ISO_TIME, times_in_text
 
 REPRESENTATIVE, NEAREST = "representative", "nearest"
 """The columns whose values are IDs too."""
+CHANGED, UNCHANGED = "$changed", "$unchanged"
+"""Columns that are true for the rows that have, or have not, been written since some epoch, and else null."""
 
 _DECIMAL = r"[+-]?((0|[1-9][0-9]*)(\.[0-9]*)?|\.[0-9]+)(e[+-]?[0-9]+)?"  # 007 is a code, and no number
 

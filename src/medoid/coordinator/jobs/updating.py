@@ -18,7 +18,7 @@ from medoid.coordinator.jobs.verdict_requests import options_in
 from medoid.errors import BadRequest, Conflict, Forbidden
 from medoid.jobs.request import spelled_option
 from medoid.jobs.update import columns
-from medoid.rows.annotating import names_of
+from medoid.rows.annotating import CHANGED, REPRESENTATIVE, UNCHANGED, names_of
 from medoid.rows.filters import all_of, columns_in, renamed
 
 _LONGEST_RECIPE = 32 << 10  # bytes, since the annotation's record holds it
@@ -147,27 +147,29 @@ class Change:
         assert self.annotation.judged is not None
         return self.annotation.judged
 
-    @property
-    def _unchanged(self) -> Extra:
+    def _own(self, column: str) -> Extra:
+        """Joining the few rows that have changed is the cheaper way, but it cannot show a deleted row."""
         own = self.snapshot.joined[0] if self.snapshot.joined else self.snapshot
-        return Extra(own, {columns.UNCHANGED: columns.UNCHANGED}, self.since)
+        return Extra(own, {column: column}, self.since)
 
     @property
     def views_of_entries(self) -> list[Snapshot]:
         """Those in which the "lapsed" job finds all the entries that no longer hold."""
-        views = [self.annotation.with_extras([self._unchanged])]
-        has_entry = Extra(self.annotation, {columns.HAS_ENTRY: columns.HAS_ENTRY}, self.annotation.epoch)
-        return views + [self.snapshot.with_extras([self._unchanged, has_entry])] * bool(self.filtering)
+        views = [self.annotation.with_extras([self._own(UNCHANGED)])]
+        has_entry = Extra(self.annotation, {columns.HAS_ENTRY: UNCHANGED}, self.annotation.epoch)
+        return views + [self.snapshot.with_extras([has_entry])] * bool(self.filtering)
 
     def for_dedup(self) -> Snapshot:
-        verdicts = Extra(self.annotation, {columns.KEPT: "kept", columns.REPRESENTATIVE: "representative"})
-        return self.snapshot.with_extras([self._unchanged, verdicts])
+        verdicts = Extra(self.annotation, {columns.KEPT: "kept", columns.REPRESENTATIVE: REPRESENTATIVE})
+        return self.snapshot.with_extras([self._own(CHANGED), verdicts])
 
     def for_match(self, where: str | None) -> tuple[Snapshot, str | None]:
         """With a filter for the rows to judge. One with no entry may not have passed `where` before."""
-        extras = [self._unchanged] + [
-            Extra(each, {columns.UNCHANGED + uid: columns.UNCHANGED}, since)
-            for uid, (each, since) in self.filtering.items()
+        extras = [
+            Extra(it, {UNCHANGED + uid: UNCHANGED}, since) for uid, (it, since) in self.filtering.items()
         ]
-        changed = " or ".join(f'"{name}" is null' for each in extras for name in each.names)
-        return self.snapshot.with_extras(extras), all_of([where, changed] if where else changed)
+        changed = " or ".join(
+            [f'"{CHANGED}"', *(f'"{name}" is null' for each in extras for name in each.names)]
+        )
+        snapshot = self.snapshot.with_extras([self._own(CHANGED), *extras])
+        return snapshot, all_of([where, changed] if where else changed)

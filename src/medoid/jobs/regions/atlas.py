@@ -113,10 +113,9 @@ def draw(sample: np.ndarray, regions: int, points: float, reach: float, threads:
 def arrivals(rows: pa.Table) -> Iterator[tuple[np.ndarray, np.ndarray]]:
     """For each shard that has rows of its own: their places, and those of its visitors."""
     slots = rows[SLOT].to_numpy()
-    order = np.argsort(slots, kind="stable")
-    slots = slots[order]
-    for slot in np.unique(slots[slots % 2 == 0]):
-        start, middle, end = slots.searchsorted([slot, slot + 1, slot + 2])
+    order, offsets = by_bucket(slots.astype(np.int64), int(slots.max(initial=0)) + 2)
+    for shard in np.flatnonzero(np.diff(offsets)[::2]):
+        start, middle, end = offsets[2 * shard : 2 * shard + 3]
         yield order[start:middle], order[middle:end]
 
 

@@ -46,13 +46,15 @@ from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task, t
 from medoid.jobs.update import columns
 from medoid.jobs.update.lapsed import GONE
 from medoid.kernels.codes import Space
+from medoid.rows.annotating import CHANGED
 from medoid.rows.schema import ARROW_TYPES, ID, VECTOR, to_matrix
 
 _OWN = "sift", "chart", "send", "meet", "claim"
 _OWN_ROUNDS = 2
 _SAMPLED = 48  # rows for a region
 _LARGEST_REGION = 100_000
-_MOST_VISITS = 16
+_MOST_VISITS = 8
+_CENTRED_ON = 64  # rows of a region, whose order is random
 _OFFERS = 4  # for a row from a region, if some may have too low a value
 _CLAIM_BYTES = 64 << 20  # of vectors
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.decode
@@ -153,7 +155,7 @@ def _sorted_out(job: Job, task: Task, inputs: Inputs) -> tuple[pa.Table, np.ndar
     """All the share's rows, and the places of the settled and of the open ones."""
     share, passes = inputs.share, eligible.counted(job, inputs)
     assert share is not None
-    stands = share[columns.UNCHANGED].is_valid().to_numpy() & share[columns.KEPT].is_valid().to_numpy()
+    stands = share[CHANGED].is_null().to_numpy() & share[columns.KEPT].is_valid().to_numpy()
     kept = stands & share[columns.KEPT].fill_null(False).to_numpy()
     dropped = np.flatnonzero(stands & ~kept)
     named = share[columns.REPRESENTATIVE].take(dropped)
@@ -203,7 +205,7 @@ def _meet(job: Job, task: Task, inputs: Inputs) -> Output:
     found = [(nobody, nobody, np.empty(0))]
     for own, visitors in atlas.arrivals(rows):
         if len(visitors):
-            space = Space.around(at_home := vectors[own], True)
+            space = Space.around((at_home := vectors.take(own, axis=0))[:_CENTRED_ON], True)
             guests, hosts = (Rows.of(each, space, inputs.threads) for each in (vectors[visitors], at_home))
             guest, host, cosine = finder.nearest(guests, hosts, _OFFERS if prefers(job) else 1)
             found.append((visitors[guest], own[host], cosine))

@@ -16,6 +16,7 @@ from medoid.jobs.request import columns_read
 from medoid.jobs.shares import eligible
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
 from medoid.jobs.update import columns
+from medoid.rows.annotating import UNCHANGED
 from medoid.rows.schema import ID
 
 GONE = "gone"
@@ -55,9 +56,10 @@ def _next_stage(job: Job, reports: Reports) -> Stage | None:
 def _run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:
     if (share := inputs.share) is None:
         return Output(inputs.joined("ids").combine_chunks())
-    marks = share[columns.UNCHANGED].is_null().to_numpy()
     if job.schema.dim:
-        marks = ~marks & share[columns.HAS_ENTRY].is_valid().to_numpy() & ~eligible.counted(job, inputs)
+        marks = share[columns.HAS_ENTRY].is_valid().to_numpy() & ~eligible.counted(job, inputs)
+    else:
+        marks = share[UNCHANGED].is_null().to_numpy()
     ids = share.select([ID]).take(np.flatnonzero(marks))
     size = 8 * len(ids) + text_bytes(ids[ID])
     return Output(ids, msgspec.msgpack.encode(size), np.array([0, len(ids)]))
