@@ -42,7 +42,7 @@ The driver charges 4 and 2. A partition of the main job, 300 MB, thus costs its 
 - **Stealing alone** would do nothing for the main job. It has 12 tasks for a box of 8 cores, and a box is sent 11 at once.
 - **Counting a compute-only node as a fourth holder** needs almost no code, but levelling counts tasks, not bytes. Small jobs would fetch rows to save milliseconds.
 - **Chosen:** level among the holders, then move tasks to *takers* in three passes: to the node that this coordinator knows to be warm, to the partition's place on a hash ring, and from the last box to the idlest.
-  Idle boxes may later steal only tasks whose rows they have.
+  Idle boxes may later steal tasks whose rows they have, or that take twice as long as their fetch.
 
 The ring is for the other coordinators, which know nothing of this one's jobs. My first version filled it only up to the end that free fetches would give. Half of the moves then fell to the third pass,
 and a second coordinator hit 56% of the time (50 + 50 boxes). With the fetches in that end, and three tries on the ring, it hits 99% of the time on 800 + 800 boxes, and 95% on 800 + 40.
@@ -65,6 +65,14 @@ All results had the same bits. Seconds:
 That is 1.98 and 2.20 times as fast, or 1.8 and 1.9 times after allowing for the first run's higher CPU time. **It has only one run without them, so the target of 1.7 is not confirmed.**
 Three alternating rounds at k = 50,000 on an idle machine are still to be run: `python -m bench.compute_nodes`, with its defaults.
 A job that is one large task gains nothing from its leaves moving. At 400,000 x 256 on one core the root was 60 of 66 s.
+
+### On 50 + 50 machines
+
+Two-core machines took the main job on 202M rows from 381 to 278 s, which is 1.37 times. Half of them had ended scoring after 145 of its 176 s, and the storage machines came last: serving rows had slowed them, and an idle taker could not steal a task that it had to fetch.
+It now can, if the task is long. In the model of `test_offloading.py` at that size, with holders half as slow again, scoring takes 150 s for 180, and the same as before where holders are as quick or quicker. That has not run on real machines.
+
+One task there waited 150 s on its node. The board took a job's tasks by the job's start, which each reckons from its own order. So one whose order had travelled longest could lose to every later task, and was then run twice.
+The age now counts only nine tenths, which puts a job's tasks in turn. We found that by reading, so the 150 s may have had another cause.
 
 ## Faults that the tests found
 

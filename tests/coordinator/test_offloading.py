@@ -1,16 +1,20 @@
 """Tasks leave their holders only where that ends the stage sooner."""
 
-from collections import Counter
+import itertools
+from collections import Counter, defaultdict
 
 import pytest
 from msgspec.structs import asdict
 
-from medoid.coordinator.jobs.offloading import Warmth
+from medoid.coordinator.jobs.driver import Driver
+from medoid.coordinator.jobs.offloading import Share, Warmth
 from medoid.coordinator.jobs.placement import Fleet, Placement
-from medoid.jobs.tasks import Task
+from medoid.coordinator.jobs.state import Attempt, World
+from medoid.jobs.tasks import Stage, Task
 from medoid.protocol.compute import ComputeInfo
 from medoid.protocol.files import FileRef, PartitionRef, Piece
 from medoid.protocol.nodes import NodeInfo
+from medoid.protocol.tasks import Done
 from medoid.rows.placement import Span
 
 SIZE = 300 << 20
@@ -109,3 +113,36 @@ def test_idle_storage_machines_take_only_long_tasks():
 def test_tasks_that_state_no_time_stay_with_their_holders(monkeypatch):
     monkeypatch.setattr("medoid.coordinator.jobs.placement.LEAST_GAIN", 0)
     assert moved(Site(4, 4, 24).run(0)) == {}
+
+
+def seconds_of_a_stage(site, planned, seconds_on):
+    """Each box runs as many as it has cores, in turn."""
+    tasks = tuple(Task(index=it.index, partition=it.index, seconds=planned) for it in site.partitions)
+    stage, fleet = Stage(name="score", round=3, tasks=tasks), Fleet(site.nodes)
+    world = World(
+        lambda: fleet,
+        lambda _: True,
+        lambda at: site.partitions[at].holders,
+        share=lambda _: Share(SIZE, None),
+    )
+    driver, left = Driver(lambda reports: None if reports else stage, world, ""), defaultdict(dict)
+    for now in itertools.count():
+        for each in driver.step(now):
+            if isinstance(each, Attempt):
+                left[each.node][each] = seconds_on(each.node.name)
+            else:
+                left[each.attempt.node].pop(each.attempt, None)
+        if driver.finished:
+            return now
+        for its, own in left.items():
+            for each in list(own)[: its.cores]:
+                own[each] -= 1
+                if not own[each]:
+                    del own[each]
+                    driver.ended(each, Done(report=b"", cpu_seconds=seconds_on(its.name)), now + 1)
+
+
+def test_takers_that_end_early_relieve_the_holders_of_long_tasks():
+    site = Site(10, 10, 1_600)
+    seconds = seconds_of_a_stage(site, 20, lambda name: 30 if name.startswith("s") else 20)
+    assert seconds < 300  # which the holders' half takes

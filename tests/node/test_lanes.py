@@ -64,3 +64,19 @@ async def test_a_task_that_turns_out_large_loses_priority_as_it_runs():
 
     await _in_thread(work, lambda: 14 if seen else 6)
     assert (seen[0], seen[-1]) == (min(os.nice(0) + 6, 19), min(os.nice(0) + 14, 19))
+
+
+async def test_a_jobs_tasks_go_in_turn_although_one_order_came_late(tmp_path, monkeypatch):
+    async def task(name, age):
+        async with box.turn(Need(0, 1, age=age)):
+            order.append(name)
+
+    box, order, real = Board(tmp_path, cores=1, memory=1 << 40), [], time.monotonic
+    async with box.turn(Need(0, 1, age=9)):
+        tasks = [asyncio.create_task(task("first", 5 - 0.02))]
+        await asyncio.sleep(0)
+        monkeypatch.setattr(time, "monotonic", lambda: real() + 1)
+        tasks.append(asyncio.create_task(task("second", 6)))
+        await asyncio.sleep(0)
+    await asyncio.gather(*tasks)
+    assert order == ["first", "second"]

@@ -23,6 +23,7 @@ _CALLS = 0.01  # seconds of a fetch, however small
 _PASSING = 0.05  # of the rows, which a filter may keep. A taker fetches the others too
 LEAST_GAIN = 0.02
 """Seconds, for which a task leaves the node that has just read its partition."""
+_DWARFS = 2  # times
 _POINTS, _STEPS = 32, 3  # of each box on the ring; and how many of those a task tries
 
 
@@ -32,6 +33,11 @@ class Share(NamedTuple):
     size: int
     warm: NodeInfo | None
     """A node that has them in its cache."""
+
+
+def dwarfs_its_fetch(task: Task, share: Share) -> bool:
+    """Then a taker with a free core ends it sooner than a holder that has none."""
+    return not task.filtered and task.seconds >= _DWARFS * (share.size * (_FETCH + _SERVE) + _CALLS)
 
 
 class Warmth:

@@ -5,13 +5,13 @@ import itertools
 import math
 import random
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from functools import cache, partial
 
 from xxhash import xxh3_64_intdigest
 
 from medoid.coordinator.data.replicas.levelling import level
-from medoid.coordinator.jobs.offloading import LEAST_GAIN, Share, offload
+from medoid.coordinator.jobs.offloading import LEAST_GAIN, Share, dwarfs_its_fetch, offload
 from medoid.jobs.tasks import Stage, Task
 from medoid.protocol.grid import Grid
 from medoid.protocol.memory import fits, never_fits
@@ -75,6 +75,7 @@ class Placement:
         self.paces = defaultdict(lambda: 1.0, {box: max(pace, _LEAST_PACE) for box, pace in paces.items()})
         self.is_levelled = False
         self._moved: dict[int, NodeInfo] = {}
+        self._late_takers: Mapping[str, Sequence[NodeInfo]] = {}
         self._salt = salt
         self._tasks = tasks
         self._is_up = is_up
@@ -131,6 +132,8 @@ class Placement:
             self._level(tasks, holders)
         if share and (takers := self._takers(tasks, holders)):
             self._offload(tasks, holders, takers, share)
+            usual = tasks[len(tasks) // 2]
+            self._late_takers = takers if dwarfs_its_fetch(usual, share(usual.partitions)) else {}
         if any(pace != 1 for pace in self.paces.values()):
             self._relieve_slow_boxes(tasks, holders)
 
@@ -319,6 +322,11 @@ class Placement:
 
     def well(self, names: Sequence[str]) -> list[NodeInfo]:
         return [node for name in names if (node := self._nodes.get(name)) and self._is_well(node)]
+
+    def could_fetch(self) -> Iterator[NodeInfo]:
+        """The nodes without any of the partitions that may relieve a holder whose tasks still wait."""
+        nodes = itertools.chain.from_iterable(itertools.zip_longest(*self._late_takers.values()))
+        return (node for node in nodes if node and self.has(node) and self._is_well(node))
 
     def could_take(self, task: Task) -> list[NodeInfo]:
         """A node of each crew that would do for a task that reads no partition."""

@@ -9,6 +9,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import cache
 
 from medoid.coordinator.data.replicas.levelling import level
+from medoid.coordinator.jobs.placement import Placement
 from medoid.coordinator.jobs.state import Slot, StageRun, State
 from medoid.protocol.nodes import NodeInfo
 
@@ -78,27 +79,29 @@ class Queues:
         def is_idle(node: NodeInfo) -> bool:
             return node.box not in self._queues and self.in_flight[node.box] + taken[node.box] < node.cores
 
-        refused = set[Hashable]()
+        refused, fetchers = set[Hashable](), cache(Placement.could_fetch)
         for queue in self._queues.values():
             for slot, node in _movable(itertools.islice(reversed(queue), _STEALING_DEPTH)):
                 task, placement = slot.task, slot.stage.placement
                 names = None if task.partition is None else tuple(holders(task.partition))
                 if (names, task.near) not in refused:
                     able = placement.could_take(task) if names is None else placement.well(names)
-                    if thief := next(filter(is_idle, able), None):
+                    others = () if names is None else fetchers(placement)  # each is tried once
+                    if thief := next(filter(is_idle, itertools.chain(able, others)), None):
                         taken[thief.box] += 1
                         yield slot, node, thief
                     else:
                         refused.add((names, task.near))
 
     def overtakers(self, running: Sequence[Slot], holders: Holders, now: float) -> Iterator[Slot]:
-        """Tasks that were sent ahead and still wait for a core, each with an idle holder as its node."""
-        sent, forecast = Counter[str](), cache(StageRun.forecast)
+        """Tasks that were sent ahead and wait for a core, each with an idle, quicker node as its node."""
+        sent, forecast, fetchers = Counter[str](), cache(StageRun.forecast), cache(Placement.could_fetch)
         for slot in running:
             sent[(own := slot.attempts[0].node).box] += 1
             if sent[own.box] > own.cores and not slot.late_since and slot.task.partition is not None:
                 end = forecast(slot.stage, now)
-                for node in slot.stage.placement.well(holders(slot.task.partition)):
+                able = slot.stage.placement.well(holders(slot.task.partition))
+                for node in itertools.chain(able, fetchers(slot.stage.placement)):
                     pace = end(node, node.cores) - end(node, 0)
                     if self.in_flight[node.box] < node.cores and pace < end(own, sent[own.box]):
                         slot.node, slot.late_since = node, now

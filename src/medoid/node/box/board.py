@@ -47,6 +47,9 @@ _NEXT_TASK_WITHIN = 0.5  # seconds
 _LOOK_EVERY = 10.0
 _BUSY = 0.1  # CPU seconds in that time
 _SHRINKS = 5  # connections and cached tables outlast the work by half a minute
+_AGE_COUNTS = (
+    0.9  # so a job's tasks go in turn, or the one whose order travelled longest would be last for ever
+)
 _ANY_SIZE = 1e30
 BACKGROUND = 8.0
 """The size of work that is no job's, and that nobody waits for at once."""
@@ -159,7 +162,7 @@ class Board:
     async def turn(self, need: Need) -> AsyncIterator[Turn]:
         """Wait until the box has room for some work, and keep that room for the length of the block."""
         index, now, team = self._lock_any(0, self._mine), time.monotonic(), zlib.crc32(need.team.encode())
-        asked = now - need.age, need.memory, team, need.threads
+        asked = now - _AGE_COUNTS * need.age, need.memory, team, need.threads
         self._rows[index] = (now, *asked, self._port, False, WAITING, need.share, need.size)
         turn = self._mine[index] = Turn(self._rows[index : index + 1], self._dispatch)
         self._in_use.set()
