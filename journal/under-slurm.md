@@ -13,7 +13,7 @@ A lab that has only Slurm could not use more than one machine: installing took r
 The servers are the foreground commands, started as children. With under three machines the first takes the missing labels, so that the second may still die.
 One task runs `--from` in process, since a cluster there would only add an import.
 
-`--from` becomes an import by the nodes. Files without IDs are numbered in process, and an import refused them, so imports gained `row_numbers`.
+`--from` becomes an import by the nodes. Files without IDs are numbered in process, and an import refused them, so imports gained `row_numbers`, which [a reserved name has replaced](bugs/numbered-import-takes-ids.md).
 Fourteen commands (Parquet, arrays, Lance, JSON, patterns, repeated IDs, skipped rows, 600,000 rows with default partitions, refusals) gave the same output both ways, but for absolute paths in errors.
 A path with `..` was quietly read by the client alone, and is now resolved first.
 
@@ -69,5 +69,4 @@ Four clusters started at once on two busy cores took 30 to 47 s before and 39 to
 ## What stands in the way
 
 - The import writes three copies that a single job hardly needs.
-- A step waits for all its tasks to call, so one machine that is slow to start Python holds up the rest.
 - If the first task dies, `srun`'s helper process may end the sweepers' step before it has swept. That was not seen, and the check cannot use Slurm's cgroup plugins.

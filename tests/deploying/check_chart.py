@@ -126,6 +126,24 @@ def test_one_pod_is_evicted_at_a_time_and_comes_back_at_another_address(cluster,
     medoid("status", "--wait", "--nodes=4")
 
 
+def test_a_member_that_moves_keeps_out_of_the_others_zones(cluster, medoid):
+    def machine_of(number):
+        return (pod := pod_named(cluster, f"medoid-etcd-{number}")) and pod.spec["nodeName"]
+
+    # The zone that has the spare is no emptier than the others.
+    crowded = ZONES[machine_of(3)]
+    moved = next(number for number in range(3) if ZONES[machine_of(number)] == crowded)
+    for number in range(3):
+        cluster.add_machine(f"more-{number}", ZONES.setdefault(f"more-{number}", f"zone-{number}"))
+    for _ in range(3):
+        await_all_ready(cluster)
+        before = pod_named(cluster, name := f"medoid-etcd-{moved}")
+        cluster.kubectl("delete", "pod", name)
+        eventually(lambda: pod_named(cluster, name) not in (None, before))  # noqa: B023
+        assert len({ZONES[machine_of(number)] for number in range(3)}) == 3
+        eventually(lambda: pod_named(cluster, name).passes("readinessProbe"), 300)  # noqa: B023
+
+
 def test_a_pod_that_hangs_fails_its_probes(cluster, medoid):
     (node,) = psutil.Process((pod := pod_named(cluster, "medoid-nodes-1")).process.pid).children()
     node.send_signal(signal.SIGSTOP)

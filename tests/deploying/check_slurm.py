@@ -3,6 +3,7 @@
 Every user must be able to read the checkout, and to run its Python.
 """
 
+import contextlib
 import json
 import os
 import shutil
@@ -11,6 +12,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import psutil
 import pyarrow.parquet as pq
 import pytest
 
@@ -48,9 +50,12 @@ class Job:
         return self.slurm.ask("squeue", "-h", "-o", "%i")
 
     def task(self, rank):
-        tasks = [each for each in processes_in(self.scratch) if each.environ().get("SLURM_STEP_ID") == "0"]
-        own = (each for each in tasks if each.environ()["SLURM_PROCID"] == str(rank))
-        return next(each for each in own if each.environ()["SLURM_TASK_PID"] == str(each.pid))
+        for process in processes_in(self.scratch):
+            own = {"SLURM_STEP_ID": "0", "SLURM_PROCID": str(rank), "SLURM_TASK_PID": str(process.pid)}
+            with contextlib.suppress(psutil.NoSuchProcess):  # such as a script's `sleep`
+                if own.items() <= process.environ().items():
+                    return process
+        raise LookupError(rank)
 
     def ends(self):
         out, errors = self.process.communicate(timeout=600)

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from medoid.catalog.clock import TIME
+from medoid.cli.launcher.names import take_folders
 from medoid.coordinator.members import NODES, REFUSED
 from medoid.net.peers import Peers
 from medoid.net.security import load_security
@@ -75,6 +76,13 @@ def test_a_new_name_does_not_strand_a_folder(site):
     assert site.restart(0, "--name", "other").wait(60) == 2
     assert "holds the files of m0-0" in site.machines.log("node", 0)
     site.restart(0)
+
+
+def test_a_lower_count_does_not_strand_a_folder(tmp_path):
+    for number in range(4):
+        (tmp_path / f"m-{number}/files").mkdir(parents=True)
+    (tmp_path / "m-2/files/segment").touch()
+    assert [path.name for path in take_folders(tmp_path, 1, "m", "m", str).paths] == ["m-0", "m-1", "m-2"]
 
 
 def test_a_node_does_not_answer_for_the_one_whose_address_it_has(site):

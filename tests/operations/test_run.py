@@ -1,5 +1,6 @@
 """`medoid run`, as tasks with the environment that srun gives. tests/deploying/check_slurm.py uses Slurm."""
 
+import contextlib
 import json
 import os
 import signal
@@ -8,9 +9,12 @@ import ssl
 import subprocess
 import sys
 
+import psutil
 import pytest
 
-from medoid.cli.launcher import slurm
+from medoid.cli.launcher import meeting, slurm
+from medoid.cli.launcher.ports import ClaimedPorts
+from medoid.errors import BadRequest
 from medoid.keeper.program import find_etcd
 from tests.support.cluster import MEDOID, clean_env, eventually, run_medoid
 from tests.support.steps import WAITS, left_over, write_shards
@@ -143,6 +147,43 @@ def test_a_task_that_stays_alone_says_why(step, rank, cause):
     codes, _, errors = step.ends()
     assert codes == [3] and cause in errors
     assert not step.left_over()
+
+
+_AWAITS_ALL = """
+import pathlib, subprocess, sys
+pathlib.Path("began").touch()
+subprocess.check_call([sys.executable, "-m", "medoid", "status", "--wait", "--nodes=5"])
+"""
+
+
+def test_the_command_begins_without_tasks_that_are_late_or_paused_and_takes_them_in_later(step):
+    words = 5, sys.executable, "-c", _AWAITS_ALL
+    step.start(*words, only=[0, 3])
+    eventually(lambda: _is_connected(step.tasks[3]), 100)
+    step.tasks[3].send_signal(signal.SIGSTOP)
+    step.start(*words, only=[1, 2])
+    eventually((step.shared / "began").exists, 110)  # sooner than the timeout
+    step.tasks[3].send_signal(signal.SIGCONT)
+    step.start(*words, only=[4])
+    codes, out, errors = step.ends()
+    assert codes == [0] * 5 and "5 of 5 nodes" in out and "have not called" in errors, errors
+    assert not step.left_over()
+
+
+def _is_connected(task):
+    return any(each.raddr for each in psutil.Process(task.pid).net_connections("tcp"))
+
+
+def test_the_tasks_of_a_machine_never_choose_the_same_port():
+    with contextlib.ExitStack() as stack:
+        tasks = [stack.enter_context(contextlib.closing(ClaimedPorts())) for _ in range(600)]
+        assert len({each.take("node") for each in tasks}) == len(tasks)
+
+
+async def test_no_task_waits_for_an_invitation_that_cannot_be_written(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "access", lambda *_: False)  # root may write anywhere
+    with pytest.raises(BadRequest, match="another --shared"):
+        await meeting.call(tmp_path / "invitation", tmp_path, meeting.Hello(1, "n1", 1), 0)
 
 
 def test_one_task_reads_files_in_process(step):

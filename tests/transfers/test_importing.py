@@ -12,6 +12,7 @@ import pytest
 import medoid
 from medoid.api.collections import BeginImport
 from medoid.readers import headers
+from medoid.readers.options import one_off_name
 from medoid.readers.reader import Reader
 from tests.support.bare_http import plain
 from tests.support.importing import by_either
@@ -198,3 +199,15 @@ def test_a_header_has_every_attribute_of_a_reader():
 
     declared = {name for name, value in vars(Reader).items() if name[0] != "_" and not callable(value)}
     assert declared | vars(Empty(None)).keys() == {"file", *headers._Facts.__struct_fields__}
+
+
+@pytest.mark.parametrize("by", ["nodes", "client"])
+def test_only_a_one_off_collection_numbers_rows(client, name, shared, by):
+    np.save(path := shared / "a.npy", np.eye(3, dtype="f"))
+    with pytest.raises(medoid.BadRequest, match="no ID column"):
+        client.import_files(name, path, read_by=by)
+    with pytest.raises(medoid.BadRequest, match="row_numbers"):
+        client.import_files(name, path, read_by=by, row_numbers=True)
+    client.import_files(once := one_off_name(), path, read_by=by)
+    assert sorted(client.collection(once).select(k=3).ids) == [0, 1, 2]
+    client.drop_collection(once)

@@ -140,13 +140,14 @@ def first_order(folder, name, **options):
 
 
 @pytest.mark.parametrize("group", [1, 37, 64, 5000])
-@pytest.mark.parametrize("options", [{}, {"id_from_path": "p/"}])
+@pytest.mark.parametrize("options", [{}, {"id_from_path": "p/"}, {"row_numbers": True}])
 def test_a_reader_that_skips_makes_the_same_parts(tmp_path, monkeypatch, group, options):
     monkeypatch.setattr(source, "BATCH_BYTES", 64 * (32 + 64))
     vectors = np.random.default_rng(0).standard_normal((1000, 8), np.float32)
     vectors[::90] = np.nan
     words = pa.array([None if row % 7 == 0 else "w" * (row % 5) for row in range(1000)])
     table = pa.table({"id": range(1000), "emb": from_matrix(vectors), "word": words.dictionary_encode()})
+    table = table.drop_columns("id") if "row_numbers" in options else table
     (folder := tmp_path / "lang=en").mkdir()
     pq.write_table(table, folder / "a.parquet", group)
     order, confined = first_order(f"file://{tmp_path}", "", skip_bad_rows=True, **options)

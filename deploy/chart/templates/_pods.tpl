@@ -67,6 +67,18 @@ spec:
       requiredDuringSchedulingIgnoredDuringExecution:
         - topologyKey: kubernetes.io/hostname
           labelSelector: {matchLabels: {{ include "medoid.labels" $which }}}
+      {{- if and (eq $role "etcd") $.Values.rackLabel }}
+      # The spread below counts the spares too, and so would let two members share a zone.
+      preferredDuringSchedulingIgnoredDuringExecution:
+        - weight: 100
+          podAffinityTerm:
+            topologyKey: {{ quote $.Values.rackLabel }}
+            labelSelector:
+              matchExpressions:
+                - key: statefulset.kubernetes.io/pod-name
+                  operator: In
+                  values: [{{ range until 3 }}{{ $.Release.Name }}-etcd-{{ . }}, {{ end }}]
+      {{- end }}
   {{- with $.Values.rackLabel }}
   topologySpreadConstraints:
     - topologyKey: {{ quote . }}

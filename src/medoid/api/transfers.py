@@ -48,8 +48,6 @@ class ImportFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     table_version: int | _Text | None = None
     on_bad_row: Literal["refuse", "skip"] = "refuse"
     as_given: bool = False
-    row_numbers: bool = False
-    """Without IDs, number the rows from 0, as `--from` does. Only for a collection's one import."""
     replace: bool = False
     skip_known: bool = False
     partitions: int | None = None

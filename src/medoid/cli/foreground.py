@@ -6,6 +6,7 @@ The servers are imported inside the commands, after `prepare_process` has set up
 import asyncio
 import dataclasses
 import functools
+import logging
 import re
 import signal
 import sys
@@ -307,6 +308,9 @@ def node(
         folders = take_folders(
             data_dir, count, given, machine, lambda: asyncio.run(reserve(first, machine, unique))
         )
+        if len(folders.paths) > count:
+            count = len(folders.paths)
+            logging.warning("running %d nodes, since they hold files. Drain the last to run fewer", count)
     box.preload()
     supervise(
         [functools.partial(compute if options["compute_only"] else run, number) for number in range(count)]

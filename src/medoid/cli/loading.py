@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import secrets
 import signal
 import stat
 import sys
@@ -30,6 +29,7 @@ def load(paths: list[str], reading: dict[str, Any], outputs: Sequence[str]) -> s
     from medoid.client.client import Client
     from medoid.client.options import open_files
     from medoid.client.transfer import for_nodes
+    from medoid.readers.options import one_off_name
 
     options: Any = {name: value for name, value in reading.items() if name != "threads"}
 
@@ -42,7 +42,7 @@ def load(paths: list[str], reading: dict[str, Any], outputs: Sequence[str]) -> s
 
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # so a half-written file goes
     writers.refuse_inputs(outputs, inputs())
-    client, name = Client(), f"files-{secrets.token_hex(4)}"
+    client, name = Client(), one_off_name()
     paths = list(map(_without_dots, paths))
     if "metadata" in options:
         options["metadata"] = _without_dots(options["metadata"])
@@ -53,7 +53,7 @@ def load(paths: list[str], reading: dict[str, Any], outputs: Sequence[str]) -> s
     click.get_current_context().call_on_close(drop)
     with row_progress() as progress:
         by: Any = "client" if any(map(_is_own, places)) else None
-        done = client.import_files(name, paths, read_by=by, progress=progress, row_numbers=True, **options)
+        done = client.import_files(name, paths, read_by=by, progress=progress, **options)
     list_skipped(done.skipped)
     return name
 

@@ -19,7 +19,7 @@ from medoid.errors import Conflict, Error, NotFound
 from medoid.pool import Pool
 from medoid.readers.cutting import feeds_of, parts_of
 from medoid.readers.files import shown
-from medoid.readers.options import read_options
+from medoid.readers.options import import_options
 from medoid.readers.planning import AllKnown, Earlier, plan_import
 from medoid.readers.source import THREADS, Source
 from medoid.readers.tables.objects import InPython
@@ -73,7 +73,7 @@ class FileImport:
         try:
             with Pool(THREADS) as pool:
                 earlier = self._look_back(into, self._claimed(paths, options))
-                planned = plan_import(paths, read_options(options), self.replace, earlier, pool)
+                planned = plan_import(paths, import_options(options, self.name), self.replace, earlier, pool)
         except AllKnown as every:
             done = Imported(self.name, 0, known_files=every.files)
             if self.found:

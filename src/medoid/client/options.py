@@ -118,7 +118,6 @@ class FileOptions(TypedDict, total=False):
     table_version: int | str
     on_bad_row: Literal["refuse", "skip"]
     as_given: bool
-    row_numbers: bool
     partitions: int
     expected_rows: int
     placement_key: int

@@ -1,5 +1,7 @@
 """The options that say how files are read."""
 
+import re
+import secrets
 from collections.abc import Mapping, Sequence
 from typing import Any, get_args
 
@@ -34,13 +36,23 @@ def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOpt
     same = "id_column", "vector_column", "metadata", "attributes", "id_from_path"
     return ReadOptions(
         **{name: given.get(name) for name in same},
-        row_numbers=row_numbers or given.get("row_numbers", False),
+        row_numbers=row_numbers,
         skip_bad_rows=on_bad_row == "skip",
         as_given=given.get("as_given", False),
         is_share=given.get("expected_rows") is not None,
         table_version=None if (version := given.get("table_version")) is None else str(version),
         types=_types(given.get("types") or {}),
     )
+
+
+def one_off_name() -> str:
+    """For a collection that has one import, and is dropped with the command that made it."""
+    return f"files-once-{secrets.token_hex(8)}"
+
+
+def import_options(given: Mapping[str, Any], collection: str) -> ReadOptions:
+    """Rows are numbered only in a one-off collection. In any other, the next import would take their IDs."""
+    return read_options(given, row_numbers=bool(re.fullmatch("files-once-[0-9a-f]{16}", collection)))
 
 
 def _types(given: object) -> dict[str, AttributeType]:

@@ -138,6 +138,8 @@ async def hosting(
 
 async def call(invitation: Path, credentials: Path, hello: Hello, timeout: float) -> Line:
     """It leaves the step's authority in `credentials`."""
+    if not os.access(invitation.parent, os.W_OK):  # the first task has failed, and cannot say so
+        raise BadRequest(f"cannot write to {invitation.parent}. Use another --shared")
     cause = f"the first task has not written {invitation}. All machines must see that folder: set --shared"
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout):

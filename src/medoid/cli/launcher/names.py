@@ -48,7 +48,8 @@ def take_folders(
 ) -> Folders:
     """New nodes are named after the `label`, unless `reserve` gives another name."""
     with locked(data_dir):
-        folders = Folders(data_dir, _choose(data_dir, given, label), count)
+        prefix = _choose(data_dir, given, label)
+        folders = Folders(data_dir, prefix, max(count, _needed(data_dir, prefix)))
     if given or folders.prefix != label or any(map(_has_files, folders.paths)):
         return folders
     if (prefix := reserve()) == label:
@@ -76,6 +77,12 @@ def _by_prefix(data_dir: Path) -> dict[str, list[Path]]:
         if (match := _FOLDER.fullmatch(folder.name)) and (folder / "files").is_dir():
             found[match[1]].append(folder)
     return found
+
+
+def _needed(data_dir: Path, prefix: str) -> int:
+    """A lower count must not leave files behind: on three machines, those could be all their copies."""
+    holding = filter(_has_files, _by_prefix(data_dir)[prefix])
+    return max((int(folder.name.rpartition("-")[2]) + 1 for folder in holding), default=0)
 
 
 def _choose(data_dir: Path, given: str | None, label: str) -> str:

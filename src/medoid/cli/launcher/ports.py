@@ -8,6 +8,7 @@ import contextlib
 import hashlib
 import os
 import random
+import socket
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -36,10 +37,39 @@ class Ports:
         """The first port of so many processes in a row."""
         for first in self._candidates:
             ports = range(first, first + count * span(role))
-            if self._taken.isdisjoint(ports) and all(map(is_free, ports)):
+            if self._taken.isdisjoint(ports) and all(map(self._may_have, ports)):
                 self._taken.update(ports)
                 return first
         raise Unavailable("this machine has too few free ports")
+
+    def _may_have(self, port: int) -> bool:
+        return is_free(port)
+
+
+class ClaimedPorts(Ports):
+    """For processes that choose at the same time, and listen only seconds later.
+
+    Each holds the UDP ports of the same numbers, which the kernel gives to one process of any user.
+    """
+
+    def __init__(self) -> None:
+        super().__init__(set())
+        self._claims = contextlib.ExitStack()
+
+    def close(self) -> None:
+        self._claims.close()
+
+    def _may_have(self, port: int) -> bool:
+        claim = socket.socket(type=socket.SOCK_DGRAM)
+        try:
+            claim.bind((LOOPBACK, port))
+            with socket.socket() as probe:  # on any address, since the servers need not use loopback
+                probe.bind(("", port))
+        except OSError:
+            claim.close()
+            return False
+        self._claims.enter_context(claim)
+        return True
 
 
 @contextlib.contextmanager

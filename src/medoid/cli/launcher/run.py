@@ -27,7 +27,7 @@ from medoid.cli.launcher.certificates import issue
 from medoid.cli.launcher.lifecycle import look
 from medoid.cli.launcher.logs import last_words
 from medoid.cli.launcher.meeting import Guest, Hello
-from medoid.cli.launcher.ports import Ports
+from medoid.cli.launcher.ports import ClaimedPorts
 from medoid.cli.launcher.scratch import STOPS, Scratch
 from medoid.cli.loading import UNDER_RUN
 from medoid.client.discovery import connect
@@ -42,6 +42,7 @@ MEDOID = [sys.executable, "-P", "-m", "medoid"]
 _MOST_NODES = 16  # of a task. More would only help with many small jobs at once
 _COMMAND_ENDS_WITHIN = 5.0  # seconds
 _OTHERS_END_WITHIN = 20.0
+_PATIENCE = 0.1  # of the timeout: for the last tasks, once most are there and no more come
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,6 +58,21 @@ class _Orders(msgspec.Struct):
     labels: list[str]
     host: str = ""
     """If the task is not to use the address from which it has called."""
+
+
+class _Wait:
+    """For all of the tasks, among which one sick machine must not hold up the others."""
+
+    def __init__(self, timeout: float) -> None:
+        self._timeout, self._progress = timeout, -1
+        self._began = self._changed = time.monotonic()
+
+    def is_over(self, progress: int, is_enough: bool) -> bool:
+        now = time.monotonic()
+        if progress != self._progress:
+            self._progress, self._changed = progress, now
+        has_stalled = now - self._changed > _PATIENCE * self._timeout
+        return now - self._began > self._timeout or (is_enough and has_stalled)
 
 
 def run(task: slurm.Task, settings: Settings, prepare: Callable[[], Sequence[str]]) -> int:
@@ -83,20 +99,24 @@ async def _until_signalled(work: Callable[[], Awaitable[int]]) -> int:
 
 async def _run(task: slurm.Task, settings: Settings, prepare: Callable[[], Sequence[str]]) -> int:
     own_umask = os.umask(0o077)
-    with contextlib.closing(Scratch(settings.scratch, task.step)) as scratch:
-        member = _Member(task, settings, scratch)
+    with (
+        contextlib.closing(Scratch(settings.scratch, task.step)) as scratch,
+        contextlib.closing(ClaimedPorts()) as ports,
+    ):
+        member = _Member(task, settings, scratch, ports)
         return await (member.follow() if task.rank else member.lead(prepare, own_umask))
 
 
 class _Member:
-    def __init__(self, task: slurm.Task, settings: Settings, scratch: Scratch) -> None:
-        self._task, self._settings, self._scratch = task, settings, scratch
+    def __init__(self, task: slurm.Task, settings: Settings, scratch: Scratch, ports: ClaimedPorts) -> None:
+        self._task, self._settings, self._scratch, self._ports = task, settings, scratch, ports
         self._folder = scratch.folder
         self._authority = self._folder / "credentials"
         self._hello = Hello(task.rank, task.machine, task.cores)
         self._invitation = meeting.invitation_in(settings.shared, task.step)
         self._guests: dict[int, Guest] = {}
-        self._ports = Ports(set())
+        self._labels: dict[str, list[str]] = {}
+        self._meeting = contextlib.AsyncExitStack()
 
     async def follow(self) -> int:
         self._scratch.guard(None)
@@ -117,20 +137,19 @@ class _Member:
             command = prepare()
             if self._task.step and (on_each_machine := slurm.on_each_machine("medoid-sweeper")):
                 self._scratch.guard_all(on_each_machine)
-            labels = _deal_labels([self._task.machine, *(g.hello.machine for g in self._guests.values())])
-            for hello, line, _ in self._guests.values():
-                host = coordinator.host if hello.machine == self._task.machine else ""
-                line.send(_Orders(coordinator, labels[hello.machine], host))
-            nodes = self._nodes(_Orders(coordinator, labels[self._task.machine]), coordinator.host)
-            async with running(*nodes, *self._catalog(coordinator)):
+            machines = [self._task.machine, *(each.hello.machine for each in self._guests.values())]
+            self._labels = _deal_labels(machines)
+            nodes = self._nodes(_Orders(coordinator, self._labels[self._task.machine]), coordinator.host)
+            async with running(self._give_orders(coordinator), *self._catalog(coordinator), *nodes):
                 env = {
                     "MEDOID_URL": coordinator.url(tls=True),
                     "MEDOID_TOKEN": (self._authority / SECRET).read_text(),
                     "MEDOID_CA": str(self._authority / AUTHORITY),
                 }
-                await self._until_ready(env, labels)
+                await self._until_ready(env)
                 return await _attend(command, {**os.environ, **env, UNDER_RUN: "1"}, umask)
         finally:
+            await self._meeting.aclose()
             for guest in self._guests.values():
                 guest.line.send(None)
             self._clear_up()
@@ -144,28 +163,51 @@ class _Member:
         task, timeout = self._task, self._settings.timeout
         if task.tasks == 1:
             return LOOPBACK
-        hosts, deadline = meeting.own_hosts(self._settings.interface), time.monotonic() + timeout
-        async with meeting.hosting(self._invitation, self._authority, hosts, self._guests):
-            while missing := [str(rank) for rank in range(1, task.tasks) if rank not in self._guests]:
-                if time.monotonic() > deadline:
-                    raise Unavailable(
-                        f"{len(missing)} of {task.tasks} tasks have not called in {timeout:g} s: "
-                        f"{some_of(missing)}. Each must see {self._invitation.parent} (--shared), and reach "
-                        f"{' or '.join(hosts)} (--interface)"
-                    )
-                await asyncio.sleep(0.05)
-        called = (each.line.own_host for each in self._guests.values() if each.hello.machine != task.machine)
-        return next(called, LOOPBACK)
+        hosts, wait = meeting.own_hosts(self._settings.interface), _Wait(timeout)
+        await self._meeting.enter_async_context(
+            meeting.hosting(self._invitation, self._authority, hosts, self._guests)
+        )
+        while True:
+            missing = [str(rank) for rank in range(1, task.tasks) if rank not in self._guests]
+            called = [g.line.own_host for g in self._guests.values() if g.hello.machine != task.machine]
+            # Only a call from another machine shows which address the late ones can reach.
+            is_enough = 2 * len(missing) < task.tasks and (bool(called) or task.machines == 1)
+            if not missing or wait.is_over(len(missing), is_enough):
+                break
+            await asyncio.sleep(0.05)
+        if missing:
+            absent = f"{len(missing)} of {task.tasks} tasks have not called"
+            if not is_enough:
+                raise Unavailable(
+                    f"{absent} in {timeout:g} s: {some_of(missing)}. Each must see "
+                    f"{self._invitation.parent} (--shared), and reach {' or '.join(hosts)} (--interface)"
+                )
+            note(f"{absent}: {some_of(missing)}. Going on without them until they do")
+        return next(iter(called), LOOPBACK)
+
+    async def _give_orders(self, coordinator: Address) -> None:
+        """To each task, however late it calls. The invitation goes once all have."""
+        told = set[int]()
+        while len(told) < self._task.tasks - 1:
+            for hello, line, _ in (self._guests[rank] for rank in self._guests.keys() - told):
+                host = coordinator.host if hello.machine == self._task.machine else ""
+                line.send(_Orders(coordinator, self._labels_of(hello), host))
+                told.add(hello.rank)
+            await asyncio.sleep(0.2)
+        await self._meeting.aclose()
+
+    def _labels_of(self, hello: Hello) -> list[str]:
+        return self._labels.get(hello.machine, [hello.machine])
 
     def _catalog(self, coordinator: Address) -> Iterable[Coroutine[Any, Any, None]]:
         ports = [self._ports.take("etcd") for _ in range(MEMBERS)]
         members = ",".join(str(Address(LOOPBACK, port)) for port in ports)
         for port in ports:
             options = f"--port={port}", f"--members={members}", f"--data-dir={self._folder}/etcd-{port}"
-            yield self._keep("etcd", LOOPBACK, partial(list, options))
+            yield self._keep("etcd", LOOPBACK, options)
         (recovery := self._folder / "recovery").mkdir()
         options = f"--port={coordinator.port}", f"--etcd={members}", f"--recovery={recovery}"
-        yield self._keep("coordinator", coordinator.host, lambda: ["--tls", *options])
+        yield self._keep("coordinator", coordinator.host, ["--tls", *options])
 
     def _nodes(self, orders: _Orders, host: str) -> Iterable[Coroutine[Any, Any, None]]:
         issue(self._authority, list({host, LOOPBACK}))
@@ -182,9 +224,9 @@ class _Member:
                 ),
             ]
 
-        return [self._keep("node", host, partial(options, label)) for label in orders.labels]
+        return [self._keep("node", host, options(label)) for label in orders.labels]
 
-    async def _keep(self, role: str, host: str, options: Callable[[], list[str]]) -> None:
+    async def _keep(self, role: str, host: str, options: Sequence[str]) -> None:
         """Start it again whenever it ends, unless it refuses what it was given."""
         place = f"--credentials={self._authority / host}", f"--host={host}", f"--bind={host}"
         while True:
@@ -192,19 +234,15 @@ class _Member:
                 env = {**os.environ, "TMPDIR": str(self._folder)}
                 streams = {"stdin": subprocess.DEVNULL, "stdout": file, "stderr": file}
                 process = _start(
-                    [*MEDOID, role, *place, *options()], env=env, pass_fds=[self._scratch.lock], **streams
+                    [*MEDOID, role, *place, *options], env=env, pass_fds=[self._scratch.lock], **streams
                 )
             if await _ended(process) == BadRequest.exit_code:
                 raise Unavailable(f"`medoid {role}` cannot run on {self._task.machine}: {last_words(log)}")
             await asyncio.sleep(1)
 
-    async def _until_ready(self, env: dict[str, str], labels: dict[str, list[str]]) -> None:
+    async def _until_ready(self, env: dict[str, str]) -> None:
         """For the nodes of every task that is still there. When time is up, enough for the copies will do."""
-        deadline, up, cause = (
-            time.monotonic() + self._settings.timeout,
-            dict[str, str](),
-            "no node has joined",
-        )
+        wait, up, cause = _Wait(self._settings.timeout), dict[str, str](), "no node has joined"
         with contextlib.closing(connect(*env.values())) as transport:
             while True:
                 try:
@@ -217,15 +255,16 @@ class _Member:
                 late = {
                     hello.machine
                     for hello in present
-                    for label in labels[hello.machine]
-                    for number in range(_nodes_of(hello, labels[hello.machine]))
+                    for label in self._labels_of(hello)
+                    for number in range(_nodes_of(hello, self._labels_of(hello)))
                     if f"{label}-{hello.rank}-{number}" not in up
                 }
-                if not late or time.monotonic() > deadline:
+                joined = len(set(up.values()))
+                if not late or wait.is_over(len(up), joined >= COPIES and joined > len(late)):
                     break
                 await asyncio.sleep(0.2)
         late |= {each.hello.machine for each in self._guests.values() if each.gone.is_set()}
-        if len(set(up.values())) < COPIES:
+        if joined < COPIES:
             raise Unavailable(f"the cluster did not start on {some_of(sorted(late))}: {cause}")
         if late:
             note(f"going on without nodes of {some_of(sorted(late))}, which have not joined")

@@ -16,6 +16,8 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
+from medoid.errors import BadRequest
+
 _SWEEPERS_END_WITHIN = 10.0  # seconds
 STOPS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
 """Slurm warns of a time limit with any of them."""
@@ -26,7 +28,11 @@ class Scratch:
         """An empty `parent` stands for each machine's own TMPDIR."""
         sweep(parent, "", wait=False)
         self._parent, self._step = parent, f"{step}-"
-        draft = Path(tempfile.mkdtemp(prefix=".medoid-", dir=parent or None))
+        try:
+            draft = Path(tempfile.mkdtemp(prefix=".medoid-", dir=parent or None))
+        except OSError as error:
+            place = f"{parent or 'TMPDIR'} on {socket.gethostname()}"
+            raise BadRequest(f"cannot write to {place}: {error.strerror}. Use another --scratch") from None
         self.lock = os.open(draft, os.O_RDONLY)
         fcntl.flock(self.lock, fcntl.LOCK_EX)
         self._own = self._step + draft.name.removeprefix(".medoid-")

@@ -13,6 +13,7 @@ from medoid.cli.launcher import box
 class Task:
     rank: int = 0
     tasks: int = 1
+    machines: int = 1
     step: str = ""
     """The same for all tasks of a step, and for no others. Empty unless `srun` started this process."""
     machine: str = "local"
@@ -34,6 +35,7 @@ class Task:
         return cls(
             rank=int(env["SLURM_PROCID"]),
             tasks=int(env["SLURM_STEP_NUM_TASKS"]),
+            machines=int(env.get("SLURM_STEP_NUM_NODES", env["SLURM_STEP_NUM_TASKS"])),
             step=re.sub(r"[^\w.]", "_", ".".join(env.get(f"SLURM_{name}", "0") for name in names)),
             machine=env["SLURMD_NODENAME"],
             cores=cores,

@@ -31,7 +31,7 @@ from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooL
 from medoid.net.peers import patiently
 from medoid.protocol.grid import WIDE
 from medoid.protocol.transfers import Reach
-from medoid.readers.options import read_options
+from medoid.readers.options import import_options
 from medoid.readers.orders import EXAMINE, Examine, Examined, Input
 from medoid.readers.outdated import Outdated
 from medoid.rows.schema import ID
@@ -149,7 +149,7 @@ class _Import:
             order = Examine(
                 reach=self._reach,
                 paths=asked.paths,
-                options=read_options(self._options),
+                options=import_options(self._options, self._info.collection),
                 into=collection.schema if collection else None,
                 replace=asked.replace,
                 known=known,
