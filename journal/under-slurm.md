@@ -70,3 +70,9 @@ Four clusters started at once on two busy cores took 30 to 47 s before and 39 to
 
 - The import writes three copies that a single job hardly needs.
 - If the first task dies, `srun`'s helper process may end the sweepers' step before it has swept. That was not seen, and the check cannot use Slurm's cgroup plugins.
+
+## Where the 45 s went
+
+Of the 45 s on 20 nodes, the job took 13 s, as in one process: 10 s of it is the root, which is one task. The import took about 15 s, judged by its bar. That leaves about 17 s to start and to end.
+A run of three nodes and an empty command took 9.2 s on the same overloaded machine, and 14 s of CPU. Nearly all of that is Python's imports: 1.1 s for the task, 1.1 s for each keeper of etcd, 1.8 s for each `medoid node` and 2.9 s for the coordinator.
+Twenty tasks on one machine pay about 60 s of CPU for them, which separate machines would pay side by side. The end took 0.5 s. No long sleep showed in a healthy start, so none was removed.

@@ -141,7 +141,7 @@ def test_a_member_that_moves_keeps_out_of_the_others_zones(cluster, medoid):
         cluster.kubectl("delete", "pod", name)
         eventually(lambda: pod_named(cluster, name) not in (None, before))  # noqa: B023
         assert len({ZONES[machine_of(number)] for number in range(3)}) == 3
-        eventually(lambda: pod_named(cluster, name).passes("readinessProbe"), 300)  # noqa: B023
+        eventually(lambda: pod_named(cluster, name).passes("readinessProbe"), 300)
 
 
 def test_a_pod_that_hangs_fails_its_probes(cluster, medoid):
