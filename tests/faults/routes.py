@@ -15,4 +15,4 @@ ROUTES = subsets.ROUTES | {  # words that only such a trace has
 
 def routes_of(trace):
     told = " ".join(f"{stage.name}: {getattr(stage, 'reason', '')}" for stage in trace)  # 0.1.0 gave none
-    return [route for route, words in ROUTES.items() if re.search(words, told)]
+    return [route for route, words in (ROUTES | subsets.LATER_ROUTES).items() if re.search(words, told)]

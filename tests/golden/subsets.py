@@ -1,5 +1,6 @@
 """The jobs whose answers are recorded."""
 
+import contextlib
 import functools
 import itertools
 from pathlib import Path
@@ -9,6 +10,7 @@ import numpy as np
 import medoid
 from medoid.jobs.plan import ALGORITHM_VERSION
 from tests.golden.inputs import draw, vectors
+from tests.support.tuning import with_small_pools
 
 RECORD = Path(__file__).with_name(f"algorithm-{ALGORITHM_VERSION}.jsonl")
 
@@ -41,6 +43,8 @@ ROUTES = {  # words that only that route's trace has
     "target-at-leaves": "every leaf receives the same",
     "quotas": "groups get picks",
 }
+LATER_ROUTES = {"pools": "pools take all", "refresh": "contest.end"}
+"""The fault tests' usual workload takes neither."""
 
 CASES = {
     f"{objective}-{tree}": (
@@ -80,6 +84,8 @@ CASES = {
     "a-target-at-once": ("usual", {"k": 60} | _TARGET),
     "a-target-at-leaves": ("usual", {"k": 60, "merge_capacity": 1_000} | _TARGET),
     "sampled-quotas": ("usual", {"k": 100, "balance": "shelf", "merge_capacity": 1_000}),
+    "small-leaves-in-pools": ("usual", {"k": 30}),
+    "a-refresh": ("named", {"k": 300, "exclude": [f"row-{number}" for number in range(0, 6_000, 40)]}),
 }
 
 
@@ -93,14 +99,21 @@ def _points(shape):
     return medoid.Points(rows, ids, attributes, partitions=partitions, threads=2)
 
 
+def is_large(case):
+    return _SHAPES[CASES[case][0]][0] > 100_000
+
+
 def answer(case):
     shape, options = CASES[case]
-    result = _points(shape).select(**options)
-    reasons = " ".join(stage.reason for stage in result.trace)
+    if case.endswith("refresh"):
+        options = options | {"refresh": _points(shape).select(options["k"])}
+    with with_small_pools() if case.endswith("pools") else contextlib.nullcontext():
+        result = _points(shape).select(**options)
+    reasons = " ".join(f"{stage.name}: {stage.reason}" for stage in result.trace)
     return {
         "case": case,
         "rows": result.snapshot_digest,
-        "route": next(route for route, words in ROUTES.items() if words in reasons),
+        "route": next(route for route, words in (LATER_ROUTES | ROUTES).items() if words in reasons),
         "rounds": result.rounds,
         "value": result.value,
         "ids": result.ids,

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from tests.golden.curated import CASES, RECORD, answer
+from tests.support.levels import LEVELS, at_level
 
 
 @pytest.mark.parametrize("threads", [1, 3, 16])
@@ -12,3 +13,10 @@ from tests.golden.curated import CASES, RECORD, answer
 def test_the_subset_is_the_recorded_one(case, threads):
     (recorded,) = [each for each in map(json.loads, RECORD.read_text().splitlines()) if each["case"] == case]
     assert answer(case, threads) == recorded, "see 'Later releases' in docs/storage.md"
+
+
+@pytest.mark.parametrize("level", LEVELS[1:])
+def test_every_other_kind_of_cpu_gives_them_too(level):
+    with at_level(level):
+        for case in CASES:
+            test_the_subset_is_the_recorded_one(case, 1)

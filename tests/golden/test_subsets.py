@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from tests.golden.subsets import CASES, RECORD, ROUTES, answer
+from tests.golden.subsets import CASES, LATER_ROUTES, RECORD, ROUTES, answer, is_large
+from tests.support.levels import LEVELS, at_level
 
 
 @pytest.fixture(scope="module")
@@ -18,7 +19,17 @@ def test_the_subset_is_the_recorded_one(case, recorded):
     assert answer(case) == expected, "see 'Later releases' in docs/storage.md"
 
 
-@pytest.mark.parametrize("route", ROUTES)
+@pytest.mark.parametrize(
+    ("case", "level"),
+    # Large cases would take minutes on the portable loops, which test_levels.py takes along their routes.
+    [(case, level) for case in CASES for level in LEVELS[1:] if not (level == "portable" and is_large(case))],
+)
+def test_every_other_kind_of_cpu_gives_it_too(case, level, recorded):
+    with at_level(level):
+        test_the_subset_is_the_recorded_one(case, recorded)
+
+
+@pytest.mark.parametrize("route", ROUTES | LATER_ROUTES)
 def test_every_route_has_cases_and_they_take_it(route, recorded):
     rounds = 2 if route in ("all-rows", "core-sets", "target-at-once") else 3
     taken = {(each["route"], each["rounds"]) for case, each in recorded.items() if case.endswith(route)}
