@@ -111,6 +111,7 @@ def job(options: argparse.Namespace) -> None:
     name, _, snapshot = options.arguments[0].partition("@")
     collection, data = medoid.Client().collection(name), data_of(options)
     asked = dict(getattr(data, "objective", {}), routing=options.routing, where=options.where)
+    asked["refresh"] = options.refresh
 
     def run(k: int, named: str | None) -> None:
         began, started, cpu = time.time(), time.perf_counter(), cpu_of(options.coordinator)
@@ -123,6 +124,8 @@ def job(options: argparse.Namespace) -> None:
             job=result.job,
             k=k,
             **({"where": options.where} if options.where else {}),
+            **({"refreshed": result.refreshed, "unchanged": result.unchanged} if options.refresh else {}),
+            snapshot=snapshot,
             points=result.points,
             partitions=result.partitions,
             began=began,
@@ -162,7 +165,8 @@ def snapshot(options: argparse.Namespace) -> None:
     collection, data = medoid.Client().collection(name), data_of(options)
     if count := options.rewrite or options.touch:
         ids = np.random.default_rng().choice(len(data), count, replace=False)
-        collection.insert(ids, data[ids[::-1] if options.rewrite else ids], **data.attributes(ids))
+        for some in np.array_split(ids, count // 50_000 + 1):
+            collection.insert(some, data[some[::-1] if options.rewrite else some], **data.attributes(some))
     started = time.perf_counter()
     collection.snapshot(label)
     report(snapshot=label, rewritten=options.rewrite, seconds=round(time.perf_counter() - started, 2))
@@ -249,6 +253,7 @@ def main() -> None:
     parser.add_argument("--routing", choices=("hash", "region"))
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--where")
+    parser.add_argument("--refresh", metavar="JOB")
     parser.add_argument("--rewrite", type=int, default=0)
     parser.add_argument("--touch", type=int, default=0)
     parser.add_argument("--at-once", type=int, default=1, help="jobs that run together")

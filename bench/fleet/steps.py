@@ -49,17 +49,20 @@ def steps(plan: Plan, seconds: float, per_hour: int) -> dict[str, list]:
     job = ["bench.scale", "job", SNAPSHOT, *size]
     narrow = ["-k", 100, "--where", narrow_filter(plan)]
     fresh = f"{COLLECTION}@s{secrets.token_hex(3)}"
+    later, changes = f"{COLLECTION}@v2", plan.points // 100
     return {
         "join": ["medoid", "status", "--wait", "--nodes", plan.workers * plan.nodes],
         "import": ["medoid", "import", COLLECTION, *files(plan), "--partitions", plan.partitions],
         "snapshot": ["bench.scale", "snapshot", SNAPSHOT, *size],
-        "main": [*job, "-k", plan.k, "--repeats", 3],
+        "main": [*job, "-k", plan.k, "--ids", "main-1", "main-2", "main-3"],
         "small": [*job, "-k", min(1_000, plan.k), "--ids", CHECKED],
         "filtered": [*job, *narrow, "--repeats", 3],
         "twelve": [*job, *narrow, "--repeats", 12, "--at-once", 12],
         "fresh": ["bench.scale", "snapshot", fresh, *size, "--dtype", "float16", "--touch", 2_000],
         "inserting": ["bench.fresh", COLLECTION],
         "traffic": ["bench.teams", SNAPSHOT, *size, "--seconds", seconds, "--per-hour", per_hour],
+        "changed": ["bench.scale", "snapshot", later, *size, "--dtype", "float16", "--rewrite", changes],
+        "refresh": ["bench.scale", "job", later, *size, "-k", plan.k, "--refresh", "main-1"],
         "once": [*job, "-k", plan.k],
     }
 

@@ -35,7 +35,8 @@ def summarise(logs: Path) -> bool:
             cells.append(f"{np.median(grown):.1f} / {max(grown):.1f}" if grown else "")
         print(f"{step['step']:<22}{step['seconds']:>8.1f}{step['code']:>5}", *(f"{c:>15}" for c in cells))
         for job in (each for each in step["figures"] if isinstance(each, dict) and "ids" in each):
-            subsets[job["k"], job.get("where")].add((job["ids"], job["value"]))
+            request = tuple(job.get(name) for name in ("k", "snapshot", "where", "refreshed"))
+            subsets[request].add((job["ids"], job["value"]))
     same = all(len(found) == 1 for found in subsets.values())
     print("equal requests got", "equal picks and values" if same else f"DIFFERENT ANSWERS: {dict(subsets)}")
     return all([same, *_checked(logs), *(step["code"] == 0 for step in steps)])
