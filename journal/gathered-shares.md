@@ -19,6 +19,7 @@ The first read costs no more than before, so a lone job gains too. A tail's rows
 
 The memory is the price. The shares count against the tasks' room, and all go as soon as a task waits for memory while half of the cores have none. None is then made for a minute.
 **Rejected:** dropping them whenever a task waits for memory. Jobs of different sizes each fill the cores, so a busy box always has such a task.
+The first build also dropped them, and the indexes, whenever the stated memory passed the box's. A busy box often does that for a moment, so it now takes few running tasks too.
 
 ## Figures
 

@@ -153,3 +153,14 @@ def test_jobs_agree_with_and_without_and_a_purge_leaves_none(cluster, monkeypatc
     points.delete([7], purge=True)
     assert all(each() is None for each in kept)
     assert points.score([1, 2, 3]).points == 5_999
+
+
+async def test_a_box_that_is_busy_and_full_keeps_them(tmp_path, segments, any_size):
+    (node := Node(tmp_path, segments)).lives()
+    async with (
+        node.board.turn(Need(100 << 20, 1, size=8)),
+        node.board.turn(Need(100 << 20, 1)) as small,
+    ):
+        small.memory = 1 << 30
+        node.board._dispatch()
+        assert node.shares._entries

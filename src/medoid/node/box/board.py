@@ -310,8 +310,10 @@ class Board:
                 ports.add(int(self._rows["port"][index]))
         if short or self._is_over(live):
             self._sweep()
-            is_full = self._is_over(live, 1)  # as beside a task that takes nearly all of the box
-            if is_full or (short and self._has_idle_cores(live)):
+            # A busy box is nearly always full, by what its tasks state, and has most use for what it keeps.
+            has_few = self._has_few_tasks(live)
+            is_full = has_few and self._is_over(live, 1)  # as beside a task that takes nearly all of it
+            if is_full or (short and has_few):
                 ports.update(self._nodes["port"][self._gathered > 0].tolist())
                 ports.discard(self._port)
                 self.drop_gathered()
@@ -344,9 +346,9 @@ class Board:
         self._mine[index].granted.set()
         self._declare()
 
-    def _has_idle_cores(self, live: np.ndarray) -> bool:
+    def _has_few_tasks(self, live: np.ndarray) -> bool:
         rows = self._rows[live]
-        return bool(2 * np.count_nonzero(rows["threads"][rows["state"] == RUNNING]) <= self._cores)
+        return bool(np.count_nonzero(rows["threads"][rows["state"] == RUNNING]) <= max(self._cores // 2, 1))
 
     def _ports_with_spare(self) -> list[int]:
         # A copy: if another node set its flag after NumPy had counted them, NumPy would write past its array.
