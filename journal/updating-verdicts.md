@@ -44,7 +44,35 @@ In an overfull region kept rows go to every shard. Otherwise a new pile of copie
 
 ## Time
 
-`python -m bench.updates` gives the figures.
+`python -m bench.updates`: three weeks of 1% change, with one update through each interface, and after it a whole job with `--save-as` from Python.
+Three nodes share two cores of a busy Xeon with AMX; the last row ran on borrowed cores. Seconds, as Python / CLI / HTTP. The CLI's include about 1 s to start.
+
+| job | rows | whole | update | share of the cluster's CPU time |
+|---|---|---|---|---|
+| dedup at 0.95 | 88,000 x 64 | 1.7 to 1.9 | 1.4 / 2.5 / 1.4 | 0.64 to 0.93 |
+| | 970,000 x 64 | 13 | 3.2 / 5.0 / 3.4 | 0.24 to 0.31 |
+| | 2.9M x 64 | 50 to 61 | 11 / 16 / 16 | 0.21 to 0.27 |
+| dedup at 0.85 | 312,000 x 384 of real text | 12 to 16 | 3.1 / 4.3 / 3.7 | 0.21 to 0.29 |
+| match against 10,000 | 88,000 x 64 | 0.9 to 1.1 | 0.7 / 2.0 / 0.9 | 0.86 to 1.4 |
+| | 970,000 x 64 | 1.9 to 2.1 | 1.1 / 2.3 / 1.0 | 0.47 to 0.71 |
+| | 2.9M x 64 | 5.9 to 8.1 | 2.5 / 6.3 / 5.2 | 0.39 to 0.57 |
+| match against 150,000 | 530,000 x 64 | 3.9 to 5.9 | 2.1 / 3.0 / 1.9 | 0.18 to 0.22 |
+
+A linter shared the cores during the second and third week at 2.9M. Only those rows and the last have the changes below.
+Counting only the tasks, as the trace does, a dedup's update takes 0.14 to 0.23 of the whole job, and a match's 0.15 to 0.29.
+
+**So the quarter is met only narrowly by a large dedup, and not by a match against few rows.** Two things stand in the way:
+
+- An update of nothing takes 0.7 to 1.1 s on a million rows: three snapshots, an import's stage, its seals and its commit.
+- It still reads every key two or three times, for 0.3 to 0.5 CPU s a million rows, while a whole match against 10,000 rows takes 2. The cure is to read only the segments that are
+  newer than the judged epoch, and their tombstones. Merges drop tombstones, so that would need the scan as a second path.
+
+| change | gain |
+|---|---|
+| Join the 1% of rows that changed, and not the 99% that did not | None that showed. I had blamed the transfer, but the time is in merging the segments' keys. It stays, as it sends less between machines |
+| Centre a region's codes on 64 rows, visit 8 regions for 16, and sort slots by radix | About an eighth of the nodes' samples in a profile. The machine's noise hid it in the totals |
+
+Three updates leave about as many rows as one whole job: 283,125 for 283,125 on the text at 0.85, and 179,601 for 179,188 at 0.7.
 
 ## Checks
 
