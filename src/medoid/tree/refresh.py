@@ -25,7 +25,7 @@ MOST_CHANGE = 0.1
 """Of the picks, or of the rows."""
 _MOST_SHIFT = 0.03  # of the mean loss, beyond the noise of its estimate
 
-_FEW_PICKS, _FEW_PAIRS = 12_000, 2000
+_FEW_PICKS, _FEW_PAIRS = 12_000, 4000
 """Up to here the cold job misses few pairs, and the index's would lose 0.03 of the gain in a month. So each
 sampled row gets a search of its own, of so many pairs."""
 _CELL, _CELLS = (64, 16), (64, 4096)

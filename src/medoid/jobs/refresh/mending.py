@@ -26,7 +26,9 @@ from medoid.tree.tuning import TUNING
 
 EDGES = "edges"
 _CACHED = 0.1  # of a scoring's time, where the nodes have the rows' records
-_CHALLENGERS = 2, 4096  # for each pick, and the least
+_CHALLENGERS = (2, math.inf), (4, 48_000), (12, 4096)
+"""For each pick, up to so many in all. With two, a month on texts loses 0.01 more for k = 4,000."""
+_SPARE = 256
 _BASE_BYTES, _GRAPH_BYTES = 128 << 20, 768  # the latter for each row, with room for its edges
 _EDGE_BYTES = 48  # in the root's copies
 
@@ -53,7 +55,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
         return None
     found, k, dim, costs = recall.found(reports), job.request.k, job.schema.dim, costs_of(job)
     passing = found.points / sum(job.rows)
-    each = math.ceil(max(_CHALLENGERS[0] * k / len(job.rows), _CHALLENGERS[1] / len(job.rows), 2))
+    each = max(math.ceil(_wanted(job) / len(job.rows)), 2)
 
     def searching(rows: int, picks: int, effort: float) -> tuple[int, float]:
         """A share is covered before it is encoded."""
@@ -104,6 +106,10 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     return Stage(name="root", round=3, tasks=(task,), picks=challengers, demand=edges)
 
 
+def _wanted(job: Job) -> int:
+    return int(max(min(each * job.request.k + _SPARE, most) for each, most in _CHALLENGERS))
+
+
 def _ordered(job: Job, task: Task, inputs: Inputs) -> tuple[_Order, Problem, refresh.Index, pa.Table]:
     """With the survivors."""
     order = msgspec.msgpack.decode(task.params, type=_Order)
@@ -139,6 +145,8 @@ def _pool(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
         wire.unblob(replies["facts"]["facts"], refresh.CHALLENGER)[0],
     )
     kept = refresh.uncrowded(problem, index.space, to_matrix(sent[VECTOR]), facts)
+    # Very many leaves send more than a small k needs.
+    kept = np.sort(kept[np.argsort(-facts["gain"][kept], kind="stable")[: 2 * _wanted(job)]])
     parts = {
         "challengers": sent.take(kept).append_column("cell", [refresh.cells_of(index, facts[kept])]),
         "survivors": pa.table({"gain": gain, "is_open": refresh.unlocked(problem, gain)}),
