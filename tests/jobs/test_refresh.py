@@ -122,9 +122,10 @@ def test_it_runs_cold_and_says_why(rows, options, reason):
     assert result.unchanged == len(set(result.ids) & set(first().ids))
 
 
-def test_the_bits_are_the_same_from_a_file_and_on_any_threads(tmp_path):
+def test_the_bits_are_the_same_from_a_file_and_on_any_cpu(either_search, tmp_path, monkeypatch):
     first().write(tmp_path / "first.parquet")
     one = points(slice(100, None), threads=1).select(refresh=first())
+    monkeypatch.setenv("MEDOID_KERNEL", "portable")
     other = points(slice(100, None), threads=3).select(refresh=tmp_path / "first.parquet")
     assert (one.ids, one.gains) == (other.ids, other.gains)
 

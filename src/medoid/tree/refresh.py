@@ -39,7 +39,7 @@ _EDGES = 16, 1 << 21  # for each sampled row, and for a few rows together
 
 _PRICE, _NOISE = 0.1, 2
 """What a swap must gain, in gains of a weak survivor: always, and over the root of a pick's sampled rows."""
-_USUAL_SWAPS, _DEAR = (0.005, 64), 8
+_USUAL_SWAPS, _DEAR = (0.01, 64), 8
 """Of k, and the least. Each 1% costs a tenth of a cold scoring, so for more the price rises so many times."""
 
 CHALLENGER = np.dtype([("row", "<i4"), ("cell", "<i4"), ("loss", "<f4"), ("gain", "<f4"), ("is_stray", "?")])
