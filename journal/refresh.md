@@ -68,7 +68,7 @@ A bound of 0.5% gave the main job the same answer, and lost about 0.006 in ten d
 | real texts, 256,000 x 384, k = 4,000 | 1.002 | 1.000 | 1.003 | 1.003 | 1.005 (13; 13) | 0.990 | 0.985 |
 | corpus, 400,000 x 128, k = 300 | | | | | 1.012 (19; 15) | | 0.998 |
 | corpus, 1.6M x 128, k = 25,000, with 0.5% of swaps | | | | | | | 0.988 |
-| real texts, 500,000 x 384, k = 13,000 | | | | 0.999 | | | **0.959**, with 0.5% of swaps |
+| real texts, 500,000 x 384, k = 13,000 | | | | 0.999 | | | **0.970** (0.959 with 0.5% of swaps) |
 | corpus, 2M x 64 in 300 partitions, k = 1,500, before the index | | | | 1.005 | 0.998 (**30; 85**) | | 0.990 on day 10 |
 
 About 98% of the picks stayed each day, but for the hubs at k = 300, which took 7% of the places.
