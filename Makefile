@@ -5,7 +5,7 @@ PYTHONS ?= 3.11 3.12 3.13 3.14
 WORKERS ?= $(shell echo $$(( (3 * $$(nproc) + 3) / 4 )))
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: setup s3-server demo test lint pytest durations lock wheels release-checks sanitize oldest-etcd slurm-check chart-check
+.PHONY: setup s3-server demo test lint pytest durations lock wheels release-checks sanitize oldest-etcd slurm-check chart-check alerts-check
 
 setup: .venv/installed-$(EXTRAS)
 	@command -v etcd >/dev/null || sh scripts/fetch-etcd.sh .tools/bin
@@ -78,6 +78,12 @@ slurm-check: setup
 # kubernetes-server, kubernetes-client and kubernetes-helm.
 chart-check: setup
 	sh scripts/own-network.sh .venv/bin/pytest -q --durations 0 tests/deploying/check_chart.py
+
+# The alert rules, by Prometheus' own tool. tests/operations/test_top.py checks that their metrics exist.
+alerts-check:
+	@command -v promtool >/dev/null || sh scripts/fetch-promtool.sh .tools/bin
+	env promtool check rules deploy/prometheus/alerts.yml
+	env promtool test rules deploy/prometheus/alerts.test.yml
 
 # Upgrades from earlier releases, the last one's examples, and installs from a fresh clone of HEAD.
 release-checks: setup

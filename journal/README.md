@@ -110,6 +110,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [smallest-job-first.md](smallest-job-first.md), [a-paused-coordinator.md](a-paused-coordinator.md) | one size for each job in place of two lanes; adopting a silent machine's jobs |
 | [early-picks.md](early-picks.md), [teams-and-floods.md](teams-and-floods.md) | the IDs before they are scored; shares, priorities, and a pace for new collections |
 | [under-slurm.md](under-slurm.md), [under-kubernetes.md](under-kubernetes.md) | a cluster for one command, and who clears up after SIGKILL; the chart |
+| [top-and-alerts.md](top-and-alerts.md) | how the machines' figures reach `top` and Prometheus, and what is worth an alert |
 | [compute-only-nodes.md](compute-only-nodes.md), [removing-dead-machines.md](removing-dead-machines.md) | nodes with no copies; machines that come and go with no person |
 | [checking-teams-and-indexes.md](checking-teams-and-indexes.md) | an outside check of early picks, teams, indexes and overlapping epochs |
 | [lance-delta-iceberg.md](lance-delta-iceberg.md) | tables by their own libraries, and following their versions |

@@ -52,6 +52,9 @@ With 50 stand-ins and 200M rows, one run each:
 **So it gains little there.** The time after the last two hundredths began fell from about 55 s to 30, but the slow machine is also the home of its tablets, and every epoch waits for its seals.
 By estimate, reading is a quarter to two fifths of a machine's work. More would need a slow machine's tablets to be sealed by another of their homes, which was not built.
 
+An outside check then imported random files on four nodes, with a race every 0.15 s, while it killed and paused nodes, readers and coordinators, replaced files, and inserted, deleted and purged rows.
+After the fixes for [mixed versions](bugs/second-reader-mixes-versions.md) and [late stalls](bugs/late-stall-is-waited-out.md), which came from reading, each import left a model's rows, or was refused and left none.
+
 ## The first minute
 
 The meters of the 496 show where it went: 33 s in which only the deciding node worked, 12 s of opening the files, and 15 s in which each machine read 500 MB to sample 32 MB of IDs.

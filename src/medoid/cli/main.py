@@ -35,6 +35,7 @@ OPERATOR_COMMANDS = {
     "down": ("local:down", "Stop the cluster on this box, and keep its data."),
     "run": ("running:run", "Under srun: a cluster for as long as one command takes."),
     "status": ("status:status", "Show what is up, and name what is wrong."),
+    "top": ("top:top", "Show the jobs, teams, queues and machines, now."),
     "usage": ("usage:usage", "Show each team's jobs, CPU seconds and bytes."),
     "token": ("admin:token", "Create, list or revoke teams' tokens."),
     "team": ("teams:team", "Set or list teams' shares of the cores and the disks."),

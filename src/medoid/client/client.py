@@ -17,6 +17,7 @@ from medoid.api.locations import Allow, LocationInfo, Revoke, folder_url, is_ins
 from medoid.api.losses import AcceptedLoss
 from medoid.api.operations import Status, some_of
 from medoid.api.teams import SetTeam, TeamInfo
+from medoid.api.top import Top
 from medoid.api.transfers import TransferInfo, folder_taken
 from medoid.api.usage import DAYS, TeamUsage
 from medoid.client.annotating import import_entries
@@ -151,6 +152,10 @@ class Client:
             silent = [f"{each.name} does not answer" for each in needed if not each.up]
             raise Unavailable(f"the cluster is not healthy: {some_of([*found.problems, *silent])}")
         return found
+
+    def top(self) -> Top:
+        """The unfinished jobs, the teams, the queues and the machines. Only an admin sees other teams."""
+        return self._transport.call("GET", "/v1/top", Top)
 
     def usage(self, since: float = DAYS) -> list[TeamUsage]:
         """What this team or, for an admin, each team has used since the day that was so many days ago."""

@@ -14,10 +14,12 @@ from medoid.coordinator.http.jobs import JobRoutes
 from medoid.coordinator.http.old_work import cancel_old_work
 from medoid.coordinator.http.public import PublicApi
 from medoid.coordinator.http.standing import Standing
+from medoid.coordinator.http.top import DRIVING, TopRoutes
 from medoid.coordinator.http.transfers import TransferRoutes
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.picks import PICKS
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
+from medoid.coordinator.machines import Machines
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import collect_seldom, keep_freed_pages
 from medoid.coordinator.recovery.automatic_backups import AutomaticBackups
@@ -68,7 +70,10 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
         serve(app, DRIVEN, executor.driven)
         serve(app, PROGRESS, jobs.progress)
         serve(app, PICKS, jobs.early_picks.serve)
+        top = TopRoutes(data, executor, jobs, machines := Machines(members, peers))
+        serve(app, DRIVING, top.driving)
         routes = [
+            *top.routes(),
             *collection_routes(data, executor.frame, steward.purger.dry_run, steward.acceptor.accept),
             *DownloadRoutes(data).routes(),
             *JobRoutes(data, executor, jobs).routes(),
@@ -83,6 +88,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             quick_copies=steward.quick_health,
             last_copies=steward.last_health,
             checks=checks,
+            machines=machines,
         )
 
         async def back_up() -> None:

@@ -24,6 +24,7 @@ from medoid.node.storing import save, store
 from medoid.node.tasks.desk import Desk
 from medoid.node.tasks.runner import Runner
 from medoid.node.transfers.routes import add_transfer_routes
+from medoid.node.vitals import Meter
 from medoid.protocol.annotations import NAMING
 from medoid.protocol.compute import EVICT
 from medoid.protocol.dispatch import Dispatcher
@@ -31,6 +32,7 @@ from medoid.protocol.nodes import DISK, WHO
 from medoid.protocol.release import WHICH_RELEASE, tell_release
 from medoid.protocol.storing import SAVE, STORE
 from medoid.protocol.tasks import LINE
+from medoid.protocol.vitals import VITALS
 
 _KEEP_CONNECTIONS = 300.0  # seconds; the handshakes of a shuffle cost more than its calls
 
@@ -52,6 +54,7 @@ async def run_node(config: NodeConfig, listener: socket.socket) -> None:
         notebook: Notebook = Notebook(config, files.shelf)
         runner: Runner = Runner(config, peers, files, board, notebook)
         app.on_response_prepare.append(board.notice)
+        serve(app, VITALS, Meter(board, config.data_dir if config.cache is None else None).read)
         crew = Crew(config.url, peers, files.inventory)
         crew.add_routes(app)
         runner.add_routes(app)

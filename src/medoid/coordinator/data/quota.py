@@ -104,6 +104,10 @@ class Quota:
         """As of the last refresh."""
         return self._teams.get(team) or TeamInfo(team=team)
 
+    def teams(self) -> set[str]:
+        """Those that have settings, or keep something."""
+        return {*self._teams, *(team for _, team in self._counted if team)}
+
     async def reserve(self, team: str, **sizes: int) -> Callable[[], None]:
         """Count that many more bytes of each Kind against the team, or refuse them all. Files count once.
 

@@ -24,6 +24,7 @@ from medoid.coordinator.http.once import Once
 from medoid.coordinator.http.routes import Call, Route, Router
 from medoid.coordinator.http.team_settings import TeamRoutes
 from medoid.coordinator.looks import Check
+from medoid.coordinator.machines import Machines
 from medoid.coordinator.status import Prober
 from medoid.errors import Error, Unavailable
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -46,6 +47,7 @@ class PublicApi:
         quick_copies: Check,
         last_copies: Check,
         checks: Sequence[Check],
+        machines: Machines,
     ) -> None:
         """The check of the `copies` says when a node is drained. Status runs `quick_copies` and the rest.
 
@@ -54,7 +56,7 @@ class PublicApi:
         self._context = context = data.context
         self._checks = [quick_copies, *checks]
         self._quiet_checks = [last_copies, *checks]
-        self._prober = Prober(context)
+        self._prober, self._machines = Prober(context), machines
         access = Access(context, data.rolls)
         self._router = Router(
             app, access.authorize, Once(context, data.clock), data.quota.note_freed, data.usage.add
@@ -118,7 +120,9 @@ class PublicApi:
 
     async def _metrics(self, _: Call) -> web.Response:
         """This coordinator's requests and the cluster's state, for Prometheus."""
-        return metrics.exposition(await self._prober.probe(self._quiet_checks, ask_nodes=False))
+        probing = self._prober.probe(self._quiet_checks, ask_nodes=False)
+        status, reading = await asyncio.gather(probing, self._machines.read())
+        return await metrics.exposition(status, reading.machines)
 
     async def _ping(self, _: web.Request) -> web.Response:
         if self._context.etcd.failing_for > _CUT_OFF_AFTER:

@@ -265,6 +265,9 @@ class Jobs:
                     await self.catalog.resign(job, url)
                     await self._claim(record)
 
+    def driven(self) -> list[JobInfo]:
+        return [run.info for run in self._runs.values() if not run.task.done()]
+
     async def health(self) -> Health:
         teams = Counter(job.team for job in (await self.catalog.running()).values())
         busiest = ", ".join(f"{team} {count}" for team, count in teams.most_common(8))

@@ -14,7 +14,7 @@ import os
 import random
 import socket
 import time
-import zlib
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Container, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,6 +26,7 @@ from medoid.node.box import turns
 from medoid.node.box.memory import Heap
 from medoid.node.box.turns import FREE, MOST_MEMORY, READY, ROW, RUNNING, WAITING, admit, lane_of
 from medoid.protocol.memory import KEPT_SHARE
+from medoid.protocol.vitals import team_code
 
 _NODE = np.dtype(
     [("held", "i8"), ("kept", "i8"), ("port", "u2"), ("has_spare", "?"), ("indexed", "u4")], align=True
@@ -161,7 +162,7 @@ class Board:
     @contextlib.asynccontextmanager
     async def turn(self, need: Need) -> AsyncIterator[Turn]:
         """Wait until the box has room for some work, and keep that room for the length of the block."""
-        index, now, team = self._lock_any(0, self._mine), time.monotonic(), zlib.crc32(need.team.encode())
+        index, now, team = self._lock_any(0, self._mine), time.monotonic(), team_code(need.team)
         asked = now - _AGE_COUNTS * need.age, need.memory, team, need.threads
         self._rows[index] = (now, *asked, self._port, False, WAITING, need.share, need.size)
         turn = self._mine[index] = Turn(self._rows[index : index + 1], self._dispatch)
@@ -227,6 +228,12 @@ class Board:
     def is_full(self, size: float = _ANY_SIZE) -> bool:
         """Whether every core has work, or is about to, that would not yield to a job of that size."""
         return bool(self._rivals(size)["threads"].sum() >= self._cores)
+
+    def work(self) -> tuple[dict[int, int], dict[int, int]]:
+        """How much runs, and how much waits, by the team's code."""
+        rows = self._rows[self._live()]
+        teams, runs = rows["team"], rows["state"] == RUNNING
+        return dict(Counter(teams[runs].tolist())), dict(Counter(teams[~runs].tolist()))
 
     def _rivals(self, size: float) -> np.ndarray:
         rows = self._rows[self._live()]
