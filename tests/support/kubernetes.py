@@ -25,7 +25,7 @@ from medoid.cli.launcher.certificates import issue
 from medoid.keeper.program import find_etcd
 from tests.support.cluster import eventually
 
-BRIDGE, PORT = "10.77.0.1", 6443
+BRIDGE, PORT = "172.30.9.1", 6443
 USER = 7400
 _PROBES = urllib3.PoolManager(cert_reqs="CERT_NONE", retries=False, timeout=5)  # as a kubelet's
 
@@ -59,7 +59,7 @@ class Kubernetes:
                 f"--service-account-key-file={own}/cert.pem",
                 f"--service-account-signing-key-file={own}/key.pem",
             ),
-            *("--service-account-issuer=https://check", "--service-cluster-ip-range=10.78.0.0/24"),
+            *("--service-account-issuer=https://check", "--service-cluster-ip-range=172.30.10.0/24"),
             *(f"--token-auth-file={folder}/tokens", "--authorization-mode=RBAC"),
             "--disable-admission-plugins=TaintNodesByCondition",
         )
@@ -136,7 +136,7 @@ class Pod(threading.Thread):
         super().__init__()
         self.cluster, self.spec, self.name = cluster, record["spec"], record["metadata"]["name"]
         self.number, self.namespace = next(cluster.numbers), record["metadata"]["namespace"]
-        self.ip, self.folder = f"10.77.0.{self.number}", cluster.folder / f"{self.name}.{self.number}"
+        self.ip, self.folder = f"172.30.9.{self.number}", cluster.folder / f"{self.name}.{self.number}"
         subdomain = self.spec.get("subdomain")
         self.host = subdomain and f"{self.name}.{subdomain}.{self.namespace}.svc.cluster.local"
         self.restarts, self.process, self._ending = 0, None, threading.Event()
