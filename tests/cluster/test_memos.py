@@ -6,6 +6,7 @@ import pytest
 from bench.corpus import Corpus
 from medoid.jobs.score import warm
 from medoid.kernels import exact
+from tests.data.helpers import copies
 from tests.support.cluster import eventually
 from tests.support.compute_nodes import offload_any_task
 from tests.support.purging import nodes
@@ -81,6 +82,10 @@ def test_records_outlast_restarts_and_other_holders_and_need_not(growing):
     for path in corpus.memos():
         path.write_bytes(path.read_bytes()[:-999] + bytes(999))
     assert 0.45 < corpus.refresh(k=K // 2) < 0.8  # one plain pass, with half of the picks
+    segment = max(copies(cluster), key=lambda path: path.stat().st_size)
+    for path in corpus.memos():
+        path.write_bytes(segment.read_bytes())
+    assert 0.45 < corpus.refresh(k=K // 2) < 0.8 and corpus.refresh(k=K // 2) < 0.3
     cluster.pause(corpus.memos()[0].parents[2].name)
     corpus.refresh(k=K // 2)
 

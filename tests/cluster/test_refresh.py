@@ -90,6 +90,17 @@ def test_what_cannot_be_refreshed_is_refused(cluster):
             call("POST", "/v1/jobs", message={"collection": "points"} | fields)
 
 
+def test_given_points_are_neither_stale_nor_dropped(cluster):
+    points = filled(cluster, "labelled")
+    points.insert([1, 2], DATA[1:3], shelf=[9, 9])
+    by_filter, by_list = points.select(5, given_where="shelf = 9"), points.select(5, given=[7])
+    points.insert([2], DATA[2:3], shelf=[0])
+    with pytest.raises(BadRequest, match="passed that filter then"):
+        points.select(refresh=by_filter.job)
+    assert points.select(refresh=by_filter.job, given_where="shelf = 9").given_points == 1
+    assert points.select(refresh=by_list.job, given_where="shelf = 9").given_points == 2
+
+
 def test_a_purge_reaches_the_earlier_picks_in_a_later_job(cluster, tmp_path):
     crowd = Crowd(cluster)
     earlier = crowd.points.select(40)
@@ -113,6 +124,18 @@ def test_no_pick_is_copied_from_a_result_that_a_purge_has_yet_to_erase(cluster, 
     with pytest.raises(Unavailable, match="a purge is still erasing"):
         message = {"collection": crowd.name, "refresh": earlier.job}
         cluster.transport().call("POST", "/v1/jobs", message=message, patience=1)
+
+
+def test_nor_from_a_job_that_began_before_the_purge_could_retire_its_snapshot(cluster, steward):
+    crowd = Crowd(cluster)
+    secret = crowd.points.select(40, snapshot=crowd.points.snapshot("v1").name).ids[:1]
+    crowd.purge(secret)
+    late, fresh = crowd.points.select(39, snapshot="v1"), crowd.points.select(39)
+    assert secret[0] in late.ids
+    with pytest.raises(Unavailable, match="a purge is still erasing"):
+        message = {"collection": crowd.name, "refresh": late.job}
+        cluster.transport().call("POST", "/v1/jobs", message=message, patience=1)
+    assert crowd.points.select(refresh=fresh.job).unchanged >= 35
 
 
 def test_it_waits_for_the_end_of_an_upgrade(cluster):

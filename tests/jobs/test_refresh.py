@@ -95,6 +95,33 @@ def test_where_hubs_may_hide_it_runs_cold():
     assert "hubs may hide" in result.ran_cold and result.value >= data.optimum
 
 
+@pytest.mark.parametrize(("pull", "reason"), [(0.9, "and random rows"), (0.7, "random rows add")])
+def test_other_rows_on_which_the_picks_score_the_same_are_picked_anew(pull, reason):
+    """Each row is as near to its earlier hub as before, and over twice as near to a new one."""
+    axes, row = np.eye(40, 512), np.arange(2400)
+    noise = unit(np.pad(np.random.default_rng(0).normal(size=(len(row), 472)), ((0, 0), (40, 0))))
+
+    def with_hubs(pull, hubs):
+        rows = 0.33 * axes[row % 20] + pull * axes[20 + row // 120] + np.sqrt(1 - 0.33**2 - pull**2) * noise
+        return points(slice(None), np.concatenate([rows, axes[:hubs]]).astype(np.float32))
+
+    earlier = with_hubs(0, 20).select(20)
+    result = with_hubs(pull, 40).select(refresh=earlier)
+    assert reason in result.ran_cold and result.value > 2 * earlier.value
+
+
+@pytest.mark.parametrize("gone", [0, 4, 10])
+def test_nine_in_ten_stay_even_if_the_weak_picks_gain_nothing(either_search, gone):
+    """Sixty picks cover all the earlier rows, and each new row would be worth a swap."""
+    axes = np.eye(128, dtype=np.float32)
+    vectors = np.concatenate([axes[np.arange(20_000) % 60], axes[60:90]])
+    earlier = points(slice(20_000), vectors).select(100)
+    rows = points(np.setdiff1d(np.arange(len(vectors)), earlier.ids[100 - gone :]), vectors)
+    result = rows.select(refresh=earlier)
+    assert (result.ran_cold, result.unchanged, len(set(result.ids))) == (None, 90, 100)
+    assert result.value == pytest.approx(20_000 - gone + 10)
+
+
 def others_in_the_same_places():
     vectors = DATA.copy()
     vectors[::3] = unit(np.random.default_rng(1).normal(size=vectors[::3].shape))

@@ -46,9 +46,8 @@ def inherited(earlier: Result, anew: Mapping[str, Any]) -> dict[str, Any]:
 
 def lists_to_inherit(earlier: Result, anew: Mapping[str, Any]) -> list[str]:
     """The list "given" also has the rows of `given_where`, so that option replaces it too."""
-    return [
-        name for name in earlier.lists if name not in anew and not (name == "given" and "given_where" in anew)
-    ]
+    replaced = {*anew, "given"} if earlier.given_where and "given_where" in anew else anew
+    return [name for name in earlier.lists if name not in replaced]
 
 
 def list_is_gone(name: str, why: str) -> BadRequest:

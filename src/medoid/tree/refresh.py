@@ -24,6 +24,7 @@ from medoid.tree.problem import Problem
 MOST_CHANGE = 0.1
 """Of the picks, or of the rows."""
 _MOST_SHIFT = 0.03  # of the mean loss, beyond the noise of its estimate
+_HIT = 1 - 1 / math.e  # of k equal clusters, by k random rows
 
 _FEW_PICKS, _FEW_PAIRS = 12_000, 4000
 """Up to here the cold job misses few pairs, and the index's would lose 0.03 of the gain in a month. So each
@@ -52,14 +53,29 @@ def losses(objective: Objective, closeness: np.ndarray) -> np.ndarray:
     return objective.loss(np.minimum(distance, 3e38).astype(np.float32))
 
 
-def doubt(problem: Problem, loss: np.ndarray, earlier: float) -> str | None:
-    """Why the survivors are no good start, from a uniform sample's losses and the `earlier` mean loss."""
-    mean = total(loss) / len(loss)
-    noise = math.sqrt(total(np.square(loss - np.float32(mean)))) / len(loss)
+def _estimate(sample: np.ndarray) -> tuple[float, float]:
+    """The mean, and its noise."""
+    mean = total(sample) / len(sample)
+    return mean, math.sqrt(total(np.square(sample - np.float32(mean)))) / len(sample)
+
+
+def doubt(problem: Problem, loss: np.ndarray, by_random: np.ndarray, earlier: float) -> str | None:
+    """Why the survivors are no good start, from a uniform sample's losses and the `earlier` mean loss.
+
+    `by_random` has its losses under as many random rows. Other rows may well score as the earlier ones did.
+    """
+    mean, noise = _estimate(loss)
     if not problem.evidence(1 - mean, 0).is_safe:
         return f"the earlier picks score only {1 - mean:.2g} a row, so hubs may hide among the rows"
     if abs(mean - earlier) > _MOST_SHIFT * earlier + 4 * noise:
         return f"the earlier picks now score {1 - mean:.3g} a row, where they scored {1 - earlier:.3g}"
+    lead, noise = _estimate(loss - by_random)
+    if lead > _MOST_SHIFT * mean + 4 * noise:
+        return f"the earlier picks now score {1 - mean:.3g} a row, and random rows {1 - mean + lead:.3g}"
+    # The rule above on hubs holds only for picks that are as good as a cluster's average member.
+    added = _estimate(np.maximum(loss - by_random, 0))[0]
+    if 2 * (1 - mean) < problem.objective.best_possible(min(1 - mean + added / _HIT, 1)):
+        return f"random rows add {added:.2g} to the earlier picks' {1 - mean:.2g} a row, so hubs may hide"
     return None
 
 
@@ -295,12 +311,26 @@ def swapped(
     shift, ends = np.minimum(np.arange(len(graph.begin) + 1), len(open_)), graph.end[incumbents]
     own = np.insert(graph.row, ends, rows + incumbents), np.insert(graph.loss, ends, -1)
     priced = Graph(graph.begin + shift[:-1], graph.end + shift[1:], *own)
-    usual, most = lacking + max(_USUAL_SWAPS[0] * k, _USUAL_SWAPS[1]), max(MOST_CHANGE * k, lacking + 1)
-    for times in 1, 2, 4, 8, 32, 1024:
-        weight = np.append(ones, np.full(len(open_), max(times * price * scale, 1e-6), np.float32))
-        picks = np.sort(priced.swapped(weight, np.zeros(len(weight), np.float32), start, 2, threads))
+    usual = lacking + max(_USUAL_SWAPS[0] * k, _USUAL_SWAPS[1])
+    most = max(int(MOST_CHANGE * (len(gain) + lacking)), lacking, min(lacking + 1, 2))
+
+    def at(price: float, graph: Graph, left: np.ndarray, start: np.ndarray) -> np.ndarray:
+        weight = np.append(ones, np.full(len(open_), max(price * scale, 1e-6), np.float32))
+        return np.sort(
+            graph.swapped(weight, np.append(left, np.zeros_like(weight[rows:])), start, 2, threads)
+        )
+
+    for times in 1, 2, 4, _DEAR:
+        picks = at(times * price, priced, np.zeros_like(ones), start)
         if np.count_nonzero(picks >= len(open_)) <= min(most, usual if times < _DEAR else most):
             break
+    else:  # No price need be high enough, as where weak picks gain nothing. So all but the weakest stay.
+        leaving = np.setdiff1d(incumbents, picks)
+        leaving = leaving[np.argsort(gain[open_[leaving]], kind="stable")[: most - lacking]]
+        fixed = np.setdiff1d(incumbents, leaving)
+        free = np.delete(np.arange(len(graph.begin)), fixed)
+        picks = at(price, priced.only(free), left_by(fixed), free.searchsorted(np.setdiff1d(start, fixed)))
+        picks = np.union1d(fixed, free[picks])
 
     stay, new = np.split(picks, [picks.searchsorted(len(open_))])
     ranked = graph.only(new).greedy(ones, left_by(stay), len(new), threads)

@@ -12,9 +12,10 @@ from medoid.api.refresh import earlier_picks, inherited, list_is_gone, lists_to_
 from medoid.api.results import json_digest, outline_of
 from medoid.catalog.data import BLOBS
 from medoid.catalog.etcd import Compare
-from medoid.catalog.jobs import JOBS, job_blob
+from medoid.catalog.jobs import JOBS, JobRecord, job_blob
 from medoid.catalog.layout import digest_of
-from medoid.catalog.purges import PURGES
+from medoid.catalog.purges import PURGES, Purge
+from medoid.catalog.tables import Stored
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.upgrade import require_finished
@@ -61,7 +62,7 @@ async def filled_in(data: Data, asked: Submit, team: str) -> tuple[Submit, Earli
         data.context.etcd.revision,
         await PURGES.scan(data.context.etcd, f"{record.collection_uid}/"),
     )
-    if any(stored.created < each.created and not each.record.erased for each in purges):
+    if any(_may_reach(each, stored) for each in purges):
         raise Unavailable(f"a purge is still erasing rows that the job {info.job!r} may have picked")
     compares.append(PURGES.none_under(f"{record.collection_uid}/", seen))
 
@@ -77,12 +78,20 @@ async def filled_in(data: Data, asked: Submit, team: str) -> tuple[Submit, Earli
     if record.allow_unjudged and "allow_unjudged" not in anew:
         fields["allow_unjudged"] = True
     for name in lists_to_inherit(result, anew):
+        if name == "given" and result.given_where:
+            raise list_is_gone(name, "its list has the rows that passed that filter then")
         if name not in record.attachments:
             raise list_is_gone(name, "a purge has erased its list")
         fields[name] = (await read(name)).column(0)
     gains, represents = (column.to_numpy() for column in table.columns[1:3])
     fields |= {"refresh_ids": table.column(0), "refresh_gains": gains, "refresh_represents": represents}
     return Submit(**fields), Earlier(record.collection_uid, tuple(compares))
+
+
+def _may_reach(purge: Stored[Purge], job: Stored[JobRecord]) -> bool:
+    """A job can still begin on a snapshot that the purge is about to retire."""
+    is_later = purge.record.bounded and job.record.epoch > purge.record.through
+    return not (purge.record.erased or (is_later and job.created > purge.created))
 
 
 def picks_of(asked: Submit, earlier: Earlier, snapshot: Snapshot) -> tuple[pa.Table, str]:

@@ -18,6 +18,7 @@ from medoid.jobs.sweep import FAN_IN, Sweep, share_bytes
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task
 from medoid.kernels.codes import Space, scramble, total
 from medoid.kernels.exact import cover, cover_bytes, cover_seconds
+from medoid.rows.placement import partition_of
 from medoid.rows.schema import HASH, ID, VECTOR, to_matrix
 from medoid.tree import refresh
 
@@ -61,15 +62,17 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
             index=partition,
             partition=partition,
             attachments=lists,
-            memory=share_bytes(job, 2 * rows + min(rows, listed + _TRIAL_ROWS)) + list_bytes,
+            memory=share_bytes(job, 2 * rows + min(rows, listed + _TRIAL_ROWS) + _rivals_each(job))
+            + list_bytes,
             seconds=(rows + listed) * 5e-8,
             filtered=bool(job.request.where),
         )
 
     trying = _TRIAL_ROWS, listed, job.schema.dim
-    memory = share_bytes(job, 3 * listed + 2 * FAN_IN * _TRIAL_ROWS) + cover_bytes(*trying) + list_bytes
-    memory += costs_of(job).sending(listed)[0]
-    last_task = Task(index=0, attachments=(REFRESH,), memory=memory, seconds=3 * cover_seconds(*trying))
+    rivals = min(_rivals_each(job) * len(job.rows), sum(job.rows))
+    memory = share_bytes(job, 3 * listed + 2 * rivals + 2 * FAN_IN * _TRIAL_ROWS) + list_bytes
+    memory += cover_bytes(*trying) + costs_of(job).sending(listed)[0]
+    last_task = Task(index=0, attachments=(REFRESH,), memory=memory, seconds=4 * cover_seconds(*trying))
     return SWEEP.next_stage(job, reports, 0, scan_task, last_task)
 
 
@@ -85,11 +88,20 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     # By their hashes, so that the sample is the same however the partitions are bundled.
     drawn = np.flatnonzero(keep & (keys < 2.0**53 * 1.25 * _TRIAL_ROWS / max(_points(earlier), 1)))
     drawn = drawn[np.argsort(keys[drawn], kind="stable")[:_TRIAL_ROWS]]
+    counted = np.flatnonzero(keep)
+    owners = partition_of(inputs.share[HASH].to_numpy()[counted], len(job.rows))
+    rivals = counted[np.arange(len(counted)) - owners.searchsorted(owners) < _rivals_each(job)]
     return {
         "survivors": rows.take(survivors),
+        "rivals": inputs.share.select([HASH, VECTOR]).take(rivals),
         "trial": _first([rows.take(drawn).append_column(HASH, pa.array(keys[drawn]))]),
         "points": pa.table({"points": [np.count_nonzero(keep)]}),
     }
+
+
+def _rivals_each(job: Job) -> int:
+    """Random rows, to compare the survivors with: the first of each partition."""
+    return math.ceil(min(job.request.k, job.attachments[REFRESH]) / len(job.rows))
 
 
 def _first(trials: Sequence[pa.Table]) -> pa.Table:
@@ -115,9 +127,14 @@ def _finish(job: Job, task: Task, inputs: Inputs, replies: Parts) -> Output:
     if abs(points - before) > refresh.MOST_CHANGE * before or not len(replies["trial"]):
         return declined(f"{points:,} rows count, where {before:,} did")
     problem, trial = problem_of(job, inputs), to_matrix(replies["trial"][VECTOR])
-    found = cover(problem.objective, trial, to_matrix(survivors[VECTOR]), None, inputs.threads)
-    loss = refresh.losses(problem.objective, found.closeness)
-    if doubt := refresh.doubt(problem, loss, 1 - math.fsum(head[_GAIN].to_pylist()) / before):
+
+    def loss_under(picks: pa.Table) -> np.ndarray:
+        found = cover(problem.objective, trial, to_matrix(picks[VECTOR]), None, inputs.threads)
+        return refresh.losses(problem.objective, found.closeness)
+
+    rivals = replies["rivals"].take(pc.sort_indices(replies["rivals"][HASH])[: len(survivors)])
+    loss, by_random = loss_under(survivors), loss_under(rivals)
+    if doubt := refresh.doubt(problem, loss, by_random, 1 - math.fsum(head[_GAIN].to_pylist()) / before):
         return declined(doubt)
     index = refresh.Index.of(problem, trial, to_matrix(survivors[VECTOR]))
     centre = np.empty(0, np.float32) if index.space.centre is None else index.space.centre

@@ -32,6 +32,7 @@ _SAMPLED = 20  # picks in a label
 _LEAST_LIKENESS = 0.5
 _LEAST_KIN = 0.95  # of the picks. Two lists that have parted further each keep their own memos
 _LABEL = re.compile(r"r1-([0-9a-f]{8})-([1-9][0-9]*)-([0-9a-f]{16})-((?:[0-9a-f]{8})+)")
+_TYPES = re.compile(rb"(<u8 ){3}[<|]u[124] <u[24]( <f8)?")
 
 
 class _List(NamedTuple):
@@ -151,7 +152,7 @@ def _recalled(
     """With the memos of their line, if these picks carry it on."""
     for _ in range(2):  # another job may replace a memo between the two calls
         best = _best(found := _found(memos, tops, worth), tops, prints)
-        parts = [_records(sections) for each in best if (sections := memos.read(each.memo))]
+        parts = [part for each in best if (part := _records(memos.read(each.memo)))]
         if len(parts) == len(best):
             break
     if not parts:
@@ -169,5 +170,7 @@ def _sections(left: Records) -> list[memoryview]:
     return [memoryview(types), *(np.ascontiguousarray(each).view(np.uint8).data for each in arrays)]
 
 
-def _records(sections: Sequence[memoryview]) -> Records:
+def _records(sections: Sequence[memoryview] | None) -> Records | None:
+    if not (sections and _TYPES.fullmatch(sections[0])):  # any of a node's files has sound sections
+        return None
     return Records(*map(np.frombuffer, sections[1:], bytes(sections[0]).decode().split()))
