@@ -13,7 +13,7 @@ whether a row was live at both epochs. One mechanism serves three questions, and
 | read on | joined with | finds |
 |---|---|---|
 | the collection | itself | new and replaced rows. For a match this is one more condition of its filter, so their vectors alone are read |
-| the annotation | the collection | entries whose rows are deleted or replaced. Their IDs also tell a dedup which representatives have gone |
+| the annotation | the collection | entries whose rows are deleted or replaced. A dedup also learns there [which representatives have gone](bugs/update-keeps-lost-representative.md) |
 | the collection | an annotation that the filter reads | rows that may have begun to pass. A row with no entry there is matched again, since an erased entry leaves no trace |
 
 ## One commit
@@ -39,7 +39,7 @@ In an overfull region kept rows go to every shard. Otherwise a new pile of copie
 
 ## What a match cannot spare
 
-- The rows that it was sent are deleted when it ends. Storing them with the annotation would have given purges, backups and quotas a new kind of file, so the annotation has only their path and digest.
+- The rows that it was sent are deleted when it ends. Storing them with the annotation would have given purges, backups and quotas a new kind of file, so the annotation has only their digest. At first it had their path too, [which was unsafe](bugs/annotation-names-clients-files.md).
 - If the digest differs, every row is judged again. So is it under `--top`, since nothing records the rows that came next.
 
 ## Time

@@ -7,6 +7,7 @@ import pytest
 
 import medoid
 from medoid.catalog.data import BLOBS, IMPORTS, PINS
+from medoid.client.notes import Note
 from tests.client.helpers import cli, cli_json, refusal
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
@@ -27,6 +28,7 @@ def cluster(start_shared_cluster):
 @pytest.fixture(autouse=True)
 def in_own_folder(tmp_path, monkeypatch, client):
     monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
 
 
 class Weeks:
@@ -246,3 +248,108 @@ def test_a_purged_representative_is_replaced_and_leaves_nothing(cluster, steward
     }
     crowd.restore(tmp_path / "backup")
     assert by_id(crowd.points.dedup(update=saved).to_arrow()) == told
+
+
+def test_no_path_reaches_the_cluster_and_no_annotation_names_a_users_files(cluster, client, name, tmp_path):
+    weeks, http, mine = Weeks(client, name), cluster.transport(), f"{name}-mine"
+    np.save(file := tmp_path / "private-folder.npy", OTHERS)
+    told = weeks.rows.match(file, above=0.9, save_as=mine)
+    info = http.call("GET", f"/v1/collections/{mine}")
+    assert "private-folder" not in str([info, http.call("GET", f"/v1/jobs/{told.job}")])
+    asked = {"collection": name, "save_as": weeks.saved, "above": 0.9, "against_pieces": 1}
+    path = (
+        "/v1/jobs/"
+        + http.call("POST", "/v1/jobs/match", message=asked | {"against_note": info["against_note"]})["job"]
+    )
+    http.call("POST", f"{path}/against", message={"rows": [{"id": 0, "vector": OTHERS[0].tolist()}]})
+    assert http.call("GET", path, query={"wait": 120})["state"] == "done"
+    assert "give --against again" in refusal("match", name, "--update", weeks.saved)
+    for _ in range(2):
+        assert weeks.rows.match(update=mine).points == 0
+    (note,) = (tmp_path / "state").glob("**/*.json")
+    note.unlink()  # as for another user
+    assert "give --against again" in refusal("match", name, "--update", mine)
+
+
+def test_a_note_never_holds_credentials(tmp_path):
+    for url in "http://user:secret@127.0.0.1/a.npy", "http://127.0.0.1/a.npy?signature=secret":
+        Note.of(url, {}).keep("uid", "leaks"), Note.of("a.npy", {"metadata": [url]}).keep("uid", "leaks")
+    assert not (tmp_path / "state").exists()
+
+
+@pytest.mark.parametrize("edit", ["deleted with its row", "deleted", "dropped"])
+def test_no_row_is_left_with_a_representative_whose_entry_was_edited(client, name, edit):
+    weeks = Weeks(client, name)
+    weeks.rows.dedup(THRESHOLD, save_as=weeks.saved)
+    heads = sorted({each[1] for each in by_id(weeks.entries()).values() if not each[0]})[:20]
+    if edit == "dropped":
+        client.collection(weeks.saved).insert(heads[:10], kept=False, representative=heads[:10])
+        client.collection(weeks.saved).insert(heads[10:], kept=False)
+    else:
+        client.collection(weeks.saved).delete(heads)
+    if edit == "deleted with its row":
+        weeks.rows.delete(heads)
+    weeks.rows.dedup(update=weeks.saved)
+    table = weeks.entries()
+    if edit == "dropped":
+        assert not any(by_id(table)[row][0] for row in heads)
+        table = table.filter(~np.isin(table["$id"], heads))
+    assert_covers(table, weeks.vectors, THRESHOLD, sorted(weeks.live - {*heads * (edit != "deleted")}))
+    assert weeks.rows.dedup(update=weeks.saved).points == 0
+
+
+def test_a_preferred_value_that_another_annotation_holds_is_read_anew(client, name):
+    weeks, random = Weeks(client, name), np.random.default_rng(2)
+    (quality := weeks.rows.annotate(f"{name}-quality")).insert(
+        range(1500), stars=(stars := random.random(1500))
+    )
+    weeks.rows.dedup(THRESHOLD, with_=quality.name, prefer="stars", save_as=weeks.saved)
+    before, stars[::10] = by_id(weeks.entries()), random.random(150)
+    quality.insert(range(0, 1500, 10), stars=stars[::10])
+    judged = by_id(weeks.rows.dedup(update=weeks.saved).to_arrow())
+    assert judged.keys() == {row for row, each in before.items() if not (row % 10 and each[1] % 10)}
+    (other := weeks.rows.annotate(f"{name}-other")).insert(range(1500), stars=-stars)
+    for values, options in (stars, {}), (-stars, {"with_": other.name}):
+        weeks.rows.dedup(update=weeks.saved, **options)
+        assert_covers(table := weeks.entries(), weeks.vectors, THRESHOLD, range(1500))
+        assert (values[table["representative"]] >= values).all()
+
+
+def test_updates_that_change_no_entry_leave_earlier_snapshots_usable(client, name):
+    weeks = Weeks(client, name)
+    weeks.rows.snapshot("v1"), weeks.rows.match(OTHERS, above=0.9, save_as=weeks.saved)
+    client.collection(weeks.saved).snapshot("v1")
+    clean = sorted(weeks.live - weeks.matches().keys())
+    for row in clean[:3]:
+        weeks.rows.delete([row]), weeks.rows.match(OTHERS, update=weeks.saved)
+        asked = {"with_": f"{weeks.saved}@v1", "where": "nearest is null"}
+        assert weeks.rows.select(1, snapshot="v1", **asked).points == len(clean)
+    weeks.write([1500])
+    with pytest.raises(medoid.Conflict, match="no verdict on 1 of"):
+        weeks.rows.select(1, **asked)
+
+
+def test_a_column_is_followed_to_the_collection_that_now_has_its_name(client, name):
+    weeks = Weeks(client, name)
+    weeks.rows.annotate("quality").insert(range(1500), stars=np.arange(1500) % 7)
+    weeks.rows.annotate("other").insert([0], flag=True)
+    options = {"with_": "quality", "prefer": "quality.stars", "where": "quality.stars > 0"}
+    weeks.rows.dedup(THRESHOLD, save_as=weeks.saved, **options)
+    assert weeks.rows.dedup(THRESHOLD, update=weeks.saved, **options).points == 0
+    weeks.rows.dedup(THRESHOLD, save_as="second", **options)
+    weeks.rows.insert([1500], weeks.vectors[[1500]], stars=3)
+    assert weeks.rows.dedup(update=weeks.saved, **options).points == 0
+    weeks.rows.dedup(update="second", with_="other")
+    assert list(by_id(weeks.entries("second"))) == [1500]
+
+
+def test_rows_that_were_purged_and_written_again_are_matched_against_again(cluster, steward, client, name):
+    weeks, other = Weeks(client, name), client.create_collection("other", DIM)
+    other.insert(range(len(OTHERS)), OTHERS)
+    whole = by_id(weeks.rows.match("other", above=0.9, save_as=weeks.saved).to_arrow())
+    cluster.transport().call("POST", "/v1/collections/other/deletes", message={"ids": [0, 1], "purge": True})
+    steward.until()
+    assert len(weeks.matches()) < len(whole)
+    other.insert([0, 1], OTHERS[:2])
+    weeks.rows.match(update=weeks.saved)
+    assert weeks.matches() == whole

@@ -80,14 +80,6 @@ class Link(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     """By default, the last one that had the name."""
 
 
-class ClientFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Files that a client has read. Only a client opens them again."""
-
-    path: Annotated[str, msgspec.Meta(max_length=4096)]
-    options: Annotated[str, msgspec.Meta(max_length=8192)] = "{}"
-    """Those for reading, as JSON."""
-
-
 class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     uid: str
@@ -115,8 +107,8 @@ class CollectionInfo(msgspec.Struct, frozen=True, kw_only=True):
     annotates_uid: str | None = None
     linked_to: str | None = None
     """The collection whose IDs an annotation's `nearest` holds."""
-    against_files: ClientFiles | None = None
-    """Those of the match that saved or last updated this annotation."""
+    against_note: str | None = None
+    """That of the match that saved or last updated this annotation."""
 
 
 class Find(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

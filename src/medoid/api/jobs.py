@@ -16,7 +16,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from medoid.api.collections import ClientFiles, Link, Name
+from medoid.api.collections import Link, Name
 from medoid.jobs.match.against import MAX_PIECES
 from medoid.jobs.request import OutsideRole, Request
 from medoid.jobs.score.summary import Examples, Group, MapPoints
@@ -171,7 +171,7 @@ class JobInfo(msgspec.Struct, kw_only=True):
     exported_from: str | UnsetType = UNSET
     """The collection of which those pieces are an export."""
     exported_uid: str | UnsetType = UNSET
-    against_files: ClientFiles | UnsetType = UNSET
+    against_note: str | UnsetType = UNSET
     save_as: str | UnsetType = UNSET
     """The annotation that it makes or updates."""
     state: State

@@ -14,7 +14,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 from xxhash import xxh3_128_hexdigest
 
-from medoid.api.collections import ClientFiles, Name
+from medoid.api.collections import Name
 from medoid.api.jobs import Cited, JobId, Priority, StageTrace, Timeout
 from medoid.jobs.match.against import MAX_PIECES
 
@@ -76,8 +76,8 @@ class SubmitMatch(SubmitUpdatable, frozen=True, kw_only=True, forbid_unknown_fie
     """The collection that those rows are from. Its purges then reach the answer."""
     exported_uid: Name | msgspec.UnsetType = msgspec.UNSET
     """That collection's. Without it, so do the purges of all that have had its name."""
-    against_files: ClientFiles | UnsetType = UNSET
-    """Where those rows were read. The annotation shows it, so that a client can send them for an update."""
+    against_note: Name | UnsetType = UNSET
+    """Any name, which the annotation shows. By it a client finds its own note of where it read those rows."""
     above: float | None = None
     """Only the rows with this cosine or more."""
     below: float | None = None

@@ -6,7 +6,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 from xxhash import xxh3_64_hexdigest
 
-from medoid.api.collections import ClientFiles, ImportPlan
+from medoid.api.collections import ImportPlan
 from medoid.api.tables import TableInfo, TableVersion
 from medoid.catalog.etcd import Op
 from medoid.catalog.segment_names import OLD_SEGMENTS
@@ -60,9 +60,11 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     allow_unjudged: bool
     with_: list[str]
     epochs: dict[str, int]
-    """Those of the annotations that it read, by uid."""
+    """Those of the annotations whose columns it read, by uid."""
+    borrowed: list[str] = []
+    """Those columns."""
     against: str | None = None
-    against_files: ClientFiles | None = None
+    against_note: str | None = None
     against_digest: str = ""
 
 
@@ -85,6 +87,11 @@ class Judged(msgspec.Struct, frozen=True, omit_defaults=True):
     def at(self, epoch: int) -> "Judged":
         """Of the annotation."""
         return next((each for each in (self, *self.earlier[::-1]) if each.since <= epoch), self)
+
+    def all_at(self, epoch: int) -> tuple["Judged", ...]:
+        """Latest first. An update that changes no entry makes no epoch, so several may hold at once."""
+        since = self.at(epoch).since
+        return tuple(each for each in (self, *self.earlier[::-1]) if each.since == since)
 
 
 class Collection(msgspec.Struct, frozen=True, kw_only=True):

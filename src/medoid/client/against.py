@@ -1,6 +1,5 @@
 """The rows that `match` looks for."""
 
-import json
 import logging
 import os
 from collections.abc import Mapping
@@ -8,13 +7,12 @@ from typing import Any, NamedTuple, cast
 
 import pyarrow as pa
 
-from medoid.api.collections import ClientFiles
 from medoid.api.verdicts import digest_of_pieces
+from medoid.client.notes import Note
 from medoid.client.options import FileOptions, file_options, in_memory, is_table, open_files
 from medoid.client.writers import PathLike
 from medoid.jobs.match import against
 from medoid.readers import Source
-from medoid.readers.files import shown
 from medoid.rows.batches import from_arrays, from_table
 from medoid.rows.columns import NoIdColumn
 from medoid.rows.ipc import encode_parts
@@ -35,19 +33,13 @@ def open_against(path: PathLike, options: Mapping[str, Any]) -> Source:
 
 class FilesToMatch(NamedTuple):
     source: Source
-    noted: ClientFiles | None
-    """What an annotation records of them, unless that would show a secret."""
+    note: Note
 
     @staticmethod
     def open(path: PathLike, options: Mapping[str, Any]) -> "FilesToMatch":
-        source, given = open_against(path, options), file_options(cast(FileOptions, options))
-        paths = [
-            each if "://" in each else os.path.abspath(each)
-            for each in (os.fspath(path), *given.get("metadata", ()))
-        ]
-        given |= {"metadata": paths[1:]} if paths[1:] else {}
-        is_public = all(shown(each) == each for each in paths)
-        return FilesToMatch(source, ClientFiles(paths[0], json.dumps(given)) if is_public else None)
+        return FilesToMatch(
+            open_against(path, options), Note.of(path, file_options(cast(FileOptions, options)))
+        )
 
 
 def open_like_rows(path: PathLike, of_rows: Mapping[str, Any]) -> Source:

@@ -45,6 +45,7 @@ from medoid.api.verdicts import SubmitDedup, SubmitDownsample, SubmitMatch, Subm
 from medoid.client.against import FilesToMatch, open_against, rows_to_match
 from medoid.client.job import Job
 from medoid.client.nearest import exported_from
+from medoid.client.notes import Note
 from medoid.client.options import (
     IdList,
     JobOptions,
@@ -502,7 +503,7 @@ class Collection:
     ) -> Verdicts:
         """Each row's nearest in "COLLECTION[@SNAPSHOT]", or in files, an array or a table, if it passes.
 
-        `update` is as for `dedup`. It needs `against` only if that was an array or a table.
+        `update` is as for `dedup`. It needs `against` unless that was a collection, or files that you named.
         """
         return self.submit_match(against, above=above, below=below, top=top, update=update, **options).wait()
 
@@ -529,8 +530,9 @@ class Collection:
         if isinstance(against, str | os.PathLike):
             against = FilesToMatch.open(against, {})
         if isinstance(against, FilesToMatch):
-            if against.noted and (options.get("save_as") or options.get("update")):
-                options["against_files"] = against.noted
+            if annotation := options.get("save_as") or options.get("update"):
+                against.note.keep(self.info.uid, checked_name(annotation))
+                options["against_note"] = against.note.name
             against = against.source
         if isinstance(against, Source) and "exported_from" not in options:
             options |= exported_from(against)
@@ -539,12 +541,12 @@ class Collection:
         return self._with_pieces(job, {"against": pieces})
 
     def files_matched(self, annotation: str) -> FilesToMatch | None:
-        """Those of the match that saved the annotation, opened again, if it ran against files."""
+        """Those of the match that saved the annotation, opened again, if this user named them."""
         info = self._transport.call("GET", path_of("collections", checked_name(annotation)), CollectionInfo)
-        if not info.against_files or info.annotates_uid != self.info.uid:
+        if info.annotates_uid != self.info.uid or not (note := Note.kept_for(info)):
             return None
         try:
-            return FilesToMatch.open(info.against_files.path, json.loads(info.against_files.options))
+            return FilesToMatch(open_against(note.path, note.options), note)
         except BadRequest as error:
             raise BadRequest(
                 f"give --against, as the files of {annotation!r} cannot be read: {error}"

@@ -84,10 +84,14 @@ class Snapshot(msgspec.Struct, frozen=True, kw_only=True):
     """One has been made for it."""
     owner: str = ""
     relatives: tuple[tuple[str, Relative], ...] = ()
-    judged: Judged | None = None
+    all_judged: tuple[Judged, ...] = ()
     plain: "Snapshot | None" = None
     """If it has `extras`: itself without them."""
     extras: tuple["Extra", ...] = ()
+
+    @property
+    def judged(self) -> Judged | None:
+        return next(iter(self.all_judged), None)
 
     def with_extras(self, extras: Sequence["Extra"]) -> "Snapshot":
         added = {
@@ -273,7 +277,7 @@ class Snapshots:
             has_frame=bool(record.frame),
             owner=collection.owner,
             relatives=tuple(collection.relatives.items()),
-            judged=collection.judged.at(record.epoch) if collection.judged else None,
+            all_judged=collection.judged.all_at(record.epoch) if collection.judged else (),
         )
 
     async def create(

@@ -48,9 +48,13 @@ class SavedVerdicts:
             # Later rows were not picked, so that much of a select's answer stays true.
             is_everywhere = not (doubted if judged.are_picks else given).isdisjoint(its)
             if is_everywhere or not read.isdisjoint(its):
-                count = await self._count(own, judged, None if is_everywhere else where, own_names)
-                if count:
-                    raise _refusal(annotation.collection, own.collection, judged, count)
+                counts = []
+                for then in annotation.all_judged:
+                    counts.append(await self._count(own, then, None if is_everywhere else where, own_names))
+                    if not counts[-1]:
+                        break
+                else:
+                    raise _refusal(annotation.collection, own.collection, judged, counts[0])
 
     async def _count(self, snapshot: Snapshot, judged: Judged, where: str | None, names: Names) -> int:
         if snapshot.epoch == judged.epoch:

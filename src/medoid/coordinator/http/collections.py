@@ -459,7 +459,7 @@ class _Handlers:
             annotates=collection.annotates.name if collection.annotates else None,
             linked_to=collection.matched_against.name if collection.matched_against else None,
             annotates_uid=collection.annotates.uid if collection.annotates else None,
-            against_files=recipe.against_files if (recipe := collection.recipe) else None,
+            against_note=recipe.against_note if (recipe := collection.recipe) else None,
         )
 
     async def _snapshot_info(self, collection: Collection, record: SnapshotRecord) -> api.SnapshotInfo:

@@ -69,7 +69,11 @@ class Saving:
                 f"{annotation.name!r} is not linked to {against.name!r}, or to an earlier collection of that "
                 "name, so purges would miss its entries. Run a whole job with --save-as"
             )
-        in_use = {follows.at(each.record.epoch).bare for each in await data.snapshots.stored(annotation.uid)}
+        readable = {each.record.epoch for each in await data.snapshots.stored(record.collection_uid)}
+        in_use = set[Judged]()
+        for snapshot in await data.snapshots.stored(annotation.uid):
+            last, *alike = follows.all_at(snapshot.record.epoch)
+            in_use |= {last.bare, *(each for each in alike if each.epoch in readable)}
         earlier = *(each for each in follows.earlier if each in in_use), follows.bare
         own = replace(
             _import_of(record), judged=Judged(info.snapshot, record.epoch, False, recipe, 0, earlier)

@@ -1,6 +1,7 @@
 """`--update`: a dedup or a match that judges only what has changed since its annotation's verdicts."""
 
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 from msgspec import UNSET
@@ -27,6 +28,11 @@ _LONGEST_RECIPE = 32 << 10  # bytes, since the annotation's record holds it
 def recipe_of(record: JobRecord, snapshot: Snapshot, where: str | None, against_digest: str) -> Recipe | None:
     """None if the job's annotation cannot be updated."""
     info = record.info
+    read = {*(columns_in(where) if where else ()), (info.options or {}).get("prefer")}
+    names = names_of({each.collection: each.schema for each in snapshot.joined})
+    lent = [
+        (it, own) for it in snapshot.joined[1:] for name, own in names[it.collection].items() if name in read
+    ]
     recipe = Recipe(
         kind=info.kind,
         options=info.options or {},
@@ -34,9 +40,10 @@ def recipe_of(record: JobRecord, snapshot: Snapshot, where: str | None, against_
         seed=info.request.seed,
         allow_unjudged=bool(record.allow_unjudged),
         with_=_followed(info, "with"),
-        epochs={each.uid: each.epoch for each in snapshot.joined[1:]},
+        epochs={each.uid: each.epoch for each, _ in lent},
+        borrowed=sorted(own for _, own in lent),
         against=next(iter(_followed(info, "against")), None),
-        against_files=info.against_files or None,
+        against_note=info.against_note or None,
         against_digest=against_digest,
     )
     is_short = len(msgspec.json.encode(recipe)) <= _LONGEST_RECIPE
@@ -78,8 +85,13 @@ def filled_in(asked: SubmitVerdicts, annotation: Collection) -> SubmitVerdicts:
     assert recipe is not None
     settled = recipe.options | {"where": recipe.where, "seed": recipe.seed}
     given = options_in(asked) | {"where": all_of(asked.where), "seed": asked.seed or None}
+    owners = {each.partition("@")[0] for each in (asked.collection, *recipe.with_)}
     for name, value in given.items():
-        if value is not None and value != (old := settled.get(name)):
+        if value is None:
+            continue
+        if (old := settled.get(name)) and name in ("where", "prefer"):
+            settled[name] = value  # a bare name may have become ambiguous since
+        if _bare(name, value, owners) != _bare(name, old, owners):
             had = f"no {spelled_option(name)}" if old is None else f"{spelled_option(name)} {old!r}"
             raise BadRequest(
                 f"the job of {annotation.name!r} had {had}, which an update cannot change. Leave it out, or "
@@ -89,9 +101,23 @@ def filled_in(asked: SubmitVerdicts, annotation: Collection) -> SubmitVerdicts:
     asked = replace(asked, **settled, with_=asked.with_ or recipe.with_, allow_unjudged=allows or UNSET)
     if isinstance(asked, SubmitMatch) and not (asked.against or asked.against_pieces):
         if not recipe.against:
-            raise BadRequest(f"the job of {annotation.name!r} was sent its rows, so give --against again")
+            raise BadRequest(
+                f"the job of {annotation.name!r} was sent its rows, so give --against again. A client reads "
+                "files again by itself only for the user who named them, on the same machine"
+            )
         return replace(asked, against=recipe.against)
     return asked
+
+
+def _bare(option: str, value: Any, owners: set[str]) -> Any:
+    """With NAME for each COLLECTION.NAME."""
+
+    def short(name: str) -> str:
+        return min((name.removeprefix(f"{owner}.") for owner in owners), key=len)
+
+    if value and option == "where":
+        return renamed(value, {name: short(name) for name in columns_in(value) if short(name) != name})
+    return short(value) if value and option == "prefer" else value
 
 
 async def take(data: Data, annotation: Collection, own: Snapshot, partial: bool, team: str) -> Snapshot:
@@ -123,6 +149,8 @@ class Change:
     """The parent's epoch that was judged, or 0 if no verdict stands."""
     filtering: dict[str, tuple[Snapshot, int]]
     """By uid, the annotations that the filter reads and that have changed, with their judged epochs."""
+    reranked: list[Extra]
+    """The column RERANKED, if `--prefer` reads an annotation that has changed."""
 
     @staticmethod
     async def of(data: Data, cited: Cited, snapshot: Snapshot, recipe: Recipe) -> "Change":
@@ -133,14 +161,21 @@ class Change:
         _require_later(snapshot, annotation)
         read = columns_in(renamed(recipe.where, snapshot.short_names)) if recipe.where else set()
         names = names_of({each.collection: each.schema for each in snapshot.joined})
-        filtering = {
-            each.uid: (each, then if (then := old.epochs.get(each.uid, 0)) < each.epoch else 0)
+        changed = [
+            (each, then if (then := old.epochs.get(each.uid, 0)) < each.epoch else 0)
             for each in snapshot.joined[1:]
-            if old.epochs.get(each.uid) != each.epoch and not read.isdisjoint(names[each.collection])
-        }
+            if old.epochs.get(each.uid) != each.epoch
+        ]
+        filtering = {it.uid: (it, then) for it, then in changed if not read.isdisjoint(names[it.collection])}
+        reranked = [
+            Extra(each, {columns.RERANKED: CHANGED}, then)
+            for each, then in changed
+            if recipe.options.get("prefer") in names[each.collection]
+        ]
         # Nothing records which rows came after the top ones.
         stands = old.against_digest == recipe.against_digest and "top" not in recipe.options
-        return Change(annotation, snapshot, annotation.judged.epoch if stands else 0, filtering)
+        stands &= old.borrowed == recipe.borrowed and all(each.since for each in reranked)
+        return Change(annotation, snapshot, annotation.judged.epoch if stands else 0, filtering, reranked)
 
     @property
     def follows(self) -> Judged:
@@ -157,11 +192,12 @@ class Change:
         """Those in which the "lapsed" job finds all the entries that no longer hold."""
         views = [self.annotation.with_extras([self._own(UNCHANGED)])]
         has_entry = Extra(self.annotation, {columns.HAS_ENTRY: UNCHANGED}, self.annotation.epoch)
-        return views + [self.snapshot.with_extras([has_entry])] * bool(self.filtering)
+        of_rows = self.snapshot.with_extras([has_entry, *self.reranked])
+        return views + [of_rows] * bool(self.filtering or self.reranked)
 
     def for_dedup(self) -> Snapshot:
         verdicts = Extra(self.annotation, {columns.KEPT: "kept", columns.REPRESENTATIVE: REPRESENTATIVE})
-        return self.snapshot.with_extras([self._own(CHANGED), verdicts])
+        return self.snapshot.with_extras([self._own(CHANGED), verdicts, *self.reranked])
 
     def for_match(self, where: str | None) -> tuple[Snapshot, str | None]:
         """With a filter for the rows to judge. One with no entry may not have passed `where` before."""

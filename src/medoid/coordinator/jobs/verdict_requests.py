@@ -19,7 +19,7 @@ from medoid.rows.annotating import NEAREST
 _NO_OPTIONS = (
     *SubmitUpdatable.__struct_fields__,
     "against",
-    "against_files",
+    "against_note",
     "against_pieces",
     "exported_from",
     "exported_uid",
@@ -40,7 +40,7 @@ def own_fields(asked: SubmitVerdicts, snapshot: Snapshot) -> dict[str, Any]:
     """Those of its JobInfo."""
     return {
         "options": accept_options(options_in(asked), asked.kind, snapshot.schema),
-        "against_files": getattr(asked, "against_files", UNSET),
+        "against_note": getattr(asked, "against_note", UNSET),
         "against_pieces": getattr(asked, "against_pieces", None) or UNSET,
     }
 

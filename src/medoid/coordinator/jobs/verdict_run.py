@@ -50,8 +50,7 @@ class VerdictRun(GatheringRun):
         )
         request = {"where": job.request.where, **job.options}
         sent = [file.digest for file in pieces.values()] if info.against_pieces else []
-        cited = (each.digest for each in info.reads or () if each.role == "against")
-        digest = digest_of_pieces(sent) if sent else next(cited, "")
+        digest = digest_of_pieces(sent) if sent else await self._version_matched()
         recipe, saving = updating.recipe_of(record, snapshot, job.request.where, digest), None
         if info.updated:
             job, snapshot, saving = await self._as_update(job, snapshot, info.updated, recipe)
@@ -83,6 +82,13 @@ class VerdictRun(GatheringRun):
         stored = {VERDICTS_KEY: verdicts, PIECES_KEY: sent}
         return pa.table({}, metadata={key: msgspec.json.encode(value) for key, value in stored.items()})
 
+    async def _version_matched(self) -> str:
+        """With its epoch, since a row that was purged and written again has lost the entries naming it."""
+        for each in (each for each in self._record.info.reads or () if each.role == "against"):
+            other = await self._data.snapshots.cited(each.collection, each.uid, each.snapshot)
+            return f"{each.digest}@{other.epoch}"
+        return ""
+
     async def _as_update(
         self, job: Job, snapshot: Snapshot, annotation: Cited, recipe: Recipe | None
     ) -> tuple[Job, Snapshot, Saving]:
@@ -93,11 +99,12 @@ class VerdictRun(GatheringRun):
         saving = await Saving.of_update(self._data, self._record, change.follows, recipe)
         gone, size = [pa.array([], ARROW_TYPES[job.schema.id_type])], 0
         async with contextlib.aclosing(self._lapsed(job, change)) as lapsed:
-            async for ids in lapsed:
-                await saving.delete(ids)
-                if job.kind == "dedup":
+            async for column, ids in lapsed:
+                if column == GONE:
                     gone += ids.chunks
                     check_gone(size := size + ids.nbytes)
+                else:
+                    await saving.delete(ids)
         if job.kind == "match":
             snapshot, where = change.for_match(job.request.where)
             job = replace(
@@ -111,22 +118,28 @@ class VerdictRun(GatheringRun):
         job = replace(job, kind="dedup-update", schema=snapshot.schema, attachments={GONE: len(listed)})
         return job, snapshot, saving
 
-    async def _lapsed(self, job: Job, change: updating.Change) -> AsyncGenerator[pa.ChunkedArray, None]:
-        """The IDs of those entries, in lists that are the same for every driver."""
+    async def _lapsed(
+        self, job: Job, change: updating.Change
+    ) -> AsyncGenerator[tuple[str, pa.ChunkedArray], None]:
+        """That job's outputs by their column, in lists that are the same for every driver."""
         waiting: list[pa.Table] = []
+        options = {GONE: True} if job.kind == "dedup" else {}
         for number, view in enumerate(change.views_of_entries):
             request = job.request if view.schema.dim else Request()
-            own = Job(kind="lapsed", request=request, schema=view.schema, rows=view.rows)
+            own = Job(kind="lapsed", request=request, schema=view.schema, rows=view.rows, options=options)
             async with self._executor.execute(self._work(own, view, {}, f"-lapsed-{number}")) as execution:
                 self._execution, self._obstacle = execution, None
                 async for output in execution.outputs():
-                    waiting += [output.table] * bool(len(output.table))
+                    if GONE in (table := output.table).column_names:
+                        yield GONE, table[GONE]
+                    if ID in table.column_names and len(table):
+                        waiting.append(table.select([ID]))
                     if sum(each.nbytes for each in waiting) >= _DELETED_AT_ONCE:
-                        yield pa.concat_tables(waiting)[ID]
+                        yield ID, pa.concat_tables(waiting)[ID]
                         waiting = []
             self._preparation, self._execution = self._preparation + execution.trace, None
         if waiting:
-            yield pa.concat_tables(waiting)[ID]
+            yield ID, pa.concat_tables(waiting)[ID]
 
     async def _save_parts(self, saving: Saving | None, recipe: Recipe | None, execution: Execution) -> None:
         info, data, nearest = self._record.info, self._data, None

@@ -156,8 +156,9 @@ def _sorted_out(job: Job, task: Task, inputs: Inputs) -> tuple[pa.Table, np.ndar
     share, passes = inputs.share, eligible.counted(job, inputs)
     assert share is not None
     stands = share[CHANGED].is_null().to_numpy() & share[columns.KEPT].is_valid().to_numpy()
+    stands &= ~columns.is_reranked(share)
     kept = stands & share[columns.KEPT].fill_null(False).to_numpy()
-    dropped = np.flatnonzero(stands & ~kept)
+    dropped = np.flatnonzero(stands & ~kept & columns.naming_others(share[ID], share[columns.REPRESENTATIVE]))
     named = share[columns.REPRESENTATIVE].take(dropped)
     distinct = pa.table({ID: named.unique()})
     lost = distinct[ID].filter(eligible.has_id(distinct, inputs.attachments[GONE].column(0)))

@@ -1,68 +1,111 @@
 """The "lapsed" job: the IDs of an annotation's entries that no longer hold.
 
 On the annotation, it finds those whose rows were deleted or replaced. On the parent, it finds those whose
-rows have stopped passing the filter, as another annotation has changed.
+rows have stopped passing the filter or have another rank, as another annotation has changed.
+
+For a dedup it also gives, in outputs with the column GONE, the representatives that are kept no longer.
+They are sought among those that entries name, since a user may have deleted or edited their own entries.
 """
 
 import itertools
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 
 from medoid.errors import TooLarge
 from medoid.jobs.kind import Kind
+from medoid.jobs.regions import numbering
 from medoid.jobs.regions.sampling import on_shares
+from medoid.jobs.regions.stages import in_small_pieces
 from medoid.jobs.request import columns_read
 from medoid.jobs.shares import eligible
 from medoid.jobs.tasks import Inputs, Job, Output, Pull, Reports, Stage, Task, text_bytes
 from medoid.jobs.update import columns
-from medoid.rows.annotating import UNCHANGED
+from medoid.rows.annotating import REPRESENTATIVE, UNCHANGED
+from medoid.rows.placement import hash_ids
 from medoid.rows.schema import ID
 
 GONE = "gone"
-"""The attachment with those IDs, by which a dedup finds the rows that have lost their representative."""
+"""Also the attachment by which a dedup finds the rows that have lost their representative."""
 MOST_GONE_BYTES = 256 << 20
 _JOINED_BYTES = 4 << 20
+_IS_KEPT = "kept"
 
 
 def check_gone(size: int) -> None:
     if size > MOST_GONE_BYTES:
         raise TooLarge(
-            f"the IDs of the rows that have been deleted or replaced take over {MOST_GONE_BYTES >> 20} MiB, "
+            f"the IDs of the representatives that have gone take over {MOST_GONE_BYTES >> 20} MiB, "
             "and every machine would hold them. Run a whole job with --save-as"
         )
 
 
+def _ranges(job: Job) -> int:
+    """Of hashes, in each of which the representatives that are named meet the rows that are kept."""
+    return numbering.ranges_for(sum(job.rows) // 4) if job.options and not job.schema.dim else 0
+
+
 def _next_stage(job: Job, reports: Reports) -> Stage | None:
+    ranges, partitions = _ranges(job), len(job.rows)
     if "lapsed" not in reports:
-        return on_shares(job, "lapsed", 0, Task(index=0), 3, 1e-7)
+        joins = not ranges or in_small_pieces(8 * sum(job.rows), partitions, ranges)
+        return on_shares(job, "lapsed", 0, Task(index=0), 3, 1e-7, joins)
     if "lapsed.end" in reports:
         return None
     # The coordinator fetches the outputs one by one, so small ones are joined.
-    sizes = np.array(list(map(msgspec.msgpack.decode, reports["lapsed"])))
+    sizes, others = np.array(list(map(msgspec.msgpack.decode, reports["lapsed"]))).T
     before = np.append(0, sizes.cumsum())
     bounds = [*np.flatnonzero(np.diff(before[:-1] // _JOINED_BYTES, prepend=-1)).tolist(), len(sizes)]
-    tasks = (
-        Task(
-            index=index,
-            pulls=(Pull("lapsed", (first, stop), (0, 1), name="ids"),),
-            memory=4 * int(before[stop] - before[first]) + 2**24,
+    pulls = [
+        (Pull("lapsed", (first, stop), (0, 1), name="ids"), 4 * int(before[stop] - before[first]))
+        for first, stop in itertools.pairwise(bounds)
+    ]
+    for at in range(1, 1 + ranges):
+        pulls.append(
+            (Pull("lapsed", (0, partitions), (at, at + 1), name="met"), 8 * int(others.sum()) // ranges)
         )
-        for index, (first, stop) in enumerate(itertools.pairwise(bounds))
-    )
+    tasks = (Task(index=at, pulls=(pull,), memory=size + 2**24) for at, (pull, size) in enumerate(pulls))
     return Stage(name="lapsed.end", round=0, tasks=tuple(tasks))
 
 
 def _run_task(job: Job, stage: str, task: Task, inputs: Inputs) -> Output:
-    if (share := inputs.share) is None:
-        return Output(inputs.joined("ids").combine_chunks())
+    if inputs.share is not None:
+        return _on_share(job, inputs.share, inputs)
+    if inputs.pulls("ids"):
+        ids = inputs.joined("ids").select([ID]).combine_chunks()
+        return Output(ids.append_column(GONE, ids[ID]) if job.options and job.schema.dim else ids)
+    met = inputs.joined("met")
+    is_kept = met[_IS_KEPT].to_numpy()
+    named = pa.table({ID: met[ID].filter(~is_kept).unique()})
+    return Output(named.filter(~eligible.has_id(named, met[ID].filter(is_kept))).rename_columns([GONE]))
+
+
+def _on_share(job: Job, share: pa.Table, inputs: Inputs) -> Output:
+    """A bucket with the entries that have lapsed, and one for each range."""
     if job.schema.dim:
-        marks = share[columns.HAS_ENTRY].is_valid().to_numpy() & ~eligible.counted(job, inputs)
+        holds = eligible.counted(job, inputs) & ~columns.is_reranked(share)
+        marks = share[columns.HAS_ENTRY].is_valid().to_numpy() & ~holds
     else:
         marks = share[UNCHANGED].is_null().to_numpy()
-    ids = share.select([ID]).take(np.flatnonzero(marks))
-    size = 8 * len(ids) + text_bytes(ids[ID])
-    return Output(ids, msgspec.msgpack.encode(size), np.array([0, len(ids)]))
+    parts, ranges = [share[ID].filter(marks)], _ranges(job)
+    buckets = [np.zeros(len(parts[0]), np.int64)]
+    if ranges:
+        kept, named = share[_IS_KEPT].fill_null(False).to_numpy(), share[REPRESENTATIVE]
+        names = ~marks & ~kept & columns.naming_others(share[ID], named)
+        parts += [share[ID].filter(kept & ~marks), pa.chunked_array([named.filter(names).unique()])]
+        buckets += [1 + (hash_ids(each) % np.uint64(ranges)).astype(np.int64) for each in parts[1:]]
+    ids = pa.chunked_array(
+        [chunk.cast(share[ID].type) for each in parts for chunk in each.chunks], share[ID].type
+    )
+    table = pa.table({ID: ids, _IS_KEPT: np.repeat(np.arange(len(parts)) == 1, list(map(len, parts)))})
+    first, *others = (8 * len(each) + text_bytes(each) for each in parts)
+    return numbering.in_buckets(table, np.concatenate(buckets), 1 + ranges, (first, sum(others)))
 
 
-KIND = Kind(_next_stage, _run_task, attributes=lambda job: columns_read(job.request) | columns.in_schema(job))
+def _attributes(job: Job) -> set[str]:
+    verdicts = {_IS_KEPT, REPRESENTATIVE} if _ranges(job) else set()
+    return {*columns_read(job.request), *columns.in_schema(job), *verdicts}
+
+
+KIND = Kind(_next_stage, _run_task, attributes=_attributes)

@@ -263,10 +263,10 @@ class Commits:
             noted_id_columns=_united(old.id_columns, running.id_columns),
             noted_left_out=_united(old.left_out_columns, running.left_out_columns),
         )
-        if running.judged:
-            if not old.judged or old.judged.bare != running.judged.earlier[-1]:
-                raise stages.updated_meanwhile(old.name)
-            new = replace(new, judged=replace(running.judged, since=epoch))
+        if running.judged and (not old.judged or old.judged.bare != running.judged.earlier[-1]):
+            raise stages.updated_meanwhile(old.name)
+        if judged := running.judged or (running.creates and old.judged):
+            new = replace(new, judged=replace(judged, since=epoch))
         put = COLLECTIONS.put(new.name, new)
         if stored:
             return new, COLLECTIONS.unchanged(stored), [put] * (new != old)
