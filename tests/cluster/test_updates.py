@@ -278,7 +278,8 @@ def test_a_note_never_holds_credentials(tmp_path):
 
 
 @pytest.mark.parametrize("edit", ["deleted with its row", "deleted", "dropped"])
-def test_no_row_is_left_with_a_representative_whose_entry_was_edited(client, name, edit):
+def test_no_row_is_left_with_a_representative_whose_entry_was_edited(client, name, edit, monkeypatch):
+    monkeypatch.setattr("medoid.jobs.regions.numbering._RANGE_ROWS", 100)
     weeks = Weeks(client, name)
     weeks.rows.dedup(THRESHOLD, save_as=weeks.saved)
     heads = sorted({each[1] for each in by_id(weeks.entries()).values() if not each[0]})[:20]
