@@ -54,7 +54,7 @@ def steps(plan: Plan, seconds: float, per_hour: int) -> dict[str, list]:
         "join": ["medoid", "status", "--wait", "--nodes", plan.workers * plan.nodes],
         "import": ["medoid", "import", COLLECTION, *files(plan), "--partitions", plan.partitions],
         "snapshot": ["bench.scale", "snapshot", SNAPSHOT, *size],
-        "main": [*job, "-k", plan.k, "--ids", "main-1", "main-2", "main-3"],
+        "main": [*job, "-k", plan.k, "--ids", "main-job-1", "main-job-2", "main-job-3"],
         "small": [*job, "-k", min(1_000, plan.k), "--ids", CHECKED],
         "filtered": [*job, *narrow, "--repeats", 3],
         "twelve": [*job, *narrow, "--repeats", 12, "--at-once", 12],
@@ -62,7 +62,7 @@ def steps(plan: Plan, seconds: float, per_hour: int) -> dict[str, list]:
         "inserting": ["bench.fresh", COLLECTION],
         "traffic": ["bench.teams", SNAPSHOT, *size, "--seconds", seconds, "--per-hour", per_hour],
         "changed": ["bench.scale", "snapshot", later, *size, "--dtype", "float16", "--rewrite", changes],
-        "refresh": ["bench.scale", "job", later, *size, "-k", plan.k, "--refresh", "main-1"],
+        "refresh": ["bench.scale", "job", later, *size, "-k", plan.k, "--refresh", "main-job-1"],
         "once": [*job, "-k", plan.k],
     }
 
