@@ -8,9 +8,9 @@ import medoid
 from medoid.catalog.data import BLOBS, PINS
 from medoid.client import streams
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
-from tests.client.test_outside_sets import AVOIDED, COLUMNS, DIM, GIVEN, POOL, ROWS, TARGET, points
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
+from tests.support.outside import AVOIDED, COLUMNS, DIM, GIVEN, POOL, ROWS, TARGET, points
 from tests.support.purging import Crowd, scan
 
 pytestmark = pytest.mark.simulated

@@ -22,7 +22,7 @@ from medoid.rows.schema import HASH, VECTOR, to_matrix
 from medoid.storage import segment, writes
 from medoid.storage.container import Damaged
 from medoid.storage.live import Live
-from tests.node import test_indexes
+from tests.support import indexed
 from tests.support.segments import SCHEMA, SPAN, batch, segments, small_pages
 
 __all__ = ["segments", "small_pages"]
@@ -33,7 +33,7 @@ def any_size(monkeypatch):
     monkeypatch.setattr(gathered, "_LEAST", 1)
 
 
-class Node(test_indexes.Node):
+class Node(indexed.Node):
     def __init__(self, *arguments, **named):
         super().__init__(*arguments, **named)
         self.shares = gathered.GatheredShares(self.board)

@@ -8,48 +8,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from medoid.node.box.board import Board, Need
+from medoid.node.box.board import Need
 from medoid.node.reading import Reading
-from medoid.node.tasks.indexes import Indexes
-from medoid.protocol.files import FileRef, Piece
+from medoid.protocol.files import Piece
 from medoid.rows.placement import Span
 from medoid.rows.schema import HASH, VECTOR, to_matrix
 from medoid.storage import index, segment, writes
 from medoid.storage.container import Damaged
-from medoid.storage.disk import Disk
+from tests.support.indexed import Node
 from tests.support.segments import SCHEMA, SPAN, batch, segments, small_pages
 
 __all__ = ["segments", "small_pages"]
-
-
-class Node:
-    def __init__(self, folder, segments, memory=1 << 30, shift=0):
-        self.folder, self.disk = folder / "files", Disk(folder / "files")
-        self.board = Board(folder, 1, memory)
-        self.indexes, self.files = Indexes(self.board), ()
-        for each in segments:
-            self.add(each, shift * len(self.files))
-
-    def add(self, versions, shift=0):
-        self.disk.write(name := f"file-{len(self.files)}", 1, (file := segment.pack_segment(versions)).data)
-        self.files += (FileRef(name, len(file.data), file.digest, (), shift=shift),)
-
-    def read(self, step=9, epoch=9, span=SPAN, schema=SCHEMA):
-        """Those rows by an index, if it has one; by the files; and the files that the first way opened."""
-        reading, piece = Reading(SimpleNamespace(disk=self.disk)), Piece(self.files, span)
-
-        def table(live):
-            return live.where(schema, [HASH], passes).table(schema)
-
-        def passes(rows):
-            return rows[HASH].fill_null(0).to_numpy() % step == 0
-
-        live = self.indexes.live(
-            self.disk, reading, piece, epoch, schema, lambda own: reading.open(own.segments)
-        )
-        indexed, opened = live and table(live), set(reading._own)
-        reading.open(self.files)
-        return indexed, table(reading.live(piece, epoch)), opened
 
 
 @pytest.mark.parametrize("shift", [0, 3])
