@@ -96,6 +96,20 @@ def test_blocks_that_threads_read_have_the_shares_vectors(
         assert np.array_equal(found, to_matrix(share[VECTOR])[rows])
 
 
+def test_just_the_share_that_was_gathered_is_at_hand_without_its_files(tmp_path, segments, any_size):
+    node, bare = Node(tmp_path, segments), replace(SCHEMA, attributes={})
+    plain, piece = node.lives(5)[1].table(bare), Piece(node.files, SPAN)
+    assert node.shares.table(piece, 5, bare) == plain
+    shifted = Piece((node.files[0], replace(node.files[1], shift=3)), SPAN)
+    for other in (
+        (piece, 2, bare),
+        (piece, 5, SCHEMA),
+        (shifted, 5, bare),
+        (Piece(node.files[:1], SPAN), 5, bare),
+    ):
+        assert node.shares.table(*other) is None
+
+
 def test_no_row_of_a_tail_is_kept_as_no_purge_would_reach_it(tmp_path, segments, any_size):
     node = Node(tmp_path, segments)
     node.add(writes.apply(writes.label([(batch([600]), 4, 0)]), [], 3).versions)

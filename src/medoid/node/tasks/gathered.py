@@ -5,15 +5,18 @@ journal/gathered-shares.md has the figures.
 """
 
 import time
+from collections.abc import Hashable
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
+from medoid.jobs.sweep import USUAL_ID
 from medoid.node.box.board import Board
 from medoid.node.reading import Reading
 from medoid.node.tasks.derived import Derived, lasting, own_files
 from medoid.protocol.files import FileRef, Piece
-from medoid.rows.schema import Schema
+from medoid.rows.schema import HASH, ID, VECTOR, Schema, from_matrix
 from medoid.storage.disk import Disk
 from medoid.storage.live import Gathered, Live
 
@@ -26,6 +29,9 @@ class _Share(NamedTuple):
     vectors: np.ndarray
     places: dict[tuple[str, str], np.ndarray]
     """By the name and digest of each file."""
+    version: object
+    table: pa.Table | None
+    """Of that version, without attributes. None if its IDs are long."""
 
 
 class GatheredShares(Derived[_Share]):
@@ -34,10 +40,18 @@ class GatheredShares(Derived[_Share]):
         self._rests_until = 0.0
         board.drop_gathered = self._give_way
 
+    def table(self, piece: Piece, epoch: int, schema: Schema) -> pa.Table | None:
+        """The share, if just that was gathered. No file need then be opened."""
+        share = entry.made if (entry := self._find(_key(piece))) else None
+        return (
+            share.table
+            if share and not schema.attributes and share.version == _version(piece, epoch)
+            else None
+        )
+
     def live(self, disk: Disk, reading: Reading, piece: Piece, epoch: int, schema: Schema, rows: int) -> Live:
         """Of a piece that is ready for `reading`. `rows` is their number, or 0 if only some will be read."""
-        key = piece.span.tops, piece.segments[:1] and piece.segments[0].name
-        size = rows * schema.dim * np.dtype(schema.vector_type).itemsize
+        key, size = _key(piece), rows * schema.dim * np.dtype(schema.vector_type).itemsize
         if not (entry := self._find(key)) and size >= _LEAST and time.monotonic() >= self._rests_until:
             files = own_files(piece.segments, disk)
             files = files if len(files) == len(piece.segments) else lasting(files)
@@ -62,10 +76,23 @@ class GatheredShares(Derived[_Share]):
 
 
 def _gather(reading: Reading, piece: Piece, epoch: int, schema: Schema) -> _Share:
-    vectors, places = reading.live(piece, epoch).gather(schema)
+    live, table = reading.live(piece, epoch), None
+    vectors, places = live.gather(schema)
+    if 0 < live.id_bytes <= USUAL_ID * len(live):
+        table = live.table(schema, [ID, HASH]).take(np.arange(len(live)))  # or it may lie in a file
+        table = table.append_column(schema.arrow().field(VECTOR), from_matrix(vectors))
     reading.settle()
     pairs = zip(piece.segments, places, strict=True)
-    return _Share(vectors, {(file.name, file.digest): own for file, own in pairs if own is not None})
+    by_file = {(file.name, file.digest): own for file, own in pairs if own is not None}
+    return _Share(vectors, by_file, _version(piece, epoch), table)
+
+
+def _key(piece: Piece) -> Hashable:
+    return piece.span.tops, piece.segments[:1] and piece.segments[0].name
+
+
+def _version(piece: Piece, epoch: int) -> object:
+    return epoch, [(file.name, file.digest, file.shift) for file in piece.segments]
 
 
 def _size(files: tuple[FileRef, ...]) -> int:

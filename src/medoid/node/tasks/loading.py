@@ -76,7 +76,9 @@ class Loader:
 
     def stream(self, partition: int) -> tuple[pa.Table, Unread | None]:
         """For the `work` of `run`. The vectors can be read until it turns to another partition."""
-        schema, parts = self._partitions.schema, self._parts(range(partition, partition + 1), None)
+        if (share := self._at_hand(some := range(partition, partition + 1))) is not None:
+            return share, None
+        schema, parts = self._partitions.schema, self._parts(some, None)
         if len(parts) > 1 or self._fill:
             return self._joined(parts, None), None
         if not pa.types.is_integer((share := self._with_room(parts[0]).numbered(schema))[VECTOR].type):
@@ -84,7 +86,15 @@ class Loader:
         return share, Unread(share[VECTOR].to_numpy(), partial(parts[0].vectors, schema), schema.dim)
 
     def _read(self, some: range, sieve: Sieve | None) -> pa.Table:
-        return self._joined(self._parts(some, sieve), sieve)
+        share = None if sieve else self._at_hand(some)
+        return self._joined(self._parts(some, sieve), sieve) if share is None else share
+
+    def _at_hand(self, some: range) -> pa.Table | None:
+        own, (piece, *others) = self._partitions, self._pieces(some)
+        if not self._gathered or others or self._fill:
+            return None
+        share = self._gathered.table(piece, own.epoch, own.schema)
+        return share if share and len(share) == sum(self._rows[some.start : some.stop]) else None
 
     def _parts(self, some: range, sieve: Sieve | None) -> list[Live]:
         pieces, rows = self._pieces(some), sum(self._rows[some.start : some.stop])
