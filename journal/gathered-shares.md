@@ -15,7 +15,7 @@ That was a quarter of a partition's cost at k = 10, and a job pays it two to fou
 | Put the vectors in the filters' index | An index leaves out the last small segments, and has every version, so most snapshots would still be copied |
 | **Keep the matrix of the first whole read, and where each version is in it** | Chosen. The same rows need no copy. Any other snapshot copies long runs from it, and reads only what it lacks |
 
-The first read costs no more than before, so a lone job gains too. A tail's rows are never kept: they may come from another node, whose purge would not reach them.
+The IDs and hashes are kept too, so a job that needs no attribute opens no file. The first read costs little more than before, so a lone job gains too. A tail's rows are never kept: they may come from another node, whose purge would not reach them.
 
 The memory is the price. The shares count against the tasks' room, and all go as soon as a task waits for memory while half of the cores have none. None is then made for a minute.
 **Rejected:** dropping them whenever a task waits for memory. Jobs of different sizes each fill the cores, so a busy box always has such a task.

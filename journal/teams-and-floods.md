@@ -32,3 +32,7 @@ A new collection with one row costs the cluster about 0.4 CPU s, much of it in a
 A team may now make 20 at once at each coordinator, and then one in 1.5 s. The client waits and tries again, so a script that makes 1,000 still works, in eight minutes. An admin's token has no limit.
 
 The aim was at most twice. Large jobs meet it, and the other two floods reach 2.5. Those load the coordinators and etcd, which no order of tasks protects. Floods of inserts were not measured again.
+
+**That was a wrong guess for small jobs.** Another team's root of 0.4 CPU s took 1.5 s, beside the flood's roots. Boxes give all sizes under 1 s the same niceness, and only a team's earlier jobs counted, so the first few at each coordinator never sank.
+Now every other tiny job of the team adds half a second, also a later one. Side by side on a busy box, the others' median rose 3.2 and 4.7 times without that, and 1.9 and 2.2 times with it.
+Counting only the earlier ones, as a second each, gave 2.6 and 3.8.

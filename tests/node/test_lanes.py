@@ -39,6 +39,12 @@ def test_a_flood_sinks_but_a_teams_large_job_does_not_slow_its_small_ones():
     assert size_of(10, sizes=sizes, team="b") == 1
 
 
+def test_even_the_first_of_a_flood_of_tiny_jobs_sinks():
+    sizes, job = Sizes(), Job(kind="select", request=Request(k=10), schema=Schema(dim=8), rows=(100,))
+    first, *_ = (sizes.enter("a", job) for _ in range(10))
+    assert sizes.of_stage(first, 0.1, 0, 8) > 4 and sizes.of_stage(sizes.enter("b", job), 0.1, 0, 8) == 0.1
+
+
 def test_a_high_priority_sinks_the_teams_other_jobs_and_gains_nothing_over_other_teams():
     sizes = Sizes()
     assert size_of(50_000, sizes=sizes, priority=1) == (large := size_of(50_000))

@@ -11,6 +11,7 @@ _PRODUCTS_A_SECOND = 3e11  # of a fast core at its peak
 _READING = 300  # products that take as long as reading a number does
 _STAGE_COUNTS = 16  # times, at most. So a job's hops and sums do not wait for other jobs' long tasks
 _ALIKE = 2  # times
+_TINY = 0.5  # seconds
 _LOW_COUNTS = 8  # times
 
 
@@ -54,7 +55,9 @@ class Sizes:
         alike = (
             e.seconds for e in earlier if e.priority == size.priority and e.seconds <= _ALIKE * size.seconds
         )
+        # Boxes give all tiny jobs the same part of a core, so a flood of those must sink by its number.
+        crowd = sum(e.priority == size.priority and e.seconds < _TINY for e in team if e is not size)
         urgent = (_ALIKE * each.seconds for each in team if each.priority > size.priority)
         own = size.seconds * (_LOW_COUNTS if size.priority < 0 else 1)
-        queue = own + sum(alike) / size.share + sum(urgent)
+        queue = own + (sum(alike) + _TINY * crowd) / size.share + sum(urgent)
         return queue * min(_STAGE_COUNTS * box_seconds / size.seconds, 1) if size.seconds else 0
