@@ -93,3 +93,10 @@ The stages are those of the first run. The last column is the contest's leaves a
   Nothing tells which rows are new, so any row may be a hub. The cure is to offer the survivors to the cold root at a price. That is not built.
 - **Hubs with under one row in each partition** are mostly missed: see the line with 300 partitions. They were barely worth a pick there.
 - The index was tuned on the corpus only, and no month was run at 768 dimensions.
+
+## A second model's trial
+
+It found four faults, now fixed: [a purged ID](bugs/refresh-copies-purged-id-from-late-job.md), [misplaced trust](bugs/refresh-trusts-picks-that-score-the-same.md), [stale given points](bugs/refresh-inherits-stale-given-points.md) and [a foreign memo](bugs/foreign-file-as-memo-fails-refreshes.md). The tables above are from before that.
+The comparison with random rows sent none of 35 ordinary refreshes cold: corpus, texts and tokens, with k from 1 to 1,000.
+About 400 small random refreshes, with copies, ties, filters and text IDs, matched NumPy's gains, and had the same bits without memos on another kernel.
+In five shapes of up to 400,000 rows, a task of the refresh's own stages used at most 0.52 of its stated memory, and one of the scoring 0.89.

@@ -183,6 +183,7 @@ def test_what_cannot_be_refreshed_is_refused():
         ({"refresh": rows.select(5, exclude=[1])}, "had --exclude"),
         ({"refresh": "0123456789abcdef"}, "only a cluster knows"),
         ({"refresh": "missing.parquet"}, "cannot read"),
+        ({"refresh": "picks.csv"}, "or a .parquet file"),
         ({"refresh": [1, 2]}, "not list"),
     ]:
         with pytest.raises(BadRequest, match=words):

@@ -176,7 +176,13 @@ def with_earlier(options: Mapping[str, Any]) -> tuple[dict[str, Any], Result | N
     anew = {name: value for name, value in options.items() if value is not None}
     if names_job(earlier):
         return anew, None
-    earlier = earlier if isinstance(earlier, Result) else Result.read(anew["refresh"])
+    if not isinstance(earlier, Result):
+        if (path := os.fspath(anew["refresh"])).lower().endswith((".csv", ".jsonl", ".txt", ".npy")):
+            raise BadRequest(
+                f"{path} does not hold the earlier job's request: a refresh takes the job's ID, "
+                "or a .parquet file that --out wrote"
+            )
+        earlier = Result.read(path)
     del anew["refresh"]
     fields = inherited(earlier, anew) | anew
     for name in lists_to_inherit(earlier, anew):
