@@ -68,14 +68,14 @@ def test_every_way_in_gives_the_same_bits(cluster, tmp_path):
 
 
 def test_what_cannot_be_refreshed_is_refused(cluster):
-    points, other = filled(cluster), filled(cluster, "other")
+    points, other = filled(cluster, "own"), filled(cluster, "other")
     job, call = points.select(5).job, cluster.transport().call
     with pytest.raises(NotFound, match="there is no job"):
         points.select(refresh="0123456789")
     with pytest.raises(BadRequest, match="another collection"):
         other.select(refresh=job)
     with pytest.raises(Forbidden, match="another team"):
-        team_client(cluster).collection("points").select(refresh=job)
+        team_client(cluster).collection("own").select(refresh=job)
     with pytest.raises(BadRequest, match="no picks to refresh"):
         points.select(refresh=points.dedup(0.99).job)
     picks = {"refresh_ids": [1, 2], "refresh_gains": [1, 1], "refresh_represents": [1, 1], "k": 2}
@@ -87,7 +87,7 @@ def test_what_cannot_be_refreshed_is_refused(cluster):
         ({"refresh": "a/b"}, "ID of a job"),
     ]:
         with pytest.raises(BadRequest, match=words):
-            call("POST", "/v1/jobs", message={"collection": "points"} | fields)
+            call("POST", "/v1/jobs", message={"collection": "own"} | fields)
 
 
 def test_given_points_are_neither_stale_nor_dropped(cluster):
@@ -139,7 +139,7 @@ def test_nor_from_a_job_that_began_before_the_purge_could_retire_its_snapshot(cl
 
 
 def test_it_waits_for_the_end_of_an_upgrade(cluster):
-    points = filled(cluster)
+    points = filled(cluster, "upgraded")
     earlier = points.select(5)
 
     async def go_back():
