@@ -79,3 +79,7 @@ Three updates leave about as many rows as one whole job: 283,125 for 283,125 on 
 On real processes, both coordinators were killed 0 to 1.6 s into ten pairs of updates, and a node with them every second time. Every annotation matched NumPy
 or a whole match, and none of 90 readings beside them was a mix of old and new. A cancelled update changed nothing, but its import kept the annotation
 from getting a named snapshot until the steward had discarded it. Snapshots no longer wait for a job's import.
+
+A tester who wrote none of it found five faults, which are in [bugs/](bugs/). With their fixes a dedup's update of 966,000 rows took 0.23 to 0.29 of the whole job's CPU time, as before.
+Purges at random moments of 16 runs on real processes left no byte of the rows, but never struck an update, which ends before the steward retires its snapshots.
+So a test holds the update before its writes or its commit. The job is then refused, and the next update is right.

@@ -1,5 +1,8 @@
 """`dedup --update` and `match --update`, against NumPy and against whole jobs."""
 
+import asyncio
+import pkgutil
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -10,7 +13,7 @@ from medoid.catalog.data import BLOBS, IMPORTS, PINS
 from medoid.client.notes import Note
 from tests.client.helpers import cli, cli_json, refusal
 from tests.support.backups import back_up
-from tests.support.cluster import team_client
+from tests.support.cluster import eventually, team_client
 from tests.support.copies import assert_covers, unit, with_copies
 from tests.support.purging import Crowd, scan
 
@@ -278,8 +281,9 @@ def test_a_note_never_holds_credentials(tmp_path):
 
 
 @pytest.mark.parametrize("edit", ["deleted with its row", "deleted", "dropped"])
-def test_no_row_is_left_with_a_representative_whose_entry_was_edited(client, name, edit, monkeypatch):
-    monkeypatch.setattr("medoid.jobs.regions.numbering._RANGE_ROWS", 100)
+def test_no_row_is_left_with_a_representative_whose_entry_was_edited(client, name, edit, world, monkeypatch):
+    with world.everywhere():
+        monkeypatch.setattr("medoid.jobs.regions.numbering._RANGE_ROWS", 100)
     weeks = Weeks(client, name)
     weeks.rows.dedup(THRESHOLD, save_as=weeks.saved)
     heads = sorted({each[1] for each in by_id(weeks.entries()).values() if not each[0]})[:20]
@@ -354,3 +358,40 @@ def test_rows_that_were_purged_and_written_again_are_matched_against_again(clust
     other.insert([0, 1], OTHERS[:2])
     weeks.rows.match(update=weeks.saved)
     assert weeks.matches() == whole
+
+
+@pytest.mark.parametrize(
+    ("step", "was_deleted"), [("saving.Saving.write", False), ("run.commit", False), ("run.commit", True)]
+)
+def test_a_purge_during_an_update_leaves_nothing(
+    world, cluster, steward, client, monkeypatch, step, was_deleted
+):
+    async def held(*args):
+        reached.append(step)
+        while not released:
+            await asyncio.sleep(0.1)
+        return await original(*args)
+
+    crowd, reached, released = Crowd(cluster), [], []
+    saved, ring = f"{crowd.name}-saved", [f"{crowd.name}-copy-{at}" for at in range(4)]
+    crowd.written |= {each: [] for each in ring}
+    crowd.points.insert(ring[:3], (vectors := 1 + np.eye(4, 16) / 100)[:3], score=[3, 2, 1])
+    crowd.points.dedup(0.99, prefer="score", save_as=saved)
+    crowd.points.insert(ring[3:], vectors[3:], score=[0])
+    crowd.points.delete([crowd.names[0], *ring[:was_deleted]])
+    original = pkgutil.resolve_name(target := f"medoid.coordinator.jobs.{step}")
+    with world.everywhere():
+        monkeypatch.setattr(target, held)
+    job = crowd.points.submit_dedup(update=saved)
+    eventually(lambda: reached)
+    state = crowd.purge(ring[:1])
+    steward.until()
+    released.append(step)
+    with pytest.raises(medoid.Error, match="purge"):
+        job.wait()
+    steward.until()
+    assert state()["state"] == "done" and not crowd.left_of(ring[:1])
+    told = by_id(crowd.points.dedup(update=saved).to_arrow())
+    assert {row: each[1] for row, each in told.items()} == dict.fromkeys(ring[1:], ring[1])
+    steward.run_until(lambda: not scan(cluster, IMPORTS))
+    assert_nothing_left(cluster)
