@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model), before the release.
 
-**How it showed.** A row was deleted from both the collection and its verdicts. After `dedup --update` its copies were still dropped for it, so none of them was kept. The same followed if a representative's entry alone was deleted or edited.
+**How it showed.** A row was deleted from both the collection and its verdicts. After `dedup --update` its copies were still dropped for it, so none of them was kept. The same followed if a representative's entry was edited to drop it.
 
 **Cause.** The list of lost representatives was that of the entries whose rows had changed. A row with no entry was never on it.
 
