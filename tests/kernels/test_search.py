@@ -49,6 +49,7 @@ def everything(points, sites, unit, quantised, seed, threads):
     probes = probes_for(rng, len(a), len(b))
     return [
         *a.arrays,
+        space.decode(a),
         matrix,
         search.group_distances(a, b, runs(rng, len(b), 5), threads),
         *visits_by_cell(

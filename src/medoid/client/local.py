@@ -64,7 +64,7 @@ from medoid.rows.schema import ID, VECTOR, Schema, to_matrix
 from medoid.rows.vector_shapes import doubts
 from medoid.rows.vectors import MAX_DIM
 
-_CHUNK_ROWS = 16_384
+_CHUNK_ROWS = 16_384, 131_072  # the least and the most
 _log = logging.getLogger(__name__)
 
 Progress = Callable[[Sequence[StageTrace]], None]
@@ -118,7 +118,9 @@ class Points:
         self.partitions = check_partitions(
             default_partitions(len(batch)) if partitions is None else plain(partitions)
         )
-        rows = with_attributes(check_rows(_in_chunks(batch), schema, self._map), schema)
+        rows = with_attributes(
+            check_rows(_in_chunks(batch, self._chunk_rows(len(batch))), schema, self._map), schema
+        )
         if VECTOR not in getattr(vectors, "column_names", ()):  # files have raised their own
             is_bare = not is_table(vectors) and ids is None and (attributes is None or not len(attributes))
             for doubt in doubts(to_matrix(rows[VECTOR][:MAX_DIM]), len(rows) if is_bare else None):
@@ -313,10 +315,15 @@ class Points:
     def _digest(self) -> str:
         """As a cluster's snapshot of the same rows would have."""
         partitions = len(self._offsets) - 1
-        parts = (self._rows.slice(start, _CHUNK_ROWS) for start in range(0, len(self), _CHUNK_ROWS))
+        step = self._chunk_rows(len(self))
+        parts = (self._rows.slice(start, step) for start in range(0, len(self), step))
         return rows_digest(
             self.schema, partitions, len(self), total(np.concatenate(self._map(checksums, parts)))
         )
+
+    def _chunk_rows(self, rows: int) -> int:
+        """One chunk for each thread. With more, many threads mostly pass the interpreter's lock around."""
+        return int(np.clip(-(-rows // (self.threads or local.usable_cores())), *_CHUNK_ROWS))
 
     def _map(self, work: Callable[..., Any], *columns: Iterable[Any]) -> list[Any]:
         calls = list(zip(*columns, strict=True))
@@ -324,10 +331,10 @@ class Points:
         return map_in_threads(lambda arguments: work(*arguments), calls, threads)
 
 
-def _in_chunks(batch: pa.Table) -> pa.Table:
+def _in_chunks(batch: pa.Table, step: int) -> pa.Table:
     """So that threads can share its vectors."""
     place = batch.column_names.index(VECTOR)
-    parts = (batch[place].slice(start, _CHUNK_ROWS) for start in range(0, len(batch), _CHUNK_ROWS))
+    parts = (batch[place].slice(start, step) for start in range(0, len(batch), step))
     return batch.set_column(
         place, batch.field(place), pa.chunked_array([c for part in parts for c in part.chunks])
     )

@@ -142,10 +142,7 @@ class Space:
         rows = codes.floats()
         if self.centre is None:
             return rows
-        signs = _signs(rows.shape[1])
-        size = signs.shape[1]
-        for part, flips in reversed(list(zip((slice(size), slice(-size, None)), signs, strict=False))):
-            rows[:, part] = reference.rotated(rows[:, part], np.ones_like(flips)) * flips
+        loops(reference).rotate_back(rows, _signs(rows.shape[1]))
         return rows[:, : len(self.centre)] + self.centre
 
     def row_bytes(self, dim: int, bits: int) -> int:

@@ -42,17 +42,17 @@ def _read(vectors: ndarray, unit: bool) -> ndarray:
     return (rows * factors[:, None]).astype(np.float32)
 
 
-def rotated(rows: ndarray, signs: ndarray) -> ndarray:
-    """`Space.decode` uses this too, so it works on columns, in blocks that stay in cache."""
-    rows, half = rows * (signs * (1 / np.sqrt(np.float32(len(signs))))), len(signs) // 2
-    for block in np.array_split(rows, rows.size // 65_536 + 1):
-        columns, spare = block.T.copy(), np.empty(block.T.shape, rows.dtype)
-        for _ in range(half.bit_length()):
-            np.add(columns[::2], columns[1::2], out=spare[:half])
-            np.subtract(columns[::2], columns[1::2], out=spare[half:])
-            columns, spare = spare, columns
-        block[:] = columns.T
+def _rotated(rows: ndarray, signs: ndarray) -> ndarray:
+    rows = rows * (signs * (1 / np.sqrt(np.float32(len(signs)))))
+    for _ in range(len(signs).bit_length() - 1):
+        rows = np.c_[rows[:, ::2] + rows[:, 1::2], rows[:, ::2] - rows[:, 1::2]]
     return rows
+
+
+def rotate_back(rows: ndarray, signs: ndarray) -> None:
+    size = signs.shape[1]
+    for part, flips in reversed(list(zip((slice(size), slice(-size, None)), signs, strict=False))):
+        rows[:, part] = _rotated(rows[:, part], np.ones_like(flips)) * flips
 
 
 def embed(vectors: ndarray, unit: bool, out: ndarray, threads: int) -> None:
@@ -119,7 +119,7 @@ def encode(
     rows = np.pad(_read(vectors, unit) - centre, ((0, 0), (0, values.shape[1] - len(centre))))
     size = signs.shape[1]
     for part, flips in zip((slice(size), slice(-size, None)), signs, strict=False):
-        rows[:, part] = rotated(rows[:, part], flips)
+        rows[:, part] = _rotated(rows[:, part], flips)
     factor, length = _measured(rows)
     values[:] = np.rint(rows * factor[:, None])
     square = (values.astype(np.int32) ** 2).sum(axis=1).astype(np.float32)

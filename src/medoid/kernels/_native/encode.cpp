@@ -66,6 +66,20 @@ void encode(In<Stored, 2> vectors, bool unit, In<float> centre, In<float, 2> sig
   });
 }
 
+// Undoes the rotation of `encode`, in place.
+void rotate_back(Out<float, 2> rows, In<float, 2> signs) {
+  const int64_t width = rows.shape(1), size = signs.shape(1);
+  require(0 < size && size <= width && !(size & (size - 1)) && signs.shape(0) <= 2, "wrong signs");
+  const Aligned<float> ones(size, 1);
+  for (size_t index = 0; index < rows.shape(0); index++)
+    for (int64_t pass = signs.shape(0); pass--;) {
+      float* const part = &rows(index, pass * (width - size));
+      const float* const flips = &signs(pass, 0);
+      rotate(part, ones.data(), size);
+      for (int64_t i = 0; i < size; i++) part[i] *= flips[i];
+    }
+}
+
 // Adds each row's weight * vector, and weight * squared length, to its group; a negative group is none.
 // Each thread takes whole groups, so every sum is in order of row.
 template <class Stored>
@@ -155,5 +169,6 @@ MEDOID_BIND(module) {
   module.def("encode", encode<float>, ReleaseGil()).def("encode", encode<uint16_t>, ReleaseGil());
   module.def("group_sums", group_sums<float>, ReleaseGil()).def("group_sums", group_sums<uint16_t>, ReleaseGil());
   module.def("group_sums", group_sums<int8_t>, ReleaseGil());
+  module.def("rotate_back", rotate_back, ReleaseGil());
   module.def("pack", pack, ReleaseGil()).def("unpack", unpack, ReleaseGil());
 }
