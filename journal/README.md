@@ -107,6 +107,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [judging-the-new-routes.md](judging-the-new-routes.md) | an outside check of their quality, and one loss that is still open |
 | [one-pass.md](one-pass.md), [reading-a-share.md](reading-a-share.md) | scoring against its rooflines; exact reads, and the index for filters |
 | [the-teams-ledger.md](the-teams-ledger.md), [gathered-shares.md](gathered-shares.md) | what the teams' mean job costs; keeping a share's vectors, or reading them by blocks |
+| [cheaper-passes.md](cheaper-passes.md) | why scoring needs its products; few picks in float64; challengers on hashed rows |
 | [smallest-job-first.md](smallest-job-first.md), [a-paused-coordinator.md](a-paused-coordinator.md) | one size for each job in place of two lanes; adopting a silent machine's jobs |
 | [early-picks.md](early-picks.md), [teams-and-floods.md](teams-and-floods.md) | the IDs before they are scored; shares, priorities, and a pace for new collections |
 | [under-slurm.md](under-slurm.md), [under-kubernetes.md](under-kubernetes.md) | a cluster for one command, and who clears up after SIGKILL; the chart |
