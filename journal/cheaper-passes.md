@@ -16,7 +16,7 @@ Unless a figure names the EPYC, it is from an overloaded Xeon with the kernel ca
 | AVX2 | 60% | 15% | 9% | 4% | 3% | 3% |
 | VNNI | 54% | 14% | 9% | 4% | 3% | 4% |
 
-From rank 16,384 on, AVX2 takes every pair to 121 to 128 dimensions, and 3.5% go on, at 28 cycles each. The first level runs at the rate of its bare loop.
+From rank 16,384 on, AVX2 takes every pair to 121 to 128 dimensions, and 3.5% go on, at 28 cycles each. The first level runs [near the rate of its bare loop](one-pass.md#what-stands-in-the-way).
 
 The bound gives away the product of the two remainders' lengths. Eigenvalues fall about as 1 / i, so that slack falls with the logarithm of the width: **0.035 of a cosine is worth a sixth of the dimensions.**
 Whatever explains a share r of one side's remainder lowers the slack only by the root of 1 - r, which is why every kind of grouping gains so little.

@@ -15,10 +15,12 @@ shift
 uv=$root/.venv/bin/uv
 "$uv" venv --quiet --allow-existing --python "$root/.venv/bin/python" "$folder"
 # The build tools are installed, not borrowed for one build, so that only changed sources are compiled again.
+# A report needs only lines. Tracking the variables of the unrolled loops as well takes minutes.
 "$uv" pip install --quiet --python "$folder" --constraint "$root/constraints.txt" --group "$root/pyproject.toml:build"
 "$uv" pip install --quiet --python "$folder" --constraint "$root/constraints.txt" --no-build-isolation-package medoid \
     --reinstall-package medoid --editable "$root[test]" \
     -C build-dir="$folder/cmake" -C cmake.build-type=RelWithDebInfo -C install.strip=false \
+    -C cmake.define.CMAKE_CXX_FLAGS_RELWITHDEBINFO="-g1 -DNDEBUG" \
     -C cmake.define.CMAKE_CXX_FLAGS="-fsanitize=$checks -fno-sanitize-recover=all -fno-omit-frame-pointer -D_GLIBCXX_ASSERTIONS"
 
 # A report ends its process at once, since pytest does not look at how a worker exits.

@@ -7,7 +7,7 @@ MEDOID_BEGIN
 // Strips to hold at once. A long panel does not fit the first cache, so each of its blocks meets them all while it is there.
 template <class Code>
 int strips_at_once(const Codes<Code>& sites) {
-  return sites.width * sizeof(PartOf<Code>) <= kSpan ? 1 : 16;
+  return sites.width * sizeof(PartOf<Code>) <= kSpan ? 1 : std::clamp<int64_t>(divide_up(sites.rows, kStrip), 1, 16);
 }
 
 // Shows a Search the tiles of a panel and some sites, which each lane meets in order. `fetch` is called before each tile,
