@@ -13,7 +13,7 @@ tests:
         alertname: MedoidSilent
         exp_alerts:
           - exp_labels: {job: m, severity: critical}
-            exp_annotations: {summary: "No coordinator gives its metrics. Check them and the token of Prometheus."}
+            exp_annotations: {summary: "No coordinator gives its metrics. Check them, etcd and the token of Prometheus."}
   - name: nothing was ever scraped
     interval: 1m
     input_series:
@@ -23,7 +23,7 @@ tests:
         alertname: MedoidSilent
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No coordinator gives its metrics. Check them and the token of Prometheus."}
+            exp_annotations: {summary: "No coordinator gives its metrics. Check them, etcd and the token of Prometheus."}
   - name: a short need of a person passes
     interval: 1m
     input_series:

@@ -9,7 +9,7 @@ groups:
           or absent_over_time(medoid_safe[1d])
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: No coordinator gives its metrics. Check them and the token of Prometheus.}
+        annotations: {summary: "No coordinator gives its metrics. Check them, etcd and the token of Prometheus."}
       - alert: MedoidNeedsPerson
         expr: max by (job) (medoid_needs_person) == 1
         for: 5m

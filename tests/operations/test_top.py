@@ -9,9 +9,13 @@ from types import SimpleNamespace
 
 import msgspec
 import psutil
+import pytest
 
-from medoid.api.top import JobNow, Machine, Top
+from medoid.api.top import Disk, JobNow, Machine, Queue, Top
+from medoid.catalog import coordinators
+from medoid.catalog.jobs import Running
 from medoid.cli.top import show
+from medoid.coordinator.http.top import Driving, TopRoutes
 from medoid.coordinator.machines import Machines
 from medoid.errors import Unavailable
 from medoid.net.peers import Unreachable
@@ -78,6 +82,65 @@ def test_it_shows_waiting_jobs_and_silent_machines_and_a_team_sees_only_its_own(
         cluster.up()
     secret.wait(), other.wait()
     assert cluster.client().top().jobs == []
+
+
+def test_it_answers_without_a_catalog_and_says_so(cluster):
+    assert cluster.client().top().problems == []
+    cluster.kill("etcd-0", "etcd-1")
+    try:
+        done = cluster.run("top", timeout=60)
+    finally:
+        cluster.up()
+    assert "the catalog does not answer" in done.stderr
+    assert re.search(r"(?s)coordinator-\d +up.*Machines: 4", done.stdout)
+
+
+async def test_what_a_coordinator_has_not_told_is_not_made_up(monkeypatch):
+    names = "here", "dead", "moved", "old"
+
+    async def list_all(_):
+        return [coordinators.CoordinatorInfo(name=name, machine=name, url=name) for name in names]
+
+    async def running():
+        return {f"of-{name}": Running("t", name) for name in names[1:]}
+
+    async def call(url, *_):
+        if url == "moved":
+            return Driving(Queue(coordinator="another", up=True, jobs=5))
+        raise Unreachable("dead") if url == "dead" else Unavailable("no such call")
+
+    monkeypatch.setattr(coordinators, "list_all", list_all)
+    context = SimpleNamespace(
+        config=SimpleNamespace(name="here"), etcd=None, peers=SimpleNamespace(call=call)
+    )
+    found = await TopRoutes(
+        SimpleNamespace(context=context, quota=None),
+        SimpleNamespace(queued=(), tasks_waiting=int),
+        SimpleNamespace(driven=list, catalog=SimpleNamespace(running=running)),
+        None,
+    )._survey()
+    assert [(each.coordinator, each.up, each.jobs) for each in found.queues] == [
+        ("here", True, 0),
+        ("dead", False, None),
+        ("moved", False, None),
+        ("old", True, None),
+    ]
+    assert [(job.job, job.coordinator, job.waiting_for, job.seconds) for job in found.jobs] == [
+        ("of-dead", None, "a coordinator", None),
+        ("of-moved", None, "a coordinator", None),
+        ("of-old", "old", None, None),
+    ]
+
+
+@pytest.mark.parametrize("free", [(1, 9), (9, 1)])
+async def test_a_full_disk_is_not_hidden_by_another_container_with_the_same_path(free):
+    async def call(url, *_):
+        figures = {"cpus": 4, "busy_cpus": 1, "cpu_seconds": 9, "memory": 8, "memory_available": 2}
+        return Vitals(**figures, disk=(10, free[int(url)]), running={}, waiting={})
+
+    nodes = {n: NodeInfo(name=n, url=n, machine="m", box=n, cores=1, mount="/data") for n in "01"}
+    machines = Machines(SimpleNamespace(workers=nodes, compute={}), SimpleNamespace(answers=bool, call=call))
+    assert (await machines.read()).machines[0].disks == [Disk(mount="/data", size=10, free=1)]
 
 
 def test_users_text_stays_text_and_long_tables_are_cut(capsys):

@@ -4,15 +4,15 @@ import msgspec
 
 
 class JobNow(msgspec.Struct, kw_only=True):
-    """One that no coordinator has answered for has only its ID and its team."""
+    """One that no coordinator has answered for has no figures."""
 
     job: str
     team: str
     kind: str | None = None
     collection: str | None = None
     coordinator: str | None = None
-    seconds: float = 0.0
-    cpu_seconds: float = 0.0
+    seconds: float | None = None
+    cpu_seconds: float | None = None
     stage: str | None = None
     tasks: int = 0
     """Of that stage."""
@@ -31,13 +31,15 @@ class TeamNow(msgspec.Struct, kw_only=True):
 
 
 class Queue(msgspec.Struct, kw_only=True):
+    """The counts are null if it has not told them."""
+
     coordinator: str
     up: bool
-    jobs: int = 0
+    jobs: int | None = None
     """That it drives."""
-    jobs_waiting: int = 0
+    jobs_waiting: int | None = None
     """For their admission."""
-    tasks: int = 0
+    tasks: int | None = None
     """That are unfinished, as in the metric `tasks_waiting`."""
 
 
@@ -73,3 +75,5 @@ class Top(msgspec.Struct, kw_only=True):
     teams: list[TeamNow]
     queues: list[Queue]
     machines: list[Machine]
+    problems: list[str] = []
+    """Why some of this may be missing."""

@@ -310,7 +310,11 @@ def node(
         )
         if len(folders.paths) > count:
             count = len(folders.paths)
-            logging.warning("running %d nodes, since they hold files. Drain the last to run fewer", count)
+            logging.warning(
+                "running %d nodes, since they hold files. To run fewer, drain the last, restart once "
+                "their files have been deleted, and only then remove them",
+                count,
+            )
     box.preload()
     supervise(
         [functools.partial(compute if options["compute_only"] else run, number) for number in range(count)]

@@ -6,7 +6,7 @@ import click
 
 from medoid.api.top import JobNow, Machine, Top
 from medoid.cli import options
-from medoid.cli.display import print_json, print_table
+from medoid.cli.display import note, print_json, print_table
 from medoid.client.discovery import connect
 
 _MOST = 20  # rows of a table
@@ -43,6 +43,8 @@ def show(now: Top) -> None:
         list(map(_machine, machines)),
         "\nMachines",
     )
+    for problem in now.problems:
+        note(f"This may be incomplete, since {problem}")
 
 
 def _table(headings: Sequence[str], rows: Sequence[Sequence[object]], title: str) -> None:
@@ -52,7 +54,7 @@ def _table(headings: Sequence[str], rows: Sequence[Sequence[object]], title: str
 
 
 def _job(job: JobNow) -> list[object]:
-    times = f"{job.seconds:,.1f}", f"{job.cpu_seconds:,.1f}"
+    times = (None if each is None else f"{each:,.1f}" for each in (job.seconds, job.cpu_seconds))
     done = job.stage and f"{job.done:,} of {job.tasks:,}"
     return [job.job, job.team, job.kind, job.collection, *times, job.stage, done, job.waiting_for]
 

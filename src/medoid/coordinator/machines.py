@@ -89,7 +89,9 @@ class Machines:
             cores=sum({node.box: node.cores for node in nodes}.values()),
         )
         told = [(node, own) for node in nodes if (own := heard.get(node.name))]
-        disks = {node.mount: own.disk for node, own in told if own.disk}
+        # Containers may each have another disk at one path. The fullest comes last, and is kept.
+        found = [(node.mount, own.disk) for node, own in told if own.disk]
+        disks = dict(sorted(found, key=lambda each: (each[0], -each[1][1] / max(each[1][0], 1))))
         machine.disks = [Disk(mount=mount, size=size, free=free) for mount, (size, free) in disks.items()]
         if boxes := list({node.box: own for node, own in told}.values()):
             for figure in _OF_THE_HOST:

@@ -29,8 +29,9 @@ from medoid.protocol.nodes import NodeInfo
 
 _SLOW = 0.4  # seconds beyond the median ping
 _ETCD_PATIENCE = 1.5
-_CATALOG_PATIENCE = 4.0
+CATALOG_PATIENCE = 4.0
 _CHECK_PATIENCE = 8.0
+NO_CATALOG = "the catalog does not answer: two etcd members must be up and trusted"
 _FULL = "the catalog is full, and takes no writes. If that lasts, restart each member with a larger --quota"
 _DISPUTED_FOR = 10.0  # as long as keepers rest between audits
 
@@ -90,7 +91,7 @@ class Prober:
     async def _processes(self, ask_nodes: bool) -> tuple[list[Process], Health]:
         context, health = self._context, Health()
         try:
-            async with asyncio.timeout(_CATALOG_PATIENCE):
+            async with asyncio.timeout(CATALOG_PATIENCE):
                 _, self._coordinators, departed = await asyncio.gather(
                     context.members.refresh(),
                     coordinators.list_all(context.etcd),
@@ -101,7 +102,7 @@ class Prober:
                 for node in (each.record.node for each in sorted(departed, key=lambda each: -each.revision))
             ]
         except (Error, TimeoutError):
-            health.problems.append("the catalog does not answer: two etcd members must be up and trusted")
+            health.problems.append(NO_CATALOG)
         nodes, peers = list(context.members.workers.values()), context.peers
         compute = context.members.compute
         coordinating, heard = await asyncio.gather(
@@ -161,7 +162,7 @@ class Prober:
     async def _etcd(self) -> tuple[list[Process], Health]:
         store, members, health = self._context.etcd, [], Health()
         try:
-            async with asyncio.timeout(_CATALOG_PATIENCE):
+            async with asyncio.timeout(CATALOG_PATIENCE):
                 _, spares = await asyncio.gather(roster.follow(store), roster.SPARES.scan(store))
                 offered = [stored.record for stored in spares]
         except (Error, TimeoutError):

@@ -2,18 +2,22 @@
 
 import asyncio
 import contextlib
+import math
 from collections import Counter
+from typing import NamedTuple
 
 import msgspec
 
 from medoid.api.jobs import JobInfo
 from medoid.api.top import JobNow, Queue, TeamNow, Top
 from medoid.catalog import coordinators
+from medoid.catalog.jobs import Running
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.service import Jobs
 from medoid.coordinator.machines import Machines
+from medoid.coordinator.status import CATALOG_PATIENCE, NO_CATALOG
 from medoid.errors import Error
 from medoid.net.loops import SingleFlight, all_of
 from medoid.net.peers import Unreachable
@@ -31,11 +35,18 @@ class Driving(msgspec.Struct):
 DRIVING = Rpc("driving", type(None), Driving)
 
 
+class _Survey(NamedTuple):
+    jobs: list[JobNow]
+    queues: list[Queue]
+    problems: list[str]
+
+
 class TopRoutes:
     def __init__(self, data: Data, executor: Executor, jobs: Jobs, machines: Machines) -> None:
         self._context, self._quota = data.context, data.quota
         self._executor, self._jobs, self._machines = executor, jobs, machines
-        self._asking = SingleFlight[list[Driving]]()
+        self._asking = SingleFlight[_Survey]()
+        self._known: list[coordinators.CoordinatorInfo] = []
 
     def routes(self) -> list[Route]:
         return [Route("GET", "/v1/top", self._top, "read", reply=Top)]
@@ -48,14 +59,9 @@ class TopRoutes:
 
     async def _top(self, call: Call) -> Top:
         """The unfinished jobs, the teams, the queues and the machines. Only an admin sees other teams."""
-        reading, drivers = await asyncio.gather(self._machines.read(), self._asking.run(None, self._ask_all))
-        told = {(job.job, job.team): job for each in drivers for job in each.jobs}
+        reading, found = await asyncio.gather(self._machines.read(), self._asking.run(None, self._survey))
         is_admin = call.caller.role == "admin"
-        jobs = [
-            told.get((job, each.team)) or JobNow(job=job, team=each.team, waiting_for="a coordinator")
-            for job, each in (await self._jobs.catalog.running()).items()
-            if is_admin or each.team == call.caller.team
-        ]
+        jobs = [job for job in found.jobs if is_admin or job.team == call.caller.team]
         counts = Counter(job.team for job in jobs)
         teams = [
             TeamNow(
@@ -67,22 +73,52 @@ class TopRoutes:
             )
             for team in (sorted({*counts, *self._quota.teams()}) if is_admin else [call.caller.team])
         ]
-        jobs.sort(key=lambda job: -job.seconds)
-        return Top(jobs=jobs, teams=teams, queues=[each.queue for each in drivers], machines=reading.machines)
+        return Top(
+            jobs=jobs, teams=teams, queues=found.queues, machines=reading.machines, problems=found.problems
+        )
 
-    async def _ask_all(self) -> list[Driving]:
-        return await all_of(map(self._ask, await coordinators.list_all(self._context.etcd)))
+    async def _survey(self) -> _Survey:
+        """Without a catalog, it has what the last known coordinators say."""
+        listed, problems = None, []
+        try:
+            async with asyncio.timeout(CATALOG_PATIENCE):
+                self._known, listed = await asyncio.gather(
+                    coordinators.list_all(self._context.etcd), self._jobs.catalog.running()
+                )
+        except (Error, TimeoutError):
+            problems.append(NO_CATALOG)
+        config = self._context.config
+        known = self._known or [
+            coordinators.CoordinatorInfo(name=config.name, machine=config.machine, url=config.url)
+        ]
+        drivers = await all_of(map(self._ask, known))
+        told = {job.job: job for each in drivers for job in each.jobs}
+        if listed is not None:
+            up = {each.url: each.name for each, own in zip(known, drivers, strict=True) if own.queue.up}
+            told = {job: told.get(job) or _untold(job, each, up) for job, each in listed.items()}
+        jobs = sorted(told.values(), key=lambda job: -(math.inf if job.seconds is None else job.seconds))
+        return _Survey(jobs, [each.queue for each in drivers], problems)
 
     async def _ask(self, other: coordinators.CoordinatorInfo) -> Driving:
         if other.name == self._context.config.name:
             return await self.driving()
-        with contextlib.suppress(TimeoutError):
+        with contextlib.suppress(Unreachable, TimeoutError):
             try:
                 async with asyncio.timeout(_PATIENCE):
-                    return await self._context.peers.call(other.url, DRIVING, None)
-            except Error as error:  # an earlier release answers that it has no such call
-                return Driving(Queue(coordinator=other.name, up=not isinstance(error, Unreachable)))
+                    told = await self._context.peers.call(other.url, DRIVING, None)
+            except Unreachable:
+                raise
+            except Error:  # an earlier release has no such call
+                return Driving(Queue(coordinator=other.name, up=True))
+            if told.queue.coordinator == other.name:  # or another has got its address
+                return told
         return Driving(Queue(coordinator=other.name, up=False))
+
+
+def _untold(job: str, listed: Running, up: dict[str, str]) -> JobNow:
+    """Its coordinator is silent, or of an earlier release, or has just ended it."""
+    name = up.get(listed.driver or "")
+    return JobNow(job=job, team=listed.team, coordinator=name, waiting_for=None if name else "a coordinator")
 
 
 def _now(info: JobInfo, coordinator: str) -> JobNow:
