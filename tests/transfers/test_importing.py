@@ -3,6 +3,7 @@
 import logging
 import os
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.feather
@@ -10,10 +11,11 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from medoid.api.collections import BeginImport
+from medoid.api.collections import BeginImport, ImportPlan
 from medoid.readers import headers
 from medoid.readers.options import one_off_name
 from medoid.readers.reader import Reader
+from medoid.rows.schema import Schema
 from tests.support.bare_http import plain
 from tests.support.importing import by_either
 from tests.support.stores import write_points
@@ -211,3 +213,8 @@ def test_only_a_one_off_collection_numbers_rows(client, name, shared, by):
     client.import_files(once := one_off_name(), path, read_by=by)
     assert sorted(client.collection(once).select(k=3).ids) == [0, 1, 2]
     client.drop_collection(once)
+
+
+def test_a_plan_for_files_has_no_field_that_release_6_refuses():
+    plan = ImportPlan("input", Schema(dim=2), b"\1")
+    assert msgspec.to_builtins(plan).keys() == {"input", "schema", "passed"}

@@ -239,7 +239,7 @@ class ColumnsRead(msgspec.Struct, frozen=True):
     left_out: list[str] | None = None
 
 
-class ImportPlan(msgspec.Struct, frozen=True):
+class ImportPlan(msgspec.Struct, frozen=True, omit_defaults=True):
     """What was decided from the state of the collection when an import began. Every later run follows it."""
 
     input: RequestId
