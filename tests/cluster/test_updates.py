@@ -349,10 +349,12 @@ def test_a_column_is_followed_to_the_collection_that_now_has_its_name(client, na
 
 
 def test_rows_that_were_purged_and_written_again_are_matched_against_again(cluster, steward, client, name):
-    weeks, other = Weeks(client, name), client.create_collection("other", DIM)
+    weeks, other = Weeks(client, name), client.create_collection("test-set", DIM)
     other.insert(range(len(OTHERS)), OTHERS)
-    whole = by_id(weeks.rows.match("other", above=0.9, save_as=weeks.saved).to_arrow())
-    cluster.transport().call("POST", "/v1/collections/other/deletes", message={"ids": [0, 1], "purge": True})
+    whole = by_id(weeks.rows.match("test-set", above=0.9, save_as=weeks.saved).to_arrow())
+    cluster.transport().call(
+        "POST", "/v1/collections/test-set/deletes", message={"ids": [0, 1], "purge": True}
+    )
     steward.until()
     assert len(weeks.matches()) < len(whole)
     other.insert([0, 1], OTHERS[:2])
