@@ -75,7 +75,7 @@ At k = 100 with AVX2, float64 was nearly half of the pass, the products 30% and 
 | The next pairs' picks and the next row are prefetched | k = 100 then took 0.88 with AMX and with Winograd's product. On the Zen 3, k = 1,000 took 2.54 s for 2.78 |
 | A block of the panel meets 16 strips while it is in the first cache, in greedy's searches too | 0.985 at k = 1,000. On the Zen 3 it was lost in the noise |
 
-On that Zen 3, with all cores busy, k = 1,000 took 2.54 s for 2.71, k = 100 took 0.62 for 0.63, and k = 10 took 0.25 for 0.29. The variants of the new build averaged 2.62, 0.60 and 0.25.
+With all of them, AVX2 takes 0.95 at k = 100 and 0.94 at 1,000 on the corpus, and 0.94 and 0.95 on text of 384 numbers. On that Zen 3, with all cores busy, k = 1,000 took 2.54 s for 2.71, k = 100 took 0.62 for 0.63, and k = 10 took 0.25 for 0.29. The variants of the new build averaged 2.62, 0.60 and 0.25.
 
 **Wrong guess:** that the tile waits for the second cache, from which it read 64 bytes for eight products. It is bound by its instructions.
 And holding its sums in place with assembly constraints made GCC spill more, for 5% more time.
@@ -113,4 +113,4 @@ The gain over random, as a share of the old route's, on the corpus, real phrases
 A thread that gives up the interpreter's lock for a NumPy call waits for it again, about 0.15 ms among 32 threads on the EPYC by our estimate. So a stage's time there follows its number of calls, and not their work.
 Checking and hashing the rows took 98 chunks of 1.6M rows, and now one for each thread. Undoing the rotation of the centres was some 1,500 calls, and is now one, which also saves each leaf 0.04 s at k = 1,000.
 
-Before those two changes, k = 1,000 of 1.6M rows took 5.4 to 5.7 s on 32 cores, of which the root took 2.0, the first answer 1.1, and 0.9 lay outside the stages. The aim is 4.75.
+Before those two changes, k = 1,000 of 1.6M rows took 5.4 to 5.7 s on 32 cores, of which the root took 2.0, the first answer 1.1, and 0.9 lay outside the stages. The aim is 4.75. **Those two changes were not timed on 32 cores.**
