@@ -102,6 +102,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [one-box-in-turns.md](one-box-in-turns.md) | the main job, small jobs and the teams' load on 32 cores, in turns with 0.6.0 |
 | [fifty-machines.md](fifty-machines.md) | the teams' load, power losses and borrowed machines, on real disks and networks |
 | [challengers.md](challengers.md), [tighter-screens.md](tighter-screens.md) | a small k in one cheap pass; the tree for a large k on long vectors |
+| [weighted-axes.md](weighted-axes.md) | better sketches; cheaper leaves, mergers and lone tasks on long vectors |
 | [refresh.md](refresh.md) | starting from an earlier result: which picks to change |
 | [rescoring.md](rescoring.md) | scoring again from each row's records, which beat lists; the nodes' memos |
 | [judging-the-new-routes.md](judging-the-new-routes.md) | an outside check of their quality, and one loss that is still open |
