@@ -91,7 +91,23 @@ That is a twentieth of a leaf's products, but the share must still be read. It h
 
 ## Results
 
-RESULTS
+CPU seconds with AVX2, in process on a busy Xeon, against d136f76e. The main job's two figures are from a lightly and a heavily loaded box. VNNI was not timed.
+
+| 3.2M x 768 | | before | after | gain |
+|---|---|---|---|---|
+| k = 50,000 | leaves | 144; 164 | 84; 107 | 0.995 |
+| | mergers | 203; 221 | not run; 207 | |
+| | one merger, replayed | 6.7 | 6.0 | |
+| | root | 5.3; 5.3 | 6.0; 7.7 | |
+| k = 1,000 | `first`; root | 7.6; 22.9 | 7.2; 10.4 | 0.998 |
+| k = 100 | `first`; root | 2.2; 5.2 | 2.1; 2.1 | 1.004 |
+| half of the rows, k = 1,000, 3,000 given | `first`; root | 54; 20 | 38; 20 | not compared |
+
+**The aim of 220 for leaves and mergers is missed,** and the main job's root is no quicker. Its judges took longer to tell the mergers' set from its own.
+On six other long sets the tree has 0.995 to 1.007 of its earlier gain. Five long jobs of the panel have 0.993 to 1.001 of 0.6.0's, so the earlier loss there is not won back.
+Of the 39 jobs of the panel that ran, `blobs-given`, `sentences-given` and `modalities-k20000` are under 0.98 of the best release, and have lost at most 0.005 since 0.6.0. `blobs-k10` has 0.969, and its seeds vary by more.
+
+Four planted cases have 1.000, and the two long tails 0.99 and 1.00. `usual_threshold` costs nine times the plain job, which was not compared with earlier code.
 
 ## What stands in the way
 
