@@ -1,7 +1,8 @@
 """The node's work on one tablet's segments: sealing, compacting, searching and purging them."""
 
-from collections.abc import Callable
-from functools import partial
+from collections import Counter
+from collections.abc import Callable, Iterable
+from functools import partial, reduce
 from typing import TypeVar
 
 import numpy as np
@@ -38,9 +39,9 @@ from medoid.protocol.files import (
     Traces,
 )
 from medoid.rows.annotating import is_among
-from medoid.rows.digest import MODULUS
+from medoid.rows.digest import MODULUS, Tally
 from medoid.rows.ipc import decode_table, encode_table
-from medoid.rows.placement import Span
+from medoid.rows.placement import TOPS, Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID
 from medoid.storage import segment
@@ -57,6 +58,7 @@ _PIECES_IN_MEMORY = 4 * _COPIES_IN_MEMORY  # work in pieces leaves most of the m
 _LEAST_PIECE = 1 << 20
 _ROW_BYTES = 64  # that each row of a seal counts for beyond its own, since its history takes 400 in all
 _KEY_BYTES = 64  # about those of a version's keys
+_SEARCHED_AT_ONCE = 1 << 16  # IDs. They take 20 MB, so a delete need not wait for room behind jobs
 _NO_FILE = memoryview(b"")
 
 
@@ -154,17 +156,20 @@ class Segments:
         return WithBulk(None, await opened.run(asked.pieces, look))
 
     async def lifetimes(self, files: list[FileRef], bulk: memoryview) -> dict[int, int]:
-        count = partial(segment.lifetimes, wanted=decode_table(bulk))
-        return await self._from_versions(files, decode_table(bulk), count)
+        wanted = decode_table(bulk)
+        return _summed(
+            await self._from_versions(files, wanted, lambda keys, own: segment.lifetimes(keys, wanted[own]))
+        )
 
     async def made_from(self, asked: MadeFrom, _: memoryview) -> list[str]:
         look = partial(segment.made_from, span=asked.piece.span, prefix=asked.prefix, names=asked.names)
         return await from_keys(self._shelf, asked.piece, look)
 
     async def trace(self, asked: Trace, bulk: memoryview) -> Traces:
-        wanted = decode_table(bulk)
+        all_wanted = decode_table(bulk)
 
-        def look(keys: list[pa.Table]) -> Traces:
+        def look(keys: list[pa.Table], own: slice) -> Traces:
+            wanted = all_wanted[own]
             found = [each[ID].filter(segment.to_purge(each, wanted, asked.through)) for each in keys]
             ids = pa.concat_arrays([each.combine_chunks() for each in found])
             live = segment.live_purged(keys, wanted, asked.through, asked.span)
@@ -172,11 +177,18 @@ class Segments:
                 changes=segment.lifetimes(keys, wanted, asked.through),
                 checksum=sum(live.checksums) % MODULUS,
                 by_partition=live,
-                ids=np.flatnonzero(pc.is_in(wanted[ID], ids)).tolist(),
+                ids=(own.start + np.flatnonzero(pc.is_in(wanted[ID], ids))).tolist(),
                 files=[file.name for file, each in zip(asked.segments, found, strict=True) if len(each)],
             )
 
-        return await self._from_versions(asked.segments, wanted, look)
+        parts = await self._from_versions(asked.segments, all_wanted, look)
+        return Traces(
+            changes=_summed(each.changes for each in parts),
+            checksum=sum(each.checksum for each in parts) % MODULUS,
+            by_partition=reduce(Tally.plus, (each.live for each in parts)),
+            ids=[place for each in parts for place in each.ids],
+            files=[file.name for file in asked.segments if any(file.name in each.files for each in parts)],
+        )
 
     async def erase(self, order: Erase, bulk: memoryview) -> Built:
         def without(inputs: list[Ragged]) -> Ragged:
@@ -190,24 +202,32 @@ class Segments:
                 versions, segment.to_purge(versions.full, decode_table(bulk), order.through)
             )
 
-        def least_left(keys: list[pa.Table]) -> int:
-            purged = keys[0].filter(segment.to_purge(keys[0], decode_table(bulk), order.through))
-            return order.segment.size - 2 * int(purged[segment.WIDTH].to_numpy().sum())  # widths are rough
+        def most_freed(keys: list[pa.Table], own: slice) -> int:
+            purged = keys[0].filter(segment.to_purge(keys[0], decode_table(bulk)[own], order.through))
+            return 2 * int(purged[segment.WIDTH].to_numpy().sum())  # widths are rough
 
         # Its two drafts must not fill the disk in vain.
         if not (order.columns or can_hold(self._board, order.segment.size)):
-            least = await self._from_versions([order.segment], decode_table(bulk), least_left)
+            freed = await self._from_versions([order.segment], decode_table(bulk), most_freed)
+            least = order.segment.size - sum(freed)
             await self._shelf.work(self._shelf.disk.check_room, 2 * least)
         return await self._rewrite(order, [order.segment], Span(), without)
 
     async def _from_versions(
-        self, files: list[FileRef], wanted: pa.Table, work: Callable[[list[pa.Table]], T]
-    ) -> T:
-        """What `work` makes of the keys that each file has with the hash of a wanted row."""
-        piece, opened, hashes = Piece(tuple(files), Span()), Reading(self._shelf, ()), wanted[HASH].to_numpy()
-        return await opened.run(
-            [piece], lambda: work([each.keys_with(hashes) for each in opened.segments(piece)])
-        )
+        self, files: list[FileRef], wanted: pa.Table, work: Callable[[list[pa.Table], slice], T]
+    ) -> list[T]:
+        """For each range of wanted rows, what `work` makes of each file's keys with their hashes."""
+        opened, hashes, spans = Reading(self._shelf, ()), wanted[HASH].to_numpy(), [Span()]
+        if len(wanted) > _SEARCHED_AT_ONCE:
+            whole = Span(int(hashes[0]) >> 32, (int(hashes[-1]) >> 32) + 1, TOPS)
+            spans = whole.in_parts(1 + len(wanted) // _SEARCHED_AT_ONCE)
+
+        def look(piece: Piece) -> T:
+            own = piece.span.among(hashes)
+            return work([each.keys_with(hashes[own]) for each in opened.segments(piece)], own)
+
+        pieces = [Piece(tuple(files), span) for span in spans]
+        return [await opened.run([piece], partial(look, piece)) for piece in pieces]
 
     async def _write(
         self, order: Seal | Patch | Compact | Erase, built: Built, data: memoryview | Draft
@@ -218,6 +238,13 @@ class Segments:
             Spread(Put(order.name, built.digest, order.stamp), order.targets), data
         )
         return replace(built, holders=tuple(holders))
+
+
+def _summed(changes: Iterable[dict[int, int]]) -> dict[int, int]:
+    total = Counter[int]()
+    for each in changes:
+        total.update(each)
+    return dict(total)
 
 
 def _in_file(counts: B, built: Built) -> B:
