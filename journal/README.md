@@ -115,6 +115,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 | [top-and-alerts.md](top-and-alerts.md) | how the machines' figures reach `top` and Prometheus, and what is worth an alert |
 | [compute-only-nodes.md](compute-only-nodes.md), [removing-dead-machines.md](removing-dead-machines.md) | nodes with no copies; machines that come and go with no person |
 | [checking-teams-and-indexes.md](checking-teams-and-indexes.md) | an outside check of early picks, teams, indexes and overlapping epochs |
+| [checking-refreshes-and-kernels.md](checking-refreshes-and-kernels.md) | an outside check of refreshes, outside sets and updates under faults; the same bits at every kernel level; edited tests |
 | [lance-delta-iceberg.md](lance-delta-iceberg.md) | tables by their own libraries, and following their versions |
 
 | Shelved | |

@@ -3,6 +3,8 @@
 The arithmetic is plain float64, written from docs/objectives.md.
 """
 
+import json
+
 import numpy as np
 
 import medoid
@@ -24,6 +26,12 @@ def check_result(shape, rows, op):
             f"its IDs repeat or are not in the snapshot; strangers: {np.setdiff1d(picked, rows.numbers)}",
         )
         return
+    if op.get("early", op["ids"]) != op["ids"]:
+        yield "2", "its early picks are not those of its result"
+    if "refresh" in request:
+        yield from _check_refresh(op)
+    rows, request = _with_outside_rows(shape, rows, request)
+    op = op | {"request": request}
     eligible = _passing(rows, request, "represent")
     if op["points"] != eligible.sum():
         yield "4", f"it counted {op['points']} points, but {eligible.sum()} are eligible"
@@ -35,6 +43,33 @@ def check_result(shape, rows, op):
         return
     given = np.flatnonzero(np.isin(rows.numbers, request.get("given", [])))
     yield from _check_figures(rows, op, eligible, given, picks)
+
+
+def _check_refresh(op):
+    earlier, picked = json.loads(op["request"]["refresh"])["ids"], set(op["ids"])
+    stay = [each for each in earlier if each in picked]
+    if op["unchanged"] != len(stay):
+        yield "3", f"it says that {op['unchanged']} picks are unchanged, and {len(stay)} are"
+    is_in_order = stay == [each for each in op["ids"] if each in earlier]
+    if not op["ran_cold"] and (len(stay) < 0.9 * len(picked) or not is_in_order):
+        yield "3", f"{len(stay)} of the earlier picks stay, which is too few, or in another order"
+
+
+def _with_outside_rows(shape, rows, request):
+    """The same job, as if its one outside set were in the snapshot."""
+    if not (roles := request.keys() & model.OUTSIDE_SETS):
+        return rows, request
+    (role,) = roles
+    count, version = request[role]
+    outside = range(model.OUTSIDE, model.OUTSIDE + count)
+    inside = rows.numbers[_passing(rows, request, "candidates")].tolist()
+    rows = shape.make(np.append(rows.numbers, outside), np.append(rows.versions, [version] * count))
+    lists = {
+        "given_from": {"given": outside, "exclude": outside},
+        "represent_from": {"represent_ids": outside, "candidates_ids": inside},
+        "avoid_from": {"avoid": None, "exclude": outside},
+    }
+    return rows, request | lists[role]
 
 
 def _passing(rows, request, role):
@@ -64,7 +99,8 @@ def _groups(rows, request):
 def _candidates(rows, request):
     marks = _passing(rows, request, "candidates") & ~np.isin(rows.numbers, request.get("given", []))
     if "avoid" in request:
-        avoided = rows.vectors[model.FILTERS[request["avoid"]](rows)]
+        where = request["avoid"]
+        avoided = rows.vectors[model.FILTERS[where](rows) if where else rows.numbers >= model.OUTSIDE]
         marks[marks] = _highest_cosine(rows.vectors[marks], avoided) < request["avoid_threshold"]
     return marks
 

@@ -24,8 +24,9 @@ import medoid
 from tests.faults import check_corpus, model
 from tests.faults.check_results import TOLERANCE, check_refusal, check_result, in_process, planted_optimum
 from tests.faults.check_rows import check_rows
+from tests.faults.counted import with_pools
 from tests.faults.history import FORMAT, read_history, succeeded
-from tests.faults.routes import ROUTES
+from tests.faults.routes import LATER_ROUTES, ROUTES
 from tests.faults.shrunk import shrunk
 from tests.faults.user import ending_of
 
@@ -41,6 +42,7 @@ _NOTES = (
 _OPTIONS = (
     *("where", "weight", "given", "exclude", "balance", "stratify", "candidates", "represent", "min_gain"),
     *("merge_capacity", "candidates_ids", "represent_ids", "avoid", "prefer", *model.ON_A_CLUSTER),
+    *model.OUTSIDE_SETS,
 )
 _VERDICTS = "dedup", "match", "downsample"
 _LONG_LIST = re.compile(r"\[[\d, ]{200,}\]")  # the history has it
@@ -97,7 +99,8 @@ def check(ops, *, single_faults=False, workers=1, earlier=None):
     for name, shape in shapes.items():
         work += _check_collection(shape, by_collection[name], report)
         _check_listings(by_collection[name], report)
-    checked = functools.partial(_check_as_run, any(op["kind"] == "shrunk" for op in ops), earlier)
+    numbers = next((with_pools if op.get("pools") else shrunk for op in ops if op["kind"] == "shrunk"), None)
+    checked = functools.partial(_check_as_run, numbers or contextlib.nullcontext, earlier)
     if workers > 1:
         shares = 4 * workers
         with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
@@ -314,8 +317,8 @@ def _question(op):
     return json.dumps([op["request"] | {"with_": _joined(op)}, op["algorithm"]], sort_keys=True)
 
 
-def _check_as_run(is_shrunk, earlier, work):
-    with contextlib.ExitStack() as stack, shrunk() if is_shrunk else contextlib.nullcontext():
+def _check_as_run(numbers, earlier, work):
+    with contextlib.ExitStack() as stack, numbers():
         packages = {earlier.algorithm: stack.enter_context(earlier.package())} if earlier else {}
         return [violation for each in work for violation in _check_snapshot(each, packages)]
 
@@ -426,7 +429,9 @@ def _figures(ops, shapes):
         "selects by routing and rounds": dict(
             Counter(f"{op['request']['routing']} {op['rounds']}" for op in selects)
         ),
-        "selects by route": {name: sum(name in op["routes"] for op in selects) for name in ROUTES},
+        "selects by route": {
+            name: sum(name in op["routes"] for op in selects) for name in ROUTES | LATER_ROUTES
+        },
         "met": dict(tally(ops)),
         "selects with a retried task": sum(any(stage[2] for stage in op["stages"]) for op in selects),
         "lowest share of the planted optimum": min(planted, default=math.nan)

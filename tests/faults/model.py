@@ -12,6 +12,9 @@ ATTRIBUTES = {"version": "int64", "source": "string", "day": "int64", "clicks": 
 SOURCES = np.array(["web", "books", "code", "it's rare", None], dtype=object)
 PERMANENT = 600
 """Rows numbered below this are replaced but never deleted, so every snapshot holds them."""
+OUTSIDE = 1 << 24
+"""The number of an outside set's first row."""
+OUTSIDE_SETS = "given_from", "represent_from", "avoid_from"
 PLANTED_CLUSTERS, PLANTED_SIZE, PLANTED_THRESHOLD = 40, 12, 0.95
 _CLUSTERS = 200
 
@@ -32,7 +35,7 @@ NOTE_FILTERS = {
     "note_day is null": lambda rows: np.isnan(rows.note_day),
     "note_day < 200 and source = 'web'": lambda rows: (rows.note_day < 200) & (rows.source == 0),
 }
-ON_A_CLUSTER = "with_", "save_as", "given_where"
+ON_A_CLUSTER = "with_", "save_as", "given_where", "refresh_by"
 """Options that a replay does without."""
 
 
@@ -128,6 +131,9 @@ class Shape:
 
     def centres(self):
         return (_uniform(np.arange(_CLUSTERS), self.dim, salt=3) - 0.5).astype(self.vector_type)
+
+    def outside(self, count, version):
+        return self.make(OUTSIDE + np.arange(count), version).vectors
 
     def make(self, numbers, versions):
         numbers = np.asarray(numbers, np.int64)

@@ -61,6 +61,7 @@ class Rig:
     With `postal`, the requests of nodes and coordinators can be held back; see `late`.
     With `wide`, coordinators and nodes act as they would in a large cluster; see `wide`.
     With `shrunk`, all act as they would on large data too; see `shrunk`.
+    With `counted`, they take further short cuts, and count them; see `counted`.
     With `spare`, the fourth machine has an etcd spare, which takes the seat of a member after a few seconds.
     With `racks`, each of the four is a rack of so many machines. A seat is then a machine, of two nodes
     or, in a large rack, of one.
@@ -75,6 +76,7 @@ class Rig:
         spare=False,
         wide=False,
         shrunk=False,
+        counted=False,
         cores=(1,),
         kernels=("",),
         racks=0,
@@ -83,7 +85,7 @@ class Rig:
         self._nodes_each = NODES_EACH if racks <= IN_A_RACK else 1
         self.folder, self._home, self._postal, self._wide = folder, Home(folder), postal, wide
         self._shrunk, self._serials, self._cores = shrunk, itertools.count(), itertools.cycle(cores)
-        self._kernels = itertools.cycle(kernels)
+        self._kernels, self._counted = itertools.cycle(kernels), counted
         self.spares = []
         """etcd's, when the cluster was last asked."""
         (folder / "logs").mkdir(parents=True)
@@ -162,7 +164,9 @@ class Rig:
             own += ["--cores", next(self._cores), "--memory", "2G"]
         place = ["--credentials", self.folder / "certs" / seat.host, "--host", seat.host, "--port", seat.port]
         program = MEDOID
-        if self._shrunk and seat.role != "etcd":
+        if self._counted and seat.role != "etcd":
+            program = [sys.executable, "-m", "tests.faults.counted", self.switch(seat.name)]
+        elif self._shrunk and seat.role != "etcd":
             program = [sys.executable, "-m", "tests.faults.shrunk", self.switch(seat.name)]
         elif self._wide and seat.role != "etcd":
             program = [sys.executable, "-m", "tests.faults.wide", self.switch(seat.name)]

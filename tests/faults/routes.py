@@ -11,8 +11,9 @@ ROUTES = subsets.ROUTES | {  # words that only such a trace has
     "folded": "the root runs them itself",
     "leaves-again": "leaf.again:",
 }
+LATER_ROUTES = subsets.LATER_ROUTES | {"weighed": "weigh:"}
 
 
 def routes_of(trace):
     told = " ".join(f"{stage.name}: {getattr(stage, 'reason', '')}" for stage in trace)  # 0.1.0 gave none
-    return [route for route, words in (ROUTES | subsets.LATER_ROUTES).items() if re.search(words, told)]
+    return [route for route, words in (ROUTES | LATER_ROUTES).items() if re.search(words, told)]

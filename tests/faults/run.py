@@ -24,6 +24,7 @@ from tests.faults.faults import FAULTS, NEED_ISOLATION, ON_REQUEST, RENAMINGS, b
 from tests.faults.governor import Governed
 from tests.faults.history import Recorder
 from tests.faults.late import FLUSH, users_post
+from tests.faults.regulars import Regulars
 from tests.faults.rig import IN_A_RACK, MACHINES, Rig
 from tests.faults.rivals import Rivals
 from tests.faults.schedule import draw_schedule
@@ -141,22 +142,24 @@ def run(args, steps):
         "spare": bool({"unseat", "power_cut"} & kinds),
         "wide": args.wide,
         "shrunk": args.shrunk,
+        "counted": args.regulars,
         "racks": args.racks * args.in_a_rack,
     }
     with Rig(folder, args.inside, cores=CORES, kernels=KERNELS[:-1] or KERNELS, **modes) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
         recorder = Recorder(folder / "history.jsonl")
-        if args.shrunk:
-            recorder.note("shrunk")
+        if args.shrunk or args.regulars:
+            recorder.note("shrunk", pools=args.regulars)
         access = Access(rig.urls, rig.token, rig.ca_file)
         options = {"seed": seed, "scale": args.scale, "pace": args.pace, "extremes": args.extremes}
         if args.corpus:
             workload = Corpus(recorder, access, folder / "disks/location", **options)
         elif args.governed:
             workload = Governed(recorder, access, folder / "disks/location", **options)
-        elif args.rivals:
-            workload = Rivals(recorder, access, folder / "disks/location", **options)
+        elif args.rivals or args.regulars:
+            kind = Regulars if args.regulars else Rivals
+            workload = kind(recorder, access, folder / "disks/location", **options)
         else:
             workload = Workload(recorder, access, **options)
         if "flood" in kinds:
@@ -209,6 +212,7 @@ def main():
     parser.add_argument("--corpus", action="store_true", help="add annotations, verdicts and transfers")
     parser.add_argument("--governed", action="store_true", help="add revocations, and purges beside imports")
     parser.add_argument("--rivals", action="store_true", help="add imports that overlap, stop and resume")
+    parser.add_argument("--regulars", action="store_true", help="add refreshes, outside sets and updates")
     parser.add_argument("--wide", action="store_true", help="drive jobs as in a large cluster")
     parser.add_argument("--shrunk", action="store_true", help="--wide, and plan jobs as on large data")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
@@ -221,6 +225,8 @@ def main():
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     kinds = args.kinds.split(",")
+    if args.regulars and (args.restore or not args.quick):
+        parser.error("--regulars has no user who purges, so it needs --quick, and goes with no restore")
     if args.racks and (args.restore or {"replace_node", *RENAMINGS}.intersection(kinds)):
         parser.error("--racks goes with no restore, and with no --kinds that replace or rename nodes")
     if (args.racks or NEED_ISOLATION.intersection(kinds)) and not args.inside:

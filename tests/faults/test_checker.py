@@ -18,7 +18,7 @@ from tests.faults.rehearsal import rehearse
 from tests.faults.routes import ROUTES, routes_of
 from tests.faults.shrunk import shrunk
 from tests.faults.toy import Toy
-from tests.faults.user import ending_of
+from tests.faults.user import ending_of, fields_of
 from tests.faults.wide import lowered
 from tests.faults.workload import Workload
 
@@ -322,3 +322,30 @@ def test_a_purged_vector_is_found_at_any_place_in_a_file(before):
     assert holds_any(bytes(before) + first, {first, second})
     assert not holds_any(bytes(before) + first[:-1], {first, second})
     assert not holds_any(bytes(before), {first})
+
+
+@pytest.mark.parametrize(("candidates", "is_due"), [("day < 15", True), ("true", False)])
+def test_a_refusal_is_due_if_no_group_has_both_candidates_and_rows_that_count(candidates, is_due):
+    shape = model.Shape("any", "team", 1200, 8, 3, traffic=1)
+    rows = shape.make(range(shape.rows), 1)
+    target = {"represent": "source != 'web' and day >= 100", "candidates": candidates}
+    request = {"objective": "cosine", "k": 300, "balance": "day"} | target
+    op = {"request": request, "partitions": 3, "reason": "the picks score 0"}
+    assert (ending_of(in_process(shape, rows, 3), request) is not None) == is_due
+    assert (not list(check_refusal(shape, rows, op))) == is_due
+
+
+@pytest.mark.parametrize("role", [*model.OUTSIDE_SETS, "refresh"])
+def test_an_outside_set_or_an_earlier_result_that_is_passed_over_is_caught(role):
+    shape = model.Shape("any", "team", 2000, 12, 3, traffic=1)
+    rows = shape.make(range(shape.rows), 1)
+    run, plain = in_process(shape, rows, 3), {"objective": "cosine", "k": 80}
+    request = plain | {role: run(plain | {"seed": 1}).to_json() if role == "refresh" else (50, 7)}
+    request |= {"avoid_threshold": 0.9} if role == "avoid_from" else {}
+
+    def complaints(obeyed, **spoilt):
+        op = fields_of(run(obeyed)) | {"kind": "select", "request": request} | spoilt
+        return list(check_result(shape, rows, op))
+
+    assert not complaints(request)
+    assert complaints(plain) and complaints(request, early=[])

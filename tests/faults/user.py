@@ -7,6 +7,7 @@ import secrets
 import tempfile
 import time
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -16,7 +17,7 @@ from medoid.client.discovery import connect
 from medoid.client.streams import download
 from medoid.client.transport import path_of
 from tests.faults.draws import draw_request
-from tests.faults.model import ATTRIBUTES, PERMANENT, fingerprint
+from tests.faults.model import ATTRIBUTES, OUTSIDE_SETS, PERMANENT, fingerprint
 from tests.faults.routes import routes_of
 
 JOB_LIMIT = 600  # seconds after which an accepted job counts as stuck
@@ -87,7 +88,7 @@ class User:
         self.recorder, self.shape = recorder, shape
         self.client = access.client(team, **({"patience": patience} if patience else {}))
         self._access = access
-        self._collection, self._may_exist = None, False
+        self._collection, self._may_exist, self.last_result = None, False, None
         impatient = patience is not None and patience < JOB_LIMIT
         self._labels = {"collection": shape.name} | ({"impatient": True} if impatient else {})
 
@@ -216,7 +217,7 @@ class User:
         reply |= {"rows": len(table), "fingerprint": fingerprint(vectors, table)}
         self.recorder.rows(reply["op"], self.shape.name, numbers[order], table["version"].to_numpy())
 
-    def job(self, request, snapshot=None, recompute=False, progress=None, timeout=None):
+    def job(self, request, snapshot=None, recompute=False, progress=None, timeout=None, asks_early=False):
         """Select or, if the request has `ids`, score. Its lists hold row numbers.
 
         If it is a bad request, the operation becomes a "refusal", which the checker must find to be due.
@@ -225,7 +226,9 @@ class User:
             job = None
             try:
                 job = self._submit(request, snapshot=snapshot, recompute=recompute, timeout=timeout)
-                _record_result(reply, job, progress)
+                if asks_early:
+                    reply["early"] = job.picks(JOB_LIMIT)
+                self.last_result = _record_result(reply, job, progress)
             except Exception as error:
                 if type(error).__name__ != "BadRequest":  # of any release's client
                     raise
@@ -282,6 +285,8 @@ class User:
 
     def _submit(self, request, **more):
         options = as_options(self.shape, request) | more
+        if "refresh_by" in options:
+            options["refresh"] = options.pop("refresh_by")
         if "ids" in options:
             return self.collection.submit_score(options.pop("ids"), **options)
         return self.collection.submit(options.pop("k"), **options)
@@ -289,7 +294,8 @@ class User:
 
 def _record_result(reply, job, progress=None):
     reply["job"] = job.id
-    reply |= fields_of(outcome(job, progress))
+    reply |= fields_of(result := outcome(job, progress))
+    return result
 
 
 def fields_of(result):
@@ -298,6 +304,7 @@ def fields_of(result):
     reply["columns"] = {name: np.asarray(values).tolist() for name, values in result.columns.items()}
     reply["near_copies"] = getattr(result, "near_copies", None)  # earlier releases have none
     reply["cut_short"] = getattr(result, "cut_short", None)
+    reply |= {name: getattr(result, name, None) for name in ("unchanged", "ran_cold")}
     reply["used"] = used_by(result)
     reply["stages"] = [[stage.name, stage.round, stage.retries] for stage in result.trace]
     reply["routes"] = routes_of(result.trace)
@@ -352,6 +359,9 @@ def as_options(shape, request):
         for name in ("ids", "given", "exclude", "candidates_ids", "represent_ids")
         if name in request
     }
+    lists |= {name: shape.outside(*request[name]) for name in OUTSIDE_SETS if name in request}
+    if "refresh" in request:
+        lists["refresh"] = msgspec.json.decode(request["refresh"], type=medoid.Result)
     # Lists to exclude are drawn blindly. One with a permanent row must pass without the option.
     may_miss = "exclude" in request and min(request["exclude"]) >= PERMANENT
     return request | lists | ({"allow_unmatched_exclude": True} if may_miss else {})

@@ -14,7 +14,7 @@ _FINDERS = {
 """The first of each found it when this was written. Any change to the product shifts the histories."""
 
 
-@pytest.mark.parametrize("seed", [3, 12, 17, 18, 25, 53, 1008])
+@pytest.mark.parametrize("seed", [3, 12, 17, 18, 25, 53, 1008, 2001])
 def test_a_history_keeps_every_promise(seed, tmp_path):
     play(seed, tmp_path, tell=print)
 
