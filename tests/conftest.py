@@ -24,6 +24,13 @@ def pytest_configure():
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
+@pytest.fixture(scope="session", autouse=True)
+def _own_notes(tmp_path_factory):
+    """The client's notes stay out of the user's home."""
+    with mock.patch.dict(os.environ, XDG_STATE_HOME=str(tmp_path_factory.mktemp("state"))):
+        yield
+
+
 @contextlib.contextmanager
 def _clusters(tmp_path_factory):
     with contextlib.ExitStack() as stack:
