@@ -73,6 +73,7 @@ Those that are still open say so, and are among the manual's [limits](../docs/li
 |---|---|
 | [faults-found.md](faults-found.md) | every fault, its cause, and why the tests had missed it |
 | [checking-promises.md](checking-promises.md), [golden-data.md](golden-data.md), [sanitizers.md](sanitizers.md) | the fault runs; recorded data and answers; the native loops |
+| [fault-tests.md](fault-tests.md) | the check of each promise, the workload, and every kind of fault |
 | [ten-minute-ci.md](ten-minute-ci.md) | where the tests' time went |
 | [promises-settled.md](promises-settled.md) | where the documents disagreed, and which hedges still excuse a loss or a leak |
 | [benchmarks.md](benchmarks.md), [judging-the-tree.md](judging-the-tree.md) | data on which a method can look bad |

@@ -198,7 +198,7 @@ Still open: under TLS, a coordinator that has been cut off logs uvloop's "Fatal 
 ## The last check, at 420c9a8
 
 The promises were listed afresh from the manual and compared with what the fault tests check. No wrong answer and no lost write turned up;
-[promises.md](../docs/promises.md#figures) has the figures.
+[fault-tests.md](fault-tests.md#figures-of-030-and-020) has the figures.
 
 | Gap | What was done | Outcome |
 |---|---|---|
