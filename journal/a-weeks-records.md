@@ -12,7 +12,7 @@ one new row changes it one time in eighteen.
 | **Name it by a digest of what the frame job draws, and treat frames as a cache** | chosen |
 
 The digest comes from the frame job's own first stage, so it follows the algorithm. Since a frame can be made again, a changed one replaces the last, and the lasting
-cost does not depend on luck or on the collection's size. (The first row's figures are worked out, not measured.) [storage.md](../docs/storage.md#measured) has the measured ones.
+cost does not depend on luck or on the collection's size. (The first row's figures are worked out, not measured.) [storage.md](storage.md#figures-of-030-and-earlier) has the measured ones.
 
 ## 168,000 of each
 

@@ -95,3 +95,93 @@ and it already erases the results and frames of any snapshot that is gone.
 
 With three test clusters on three cores of a machine at a load of 250, two calls of `status` ran into the 8 s limit of their check. In 120 calls
 on one cluster, before and after accepting a loss, the median was 0.38 s and the worst 1.2 s. The cause was not found.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### What status says
+
+`medoid status` names each collection that has files with no copy within reach, and how many rows depend on them.
+With `--json`, and in `Client.status()`, the list `losses` has the same facts.
+
+| `state` | Means | Writes to the collection | What to do |
+|---|---|---|---|
+| `out-of-reach` | a node that held the file is silent | go on, and are sealed when it is back | start the node. If it is gone for good, run `medoid nodes remove NAME` |
+| `lost` | each node that held the file is removed or answers without a sound copy, and no other node shows one | are refused with status 409 (exit 2), if a seal needs the file | bring a disk with the file back, or accept the loss |
+
+Each entry has `collection`, `uid`, `files`, `rows` (at most, of `of_rows`), the unsealed `writes` with their `written_rows`, the `jobs`, and the `silent` nodes.
+Small writes that were committed together count as one.
+
+Writes are refused from the moment that `nodes remove`, `status` or the steward has seen the loss. They resume by themselves once all that a seal needs is within reach again:
+a removed node that is started again joins with its files. A manifest or a frame is made again without anyone's say, and so is a layout that the steward has in memory.
+
+### Fallbacks
+
+Rows that had three copies outlive two lost disks, also if they were sealed or merged while the third machine was away: that machine keeps the replaced files.
+If the lost files held only such rows, the steward makes them again by itself, and every snapshot is whole.
+
+If they also held writes that were stored with two copies, accept the loss. Only those writes go, unless repair had copied them, with the older rows that they replaced or deleted, and the snapshots that had them.
+The catalog notes the IDs of up to 524,288 such rows, and 65,536 for one seal. Only the second limit applies to a purge. Past that it takes `--keep-outdated`, as for an unsealed write. Even then, no older row comes back that the lost segment's list names.
+A purge of that time ends unfinished, and must be asked for again.
+
+### Accepting a loss
+
+```sh
+medoid collection accept-loss images          # needs an admin's token; takes --json
+```
+
+In Python it is `client.accept_loss(name)` or `collection.accept_loss()`, and over HTTP `POST /v1/collections/{collection}/accept-loss`.
+It gives up the collection's lost files, says what went, and cannot be undone: a disk that comes back later changes nothing.
+Until then, `read_rows(snapshot, partition)` can still rescue the other partitions of an old snapshot.
+The lost results of a dropped collection are named and given up under the name that it had.
+
+It is refused while a silent node may have a copy: one that holds the file, a fallback, a spare or a list of outdated rows, or that was silent when repair gave its place to another.
+Any silent node counts if a lost layout's segments cannot all be found.
+If it is cut short, run it again. A repeat changes nothing, and shows the last report with `earlier` set. A late copy of a request is not carried out
+if a node has been removed or has started since.
+
+A lost file may have deleted or replaced older rows, and those do not come back. Each lost file is judged by itself.
+
+| Lost file | What goes |
+|---|---|
+| a segment, also one of the tail | its rows, and the older rows that it replaced or deleted |
+| the same, if their IDs are not known | its rows, and the older rows of its tablet that no later write has touched. The older rows stay if the counts prove that the segment only added rows, or if a fallback has them |
+| an unsealed insert or delete | the write, and the older rows with its IDs |
+| the same, if its IDs are not known | the write alone, and only with `--keep-outdated` (`keep_outdated` in Python and over HTTP). Rows that it deleted or replaced are there as before: the report says so, and `status` notes it from then on |
+| the delete of a purge | nothing: it is made again from the purge's list |
+| a purge's list of IDs | the purge ends unfinished, and must be asked for again |
+| a part or a segment of an unfinished import | all that the import has staged, and none of the collection's rows. When it is run again, it keeps its turn and sends every part |
+| a layout | nothing. Its spare takes its place, or else it is worked out from the segments on the disks |
+| a layout together with its spare and a segment | sealed rows in each partition that the segment had rows of, and the tail may have some of every one. If it is among the last 32 and no row was replaced or deleted from then on, the older rows stay. Otherwise all go. Past 1,024 partitions they go in runs of up to 16 |
+| a job's result | the job becomes a refused one. The same request can be run again |
+| another file of a job | the job keeps its result, and is no longer repeatable |
+
+The IDs are known by 32 bits of their hashes. So a lost write of n IDs also takes about n in every 4 billion other rows, and so does a lost segment of a seal that outdated n.
+
+- For an unsealed write these are in the catalog or, if they are many, in a file with five copies. They are not known if that file is lost too,
+  or for a large write that an earlier release took in.
+- For a segment they are in the layout, until it is merged into its tablet's oldest. Outside the tail a layout has room for 524,288, and 256 more for each tablet. Beyond that, the longest lists are in files with five copies.
+  The steward works out any list that is lacking, as after an upgrade or a restore. So they are not known only if the segment is lost before that, or together with its list.
+
+Each layout has a spare, which is written with it. It is in the catalog if it packs into 16 KiB, and otherwise in a file with five copies, on other machines where there are any.
+
+### Afterwards
+
+- A snapshot that needs a lost segment is retired: reading it, or a job on it, is refused with the cause. A job that was running on it gives up with exit 3.
+  Finished results stay readable until they expire, but cannot be repeated or newly kept, and their `repeatable` is false. Any later purge of the collection treats them as if their snapshot had held its rows.
+  Earlier snapshots stay whole, with the older rows that were dropped, unless a purge was unfinished.
+- An unfinished import of a collection that lost rows cannot be resumed, since it may have had to give way to them. Abandon it and import again. That writes all its rows anew, also those that were changed, deleted or purged since.
+- Send the lost rows again with new request IDs. A write whose ID was used before the loss is refused, since its rows may be among the lost.
+- A backup that needs a lost file cannot restore that collection. It keeps `status` unhealthy, and may hold up a purge, until it is released.
+
+### Beyond the table of faults
+
+These take more failures at once than the promises cover, or an admin's wrong word.
+
+- While only two machines can take files, new files have two copies, and the third machine keeps the files that they replaced. It gives those up early if nothing else makes room on its disk, or if it is full or slow and a purge is waiting for it. If both other disks are then lost before the repair has ended, those rows are lost.
+- After a purge during such an outage, the rows that were written in the outage may count as having two copies until their whole collection has been repaired.
+- When a lost segment is given up, `accept-loss` also removes the older rows that it had replaced or deleted. If the list of those rows is lost too, it removes all the older rows of that tablet that no later write has touched, so that no deleted row comes back. That happens only if all five copies of the list are lost as well, or both the layout and its spare, or if the segment is lost just after a restore or an upgrade from 0.5.0.
+- The catalog can lose its last writes if, after a power cut, one etcd member stays away and two other etcd machines come back with old copies of their disks.
+- A purge during an outage that leaves two machines rewrites its collection in every backup, and the new files have two copies until the repair. If both of those disks are lost before then, no backup restores that collection.
+- `--stopped` and `--not-restored` are your word that the other catalog cannot run. If that word is wrong, a lost catalog can acknowledge writes on machines that were never told of its restore, and the restored catalog never sees those writes.

@@ -83,3 +83,37 @@ Threads start and end within each call. A pool would save tens of microseconds, 
 Every native function has a NumPy twin. Property tests compare their bytes over odd shapes, both input types, thread
 counts and all kernels, and whole selections too, with budgets shrunk so that 3,000 points take the paths of millions.
 Samples come from SplitMix64 and integer running totals, because NumPy does not promise stable random streams.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Precision
+
+Vectors are stored as sent, and a result's value is computed from them in float64. Only the search for the picks
+uses rounded copies:
+
+| codes | made by | used for |
+|---|---|---|
+| int8 | subtracting the median, rotating, and rounding each row at its own scale | most data |
+| 4 or 2 bits | rounding the int8 codes again | sampled demand under `cosine` and `rbf`, where that moves its distances by under 3.5% |
+| float32 | no rounding | up to 8 dimensions; small inputs; data in which int8 would hide over 5% of the loss |
+
+An int8 code uses a little over 7 of its bits, on every CPU. No number passes 90, and each 32 are short enough that AVX2
+can sum their products in 16 bits, exactly. At widths of 128, 192, 256 and so on none passes 63, which lets AMD's cores
+with VNNI save multiplications. A code's scale gives it the row's true length.
+
+The choice is made in each task, from a sample of its input. Tight clusters far apart, a large `--gamma` and a
+`--threshold` very near 1 lead to float32, which is slower. Under `rbf`, a `select` whose gamma is above 2^64 or under 2^-64 runs on the vectors
+times a power of two, which changes no score. So does a group with such a gamma of its own. The trace then has a stage `range`. It is refused only if no power suits all of the snapshot's numbers:
+most are tiny and some 1e24 times larger, or most are huge and some 1e52 times smaller. Otherwise a coordinate beyond ±1e17 is searched at a place within that range, which keeps it as far from others as matters.
+If the picks earn under 1e-5 of the weight, as they can for a target or when `--avoid` bars the rows with weight, the search magnifies the scores.
+
+Vectors of 128 numbers or more are also projected on the snapshot's 64 to 384 main axes, for a leaf's greedy and the routing.
+A trial in each task decides how many axes will do, if any. Routing needs fewer, and so does the greedy of a leaf that sends a quarter of its rows. The axes are fitted in integers, so they too are the same on any CPU.
+From 384 numbers on, a task may also keep a *sketch* on 128 axes, if a trial says that it pays. Mergers, the ranking, a root with demand and the search among given points do, and from k = 2,500 on so do leaves.
+The sketch finds the cells and rules out most pairs, along with some faint edges. The rest are measured in full. A search for hubs uses none, and nor do the edges under `coverage`.
+A leaf that looks for challengers makes no codes of rows of 256 numbers or more. It hashes each row to 64 or 128 numbers, finds its centres on those, and measures them in float32.
+Under `coverage`, a pair that rounding may have moved across the threshold is measured again from the stored vectors.
+
+algorithm.md has the search itself.

@@ -3,7 +3,7 @@
 ## The problem
 
 Losing two etcd disks loses the catalog, and without it the nodes' files are useless. Up to 0.4.0 the only protection was a `medoid catalog backup` that somebody had to schedule.
-The [recovery location](../docs/operations.md#the-recovery-location) was needed for purges and [generations](generations.md) anyway, so the cluster now has somewhere to put backups.
+The [recovery location](../docs/recovery.md#the-recovery-location) was needed for purges and [generations](generations.md) anyway, so the cluster now has somewhere to put backups.
 
 ## Decisions
 
@@ -60,3 +60,40 @@ After the catalog was lost, `restore --latest` had all of the 2,389 acknowledged
 - **That fsspec would do for a folder too.** Its local files are not synced, its exclusive create is a check and then a write, and the files get the umask's mode. A backup has the digests of tokens.
 - **That `asyncio.to_thread` would do.** A dead mount would fill the pool that also decodes requests, and keep the process from exiting. The location has its own threads, 32 at most.
 - **That drafts can be swept hourly.** The draft of a purge's list has IDs, and would outlive the purge. Deleting a file now deletes its drafts.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Automatic backups
+
+The cluster backs its catalog up after each hour for which it has run (`--backup-every`), and keeps the last two whole backups.
+So the room of deleted rows and dropped collections is freed up to two hours later. `medoid catalog release --automatic` frees it now, and leaves your own backups.
+
+A failed backup releases none. It is tried again after 1 to 10 minutes, and `status` is unhealthy until one succeeds.
+None is made while the nodes hold a lost catalog's rows.
+
+### Your own backups
+
+To go further back, or to have a backup outside the recovery location:
+
+```sh
+medoid catalog backup catalog.json     # daily, say; keep it off the cluster
+```
+
+It is kept until two more of your own (its `--keep`) have been saved, or until `medoid catalog release`. Automatic backups do not count.
+
+| When | `backup` |
+|---|---|
+| the file holds an earlier backup | moves that to `FILE.ID`, and deletes it once it is no longer usable |
+| the file holds another catalog's backup, or anything else | leaves it, and exits 2 |
+| the nodes hold another catalog's files | makes no backup, and exits 2 |
+| a file that the catalog lists is on no running node | writes the backup, keeps all earlier ones, and exits 3 |
+| the file is a link | writes to what it points to |
+| it fails on the way | releases nothing |
+
+A backup that is made during an outage that leaves two machines, or before the writes of that outage are repaired, releases no whole backup from a time without one.
+That holds for yours and for the automatic ones. If the two machines' disks are then lost, restore one from before the outage.
+
+Over HTTP, `POST /v1/catalog/backups` returns the backup. Once it is stored, `POST /v1/catalog/backups/ID/saved` with
+its `.record.backup.id`. Until then, a repeat of the request gets the same backup. The last 100 that are never reported as saved are kept, and so are the last 100 saved ones that lack files.

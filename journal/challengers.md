@@ -114,3 +114,27 @@ A cheaper first answer, on 768 numbers and k = 1,000, with VNNI:
 | k-means from rows drawn by loss | 3.5 | 1.014 | 0.956 |
 
 The root hardly responds: sketches and a quarter of the pairs took it from 15 to 11 CPU s. The last three lines had those savings too, which may account for some of their loss.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### By challengers
+
+The best pick for some rows lies near their mean. So a leaf need not search its share: it only has to look for rows near the right means, which costs about as much as scoring.
+
+| stage | what it does |
+|---|---|
+| `sample` | The first partitions send 96 rows for each pick, and at least 16,384. If a filter leaves them too few, the next ones follow, as `sample.more` |
+| `first` | Greedy on those rows gives a *first answer*. Two steps of k-means, from its picks and from twice as many rivals and rows drawn by loss, give the *centres* |
+| `challenge` | Every leaf runs greedy on its share, with the centres as the demand. A row counts for its nearest centre of each kind, by how far it beats the sample's rows there. So greedy takes the best row for each, and then starts over. The leaf sends these *challengers*, its heaviest rows, and a sample of its demand |
+| `root` | Greedy and swaps pick from 48 challengers for each pick, on 250 sampled rows for each. The first answer is a finalist too, named `first` |
+
+A hub, too, is the row nearest to the mean of its rows. If half of greedy is not yet safe, `first` therefore adds the means of plain k-means, and of k-means on what those means leave of each row.
+The route declines, and the usual leaves run, if a hub could hide from these centres:
+
+- The first answer, with the given points, leaves the rows a mean score under 0.2. Or it leaves them more than 0.83 of the squared distance between two random rows.
+- A hub could have fewer than five rows in the sample, because the picks add little or much of the weight lies in a few rows.
+- Most of the sample has little left to gain, as beside a huge pile of copies.
+
+`first` checks this on its sample. Heavy rows could lie outside it, so in a job with weights every partition first reports the sizes of its weights, as the stage `weigh`. The route never declines once it has broadcast the centres.

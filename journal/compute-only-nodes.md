@@ -90,3 +90,37 @@ If they reach the coordinators but not the holders, a simulated job took 9 to 13
 - The root is one task, and gains nothing. Neither does a small job with k = 200, of which the root is half.
 - Network speed is a constant. On links below about 2 Gbit/s for each core the first job fetches more than pays.
 - Annotations' entries are fetched for each stage. A storage machine that takes a task keeps no cache, since a purge would then have to reach every node's memory.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Which tasks they run
+
+Mergers and roots read no stored rows, so they run on any node. A task that reads a partition must first fetch its rows from a holder.
+It goes to a compute-only node only if the stage would end sooner for that, with the time of the fetch counted at both ends.
+So a large job uses these nodes at once, and a small or filtered job mostly stays with its rows, unless an earlier job has brought them over.
+One that ends early also takes long tasks that still wait on their holders. The same rule gives tasks to any storage machine that holds none of a collection's partitions, but those keep no cache.
+
+Writes, imports, exports, repair and merges of files run only on storage nodes.
+
+### The cache
+
+A compute-only node keeps the rows that it has fetched in memory, and later jobs send the same partitions to it.
+`--cache` limits those rows for the whole machine, and its nodes get equal parts. That memory comes on top of `--memory`, as a storage machine's page cache does.
+The default is half of what `--memory` leaves of the machine's memory, and at most as much as `--memory`.
+
+Rows make way for others once they have not been read for a minute, and go after an hour. A partition that does not fit is fetched for each stage.
+
+A purge has every compute-only node drop the rows of the files that it has replaced. It waits for a silent node until that is forgotten, and not for nodes that join or fall silent later.
+A node drops all its rows once it has reached no coordinator for 45 s, and also when it finds that it has been forgotten, as after a long pause.
+
+### When they fail
+
+Losing any number of them, even all at once, only makes their tasks run again elsewhere. `medoid status` counts them apart, and stays healthy without them.
+If one reaches the coordinators but not the storage nodes, it delays one job of each coordinator by about 10 s, and is then passed over until it reaches them again.
+One that has been silent for a minute is forgotten, and joins again by itself if it comes back. `medoid nodes remove NAME` forgets one at once.
+
+In `status --json` and `nodes list --json` they have `"compute_only": true`, and in the metrics the role `compute`. `status --nodes N` counts those that are up.
+
+`python -m bench.compute_nodes` measures what they gain on your hardware.

@@ -87,3 +87,39 @@ and the slowest of 923 inserts meanwhile took 2.1 s.
   minute while both others commit is killed and rejoins.
 - **A full catalog locks out its own cure.** The steward compacts history, but it must write to be steward. So on the quota alarm
   the keepers compact, defragment and lift it.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### etcd
+
+`medoid etcd` runs etcd under a keeper, which needs no attention in these cases:
+
+| A member | What happens |
+|---|---|
+| restarts | it starts once the other two have committed a write without it |
+| comes back with an empty, old or damaged disk | it rejoins as a learner, and votes when it has caught up |
+| comes back so, or after a long time, while one of the other two is damaged | it copies the sound one. If nothing shows which that is, it gets no vote while they differ, and its log says so. Restore a backup, or start it once with `--trust-disk`, and its copy decides |
+| holds records that differ from both others', or hangs for a minute | the same. No answer rests on one member alone meanwhile |
+| comes back with the disk of a lost catalog, or of another cluster | the same. That data is moved to `foreign-member-*` in its folder, for you to delete |
+| is gone for 30 s (the spare's `--takeover-after`) | a spare takes its seat. If it comes back, it is a spare itself |
+| makes no progress for ten times as long, though its keeper answers | the same |
+| leads, and is far slower than both others, or keeps stalling | another takes over as leader within about 15 s, and coordinators call the quicker members |
+| restarts together with the others | the two whose logs reach furthest start first |
+| has a mostly empty file, or fills its quota | it defragments, and lifts the alarm |
+
+A member cannot tell that its own disk is an old copy. So **a majority forms again only when all three members have been
+heard from, or a spare vouches for two**. After a power cut, two current disks and the spares that were up serve again in about 10 s.
+For that, a spare is told of each write that a member misses. So if a member and every spare fail within seconds of each other, or before a spare has its seat, requests wait until one of them is back or replaced.
+With one machine gone and no spare, a second that restarts waits until the first is back or
+replaced. An empty replacement is enough; under another name it needs `--replaces`, and a place in the others' `--members`. If none can be had and you know that both disks are current, start them once with `--trust-disk`.
+
+A spare holds no records, and takes a seat only while both other members commit. `status` counts the spares that can write to their disks, and notes when none is
+left. Founding a new catalog waits for every machine in `--members`, since a spare might hold the real one.
+
+A coordinator needs two members within its reach. One that was sent the leader's database after a long pause counts once it has been compared with both others or, if one is down, with what the other's keeper saw being written.
+Until then `status` shows it as not trusted. If that comparison shows damage, the catalog serves nothing until the third member is back or replaced.
+A coordinator that outlives a restore exits 3, and must be started again, as its systemd unit does.
+
+The catalog survives the loss of one member's disk at a time. Losing two needs a backup.

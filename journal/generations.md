@@ -8,7 +8,7 @@ A restored catalog takes the lost one's name, since its files bear that name. Th
 - A lost catalog's coordinator that reached under two informed machines still took changes that need no node. A token "revoked" there stayed valid.
 - Two restores that shared no disk were both served, for good.
 
-[bugs/lost-members-revive-old-catalog.md](bugs/lost-members-revive-old-catalog.md) had concluded that the disks alone cannot settle either. The [recovery location](../docs/operations.md#the-recovery-location) is a witness off the cluster.
+[bugs/lost-members-revive-old-catalog.md](bugs/lost-members-revive-old-catalog.md) had concluded that the disks alone cannot settle either. The [recovery location](../docs/recovery.md#the-recovery-location) is a witness off the cluster.
 
 ## The design
 
@@ -94,3 +94,26 @@ The repair for a catalog that 0.3.0 restored after 0.4.0 had restored it is gone
 `line-stalls-after-cut` lost its scene: a coordinator with no location that was cut off from every node refused to accept or cancel a job, where 0.4.0 let the job wait.
 That refused ordinary use for nothing. A named snapshot never changes, so a `select` or `score` on it is right whichever catalog is current, and a cancel loses no data. Both now pass.
 A job that takes a fresh snapshot still needs the word, since a lost catalog lacks the writes that its successor has acknowledged.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### If a lost catalog comes back
+
+A restore, like `abandon`, gives up the lost catalog for good. It takes the catalog's next *generation*, in the recovery location and on the nodes.
+Of two restores on different etcd members, only the later generation is served.
+
+The nodes refuse a lower generation, so a catalog that comes back stores no row and deletes no file. Its coordinators answer every request with 503 and the reason,
+as soon as they reach the location or two machines that know. Stop them, and empty those members' folders.
+
+A coordinator acknowledges a write or any other change only if it has heard within the last 2 s that there is no later generation, and a restore outwaits that.
+It asks the location. If that is silent, the word of over two thirds of the machines will do, or of all but one.
+With neither, it acknowledges nothing but a job that reads only named snapshots and no annotation, and the cancelling of a job. Nor does it take a fresh snapshot for a read, or report an import, a `--save-as` or a purge as done.
+A restore or `abandon` to which so many machines are silent is refused, also with `--skip-lost`. Stop the lost catalog's etcd members and coordinators for good, and then add `--stopped`.
+If so many machines are gone for good that the rest cannot vouch, run `medoid nodes remove --not-restored NAME...`. First make sure that nobody has restored or abandoned the catalog on those machines, or both sides will take writes.
+Without the lost catalog's location, a restore tells you to stop that catalog whenever two machines are silent, and `abandon` needs `--stopped`.
+The word of a machine that is new, or has an empty disk, counts only once the roll names it.
+
+If credentials and `--coordinators` change at once,
+the nodes know of a restore again only once its coordinators run.

@@ -69,3 +69,21 @@ Their own iterator gathers rows one by one, which took 15 s for 20,000 x 384. On
 The tests of the removed rules now state the new ones, on the same inputs: `test_a_later_path_replaces_every_row_of_an_earlier_one_only_as_given`, `test_versions_that_would_be_one_number_need_their_type`,
 `test_two_spellings_of_a_number_are_prices_or_versions_as_the_user_says` and `test_two_models_tables_with_neither_ids_nor_texts_are_pointed_out`, which was an expected failure that asked for a refusal.
 The new ones are in `tests/readers/test_stated_facts.py`, `tests/readers/test_stores.py` and `tests/transfers/test_stated_types.py`.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Files that look sound
+
+Some mistaken files have the same bytes as sound ones. Check the line "reading N rows of D values", and the notes after it.
+
+- A transposed array is refused or gets a note if its shape or its values show it. One whose height and width are both usual widths, such as 768 by 1,024, may get neither. Save one vector in each row.
+- Two models' tables in one folder, with neither IDs nor texts, are read as different points. A note names them, unless they are numbered like shards from 0 or 1.
+- A file that loses under a quarter of its rows to later ones with the same IDs is taken for corrected, unless both begin with the same 8 IDs. Even then it is, if the later file is named by itself, replaces under 1%, and is no shard or split of the same set. So is a last shard of up to 3 rows. The import says how many rows were replaced.
+- In CSV, `1.10` is the number 1.1 unless the same import has `1.1` too. For a column of versions, add `--types NAME=string` to the first import.
+- An Arrow stream that is cut just after its first batch looks like one that was saved without an end mark. It is read, with a note.
+- A Delta or Iceberg table's log cannot be seen through a signed URL, on a server that shows no folders, or if it is kept apart from the files. The files that Iceberg itself wrote are known all the same. Others are read as plain Parquet, with any rows that the table has deleted. Give the table instead.
+- A CSV list of IDs is refused if its only quoted cell has a line that looks like a row, since a stray quote gives the same bytes. Quote all its text.
+- The `.txt` or `.jsonl` file of a match that found nothing is empty, like that of a failed command, so `--exclude` needs `--allow-unmatched-exclude` for it.
+- Where rows are numbered through several files, a CSV file of one column may not end in a blank line, unless it is the last file. A missing vector looks the same. Delete that line.

@@ -80,3 +80,19 @@ So the race can cost as much as the rest of the job, or twice as much. If its wo
 
 The last row showed a fault. Both picks were weak, so both were given up, and very many rows then needed exact gains, at the price of pairs that have no pick yet. A somewhat larger job would have been refused.
 A race that is too dear without the weak picks now runs again with them.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Completing a list
+
+A list that the least gain has thinned goes through the stage `complete` before it is scored. If no bound vouches for it, one task races every candidate.
+The candidates meet the rows in random order, a piece at a time. One that lags far behind the least gain is dropped. By Chernoff's bound, a piece drops a good candidate with a chance under exp(-20).
+The rows with the most weight are summed first, so that they do not widen that bound. Greedy then adds the candidates that are left, by their exact gains.
+
+It takes many rows to double the value of a long list, so there each candidate is raced only to a level that it draws by lot, up to a 64th of the value. A row that would add so much is always found, and one with half of that half of the time.
+If the rows that are added stand for over an eighth of the value, all candidates race again at half the levels. The work then grows about as the number of rows, and does not depend on k.
+A short list, worth up to 64 least gains, has no such lots. It first gives up its picks that gain under 1.5 of them, since one that was taken out of turn can leave many others just short. If that makes the race too dear, they stay. The new list is taken if it has 2% more value.
+
+The task reads the partitions from storage. If few rows of a large snapshot are eligible, the stage `sift` has set them aside for it. The search for the row that shows `cut_short` is the same race.

@@ -78,3 +78,17 @@ print(points.select(k).value - points.score(range(5000, 5000 + k)).value)
 | `test_needs.py` | As strict. The first stage, which it names, is now `sample` |
 | `test_coreset.py` | Stricter: one more case and one more assertion |
 | `test_sketches.py` | As strict: it patches a renamed constant, and has a new test |
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### The quality of answers
+
+- A `--min-gain` job is refused if its list is well short of k, has earned less than it leaves, and one machine cannot rule out the other rows within 2^47 pairs times dimensions. That is all pairs of 1.4M rows of 64 numbers, or 400,000 of 768. Most lists need far fewer pairs, and so some millions of rows fit, but never over 16M, or 5.5M of 768 numbers. Ask for a number of picks instead (why).
+- By challengers, half of greedy is measured and not proved if the first answer earns less than half of what is left to gain. Very faint hubs within a few distant domains can be missed:
+  on one such planted instance the picks had 0.71 of the hubs' gain over a random subset, where the usual leaves have 0.87.
+- Refreshes in a row drift from the cold job's answer, and do not notice it. After 30 of them on real texts, with k = 13,000, the picks had 0.97 of its gain over a random subset. A refresh also finds fewer hubs than a cold job if they have under one row in each partition.
+- With groups, `auto` cannot measure a group that has under 3 rows in its sample, so that group keeps the job's gamma or threshold. Under `coverage`, cosine then places the picks that would gain nothing. A threshold that is too high for such a group can still leave 1 or 2% of its scenes without a pick.
+- `dedup` never drops a row that has no kept copy, but it may keep more rows than it need. It compares all pairs for up to 4.1M rows of 64 numbers, or 1.2M of 768. A larger job compares rows only within regions, and misses some pairs. At thresholds for near copies, such as 0.9 on text, that costs about 1%. At a threshold so low that merely related rows pass, it has kept 1.7 times as many rows as greedy on real text, and 4.4 times as many on random vectors.
+- `downsample` reached 0.98 or more of greedy's value in the runs with as many regions as a very large collection has. A random subset scores nearly as much, so the share of the gap between the two says more: it closes 0.82 to 0.91 of that on text, 0.70 on a synthetic corpus, and under half on random vectors. Its quality has been measured up to 1.5M rows.

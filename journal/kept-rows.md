@@ -48,3 +48,19 @@ The sample stays, since it is drawn by weight and loss, and the first partitions
 
 - Where k is in fact ample, the root reads every row.
 - A least gain still runs all the mergers in its root, and with groups or a small target the root scores every row that counts. [routes.md](routes.md#a-least-gain) has the designs.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Kept rows
+
+Under `coverage` or `--min-gain` the leaves keep stored rows for the root. A large job keeps a sample, drawn by weight times loss, of 2^29 numbers or 64 rows a pick, whichever is more.
+A job is large if it has four times that, which is 34M rows of 64 numbers. For a least gain, each leaf adds its picks for a sixteenth of k, a 256th, and so on.
+
+Under `coverage` a sample will not do if k picks may cover nearly all, since the root must then find the last few. A large leaf then keeps nothing, and the root reads its partition from storage if it comes to need it.
+Only rows that are under an eighth of their partition are still copied. A leaf takes k to be so ample unless more of its rows have no
+neighbour in its share than k picks could explain, or the least gain is that of eight sampled rows. A neighbour here needs only somewhat less than the square of the threshold, since two rows of one pick can lie that far apart on average.
+On the route for a target the root may need all candidates. It finds them in the same way under `coverage`, and otherwise the leaves copy them. They copy a large group with a least gain, weights or given points, too.
+
+A job with a least gain and over 2^32 rows times picks does not pick anew if at most 0.7 of its picks would go, and they hold under 4% of the gain.

@@ -145,3 +145,157 @@ same memory, stars of three gave 0.39 with thinning and 0.72 with fewer visits.
   stored on quiet machines and run on a busy one, says 1.27. Taking turns on a quiet cluster gave 0.98 at 64 dimensions and 1.07 at 768. [cheaper-search.md](cheaper-search.md) goes on from there.
 - A leaf scores given points before scoring does so again. Passing the first pass on would halve that.
 - k = 10 on wide blobs reaches 0.83 of 0.1.0, as version 2 did. What a pick gains there is the luck of all 400,000 rows, and the leaves have dropped five candidates in six.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Routes
+
+A small k first tries the route by challengers. In any other job, and if that route declines, each leaf reports its counts and sums. The plan then chooses one route from the totals (`jobs/select/route.py`), and gives its
+`reason` in the result's `trace`.
+
+| route | when | rounds |
+|---|---|---|
+| by challengers | The objective is `cosine` or `rbf`, k is at most 2,000, and the eligible rows are too many for `direct`, and about 500 for each pick or more. The request has no target, `--avoid`, `--min-gain` or `--routing hash` | 3 |
+| direct | The job has at most a million eligible rows (fewer above 134 dimensions), and the root takes them all. Or the leaves' picks and sample come to at most 500,000, as for k up to about 500 (250 under `coverage`), and it takes those. Neither may pass `--merge-capacity`, or 3 GB | 2 |
+| for a target | The request has one, or weights or given points leave most of the demand in a few rows. A sample of it goes to every leaf, whose picks go to the root. A large target may go by region instead | 3 |
+| pools | The objective is `cosine`, k is at most 500 (1,000 from 256 dimensions on), and leaves have under 2,048 eligible rows. They send those as they are. Each *pool* takes about 16,000 of them and acts as one leaf, and the root takes the pools' core-sets. The request has no weights, given points, target, `--avoid` or `--min-gain` | 3 |
+| by region | any other job | 3 |
+| by hash | any other job, with `--routing hash` | 3 |
+
+### One machine's greedy
+
+Up to 2,048 points get exact greedy. Ties go to the heavier point, and then by an order that the seed decides.
+
+For more, comparing all pairs is too slow. But once t picks are made, only about one pair in t is still an edge. So every level
+works as if the picks were nearly complete, with these steps. Each finds its edges through k-means cells. A row visits
+the cells that are near for its ceiling, and no more than a trial shows to hold most edges.
+
+| step | what it does | leaf | merger | root with demand |
+|---|---|---|---|---|
+| shortlist | Runs greedy on a sample of the demand that stand-ins, or ceilings, already serve. A pick takes only part of its gain, so each place draws several rivals | yes | yes | yes |
+| greedy below ceilings | Picks from the shortlist, on all edges below the ceilings | | yes | yes |
+| check | A ceiling is only a promise, and a tight cluster can seem served with no pick at all. Rows that are left far above theirs get picks, in place of the weakest | | yes | yes |
+| swaps | Replaces a pick whenever that raises the value, by a rival, a candidate near the mean of a pick's rows, or one that is drawn by the loss that is left | | | yes |
+
+Up to k = 300 edges are so many that summing a candidate's gains is far cheaper than listing them. So the candidates first *race*: those nearest to
+the centres of some cells are tried on ever larger samples, and the best of each cell go on to the shortlist. The root also takes two more turns of swaps, each
+with a new race and three steps of k-means.
+
+### Leaves
+
+A partition is a range of a keyed hash of the ID, so every share is a uniform sample, whatever order the data came in.
+If shares were sources, each would prefer its own topics and none would see what is common to all.
+
+**Picks.** A leaf runs stochastic greedy: up to k/3 stand-ins, then the shortlist. Together the leaves send 32 to 250 picks for each of the k, and
+at least 65,536, with their stored vectors. From k = 20,000 on, a large leaf that sends at most one row in 128 first cuts its rows to a sixteenth, by a rough search.
+
+**Demand.** Apart from that, it draws rows by weight times loss. Together the leaves send 150 to 800 for each pick, from 131,072 to
+16 million, and fewer from a small snapshot. Under `coverage` they send twice as many, up to 2 million. They travel in 2, 4 or 8 bits a number or as float32, whichever a trial shows to be fine enough.
+Each has a ceiling, from its distance to the leaf's picks.
+
+So traffic follows k, and not the number of rows.
+
+**Few rows.** If a filter leaves a leaf so few rows that the root is nearly sure to take all, the leaf sends only those, and runs no greedy. If the totals then
+prove too large for the root, the leaves run again before anything has travelled, as the stage `leaf.full`. That is rare below a thousand partitions. With 10,000 it befalls
+jobs with up to 1.3 times the rows that the root takes, or twice as many at 768 dimensions.
+
+### By region
+
+A pick goes to its region's merger. A sampled row goes there too, and visits the regions nearby, on average the square
+root of their number and at most 11. From 384 dimensions on, it visits up to a quarter fewer. A region with too many picks, or too much work, is split by leaves, which splits it at random.
+There are up to 256 regions. Past 3,000 partitions there is up to one for every twelve, and at most 768.
+Rows that `--avoid` bars visit every region if they hold much of the demand, since their best picks may lie anywhere.
+
+Each offer comes with its edges, less the faint half of them if a pick has 128 sampled rows or more. Past 2.5 million sampled rows, so go those that an earlier offer of its merger clearly beats. A row has the same number in every region, so the root sees where offers overlap across borders, and
+its greedy needs no vectors. It takes the 3.5 k offers that are worth most, and 1,024 more. An offer's worth includes what it gains
+its region's rows above their ceilings, so a cluster that is easy to serve is not cut. The root then makes the check, with each offer in
+place of the rows around it, and first tries the picks that share its edges. With up to 2.5 million sampled rows, swaps come before the check.
+
+### By hash
+
+This is the tree of the literature, on the same core-sets. Each pick goes to a random merger, and every merger and the root judge on the
+whole sample. That takes more time and memory. It needs a capacity of about 1.12 k √partitions.
+
+### In pieces
+
+No merger or root is given more than 3 GB, unless k or the given points need it.
+It takes so few picks that each has room for four sampled rows. If
+more rows come, it pulls them a few leaves at a time, and each goes with its nearest candidate. Only the candidates with the most rows give some up, and
+those that stay weigh as much as all did. So a small hub keeps its rows. The trace's `reason` then says "in pieces".
+
+In a search for hubs, a leaf sends each row once if it has no room for all the visits, or a row would visit more than 16 regions and a third of all.
+Every merger then reads them all, and finds its own visitors.
+
+For `--min-gain` the root runs the mergers itself, up to eight at a time. That frees their round for scoring what stays.
+
+### The best set seen
+
+The root's set, the mergers' best k offers (by hash, the first merger's) and the first leaf's own k picks are all
+*finalists*. They are compared on 65,536 rows that were drawn apart from the sample. One is dropped unscored only if it is
+worse by four standard errors, which befalls a better set about once in 30,000 times. The others are scored exactly, and
+`finalist` names the winner.
+
+Up to k = 2,048 the root by region also runs greedy on its offers for those rows. That set, `judged`, is scored too if it gains 1% more there than the others.
+
+Then the first 10, 100, 1,000 and 3,000 picks are chosen anew from the k, on those rows. Past the first 100 they come from the 8,000 picks that gained most. So the head of the list is a good short list.
+
+### Idle picks
+
+Under `coverage` the root then reads the rows that the leaves have kept, in pieces, until it has seen each pick gain something, exactly. The places of picks that gain nothing go to
+rows that no pick covers, or to candidates that cover those.
+Without weights it also stops once it holds 2 k uncovered rows, and the picks not yet seen to gain can be expected to have under a ten-thousandth of the
+gain. Those count as idle. With weights, or if few rows are uncovered, one task may read and score every kept row.
+While a pick is idle, it compares each uncovered row that may not be picked with all candidates, which takes long if both are very many.
+It checks the rows that it would add against those to avoid.
+
+If picks are still idle in a group that one task holds whole, the group gets the picks that `cosine` would make, provided that they cover as much. Otherwise only the idle picks' places are filled by `cosine`.
+In a group of over 1,024 rows this is done for at most 64 picks.
+
+### Half of greedy
+
+Each leaf tries its own k picks on rows that it held out. Say that they earn a share *e* of what the given points leave to gain.
+
+- No point scores more than 1. So with *e* above 0.56, half of greedy is safe.
+- Under `cosine` and `rbf` a cluster's average member earns the square of what any other point would, so no set earns
+  much more than √*e*. There *e* above 0.32 is safe, or up to 0.4 beside given points.
+
+When it is safe, only quality limits the cuts. Otherwise the trace's `reason` says "hubs are searched for", and:
+
+| | then |
+|---|---|
+| the sample | grows until a hub has 48 rows in it, or is every row |
+| a leaf in which a hub would have 5 rows | also sends every candidate that its counts do not show to fall short |
+| any other leaf | sends every row as a candidate |
+| a sampled row | visits enough regions, and cells within each, that four in five made-up neighbours across a border meet their hub. That includes its like beyond a gap, as from another source |
+| a search within a task | also compares some rows with every candidate, and widens until four in five real rows of the best candidates meet them |
+| under `coverage` | rows travel unrounded |
+| a merger, and the root | take every offer that gains as much as an average pick, on top of the usual number: up to 3 k from one merger, whatever the capacity |
+
+Under `cosine` and `rbf`, given points may leave the rows a mean score above 0.32. A hub then lies as near to its rows as ordinary picks do, so rows visit no more
+regions and cells than usual, and the sample is at most 16M rows, or 150 for each pick and given point. There are no more mergers than usual either. One that
+cannot hold all its candidates takes them in turns, each together with the offers of the turn before, so no size is refused. In a group that is too large for one task, the leaves then send only their usual picks, and as large a sample as that task
+has room for. It reads the other rows in pieces, and searches each against the whole sample. So it does under any objective,
+if all the rows would pass the limit and a hub would have 12 rows in that sample.
+
+### Traffic
+
+The main job: k = 50,000 of 200M x 64 in 1,000 partitions, from `python -m experiments.core_sets 2e8 50000 1000`, which runs the real tasks on one box.
+
+| stage | tasks | takes | pulled |
+|---|---|---|---|
+| mergers | 249 | 12.5M picks, and 83M visits of sampled rows | 7.5 GB |
+| root | 1 | 176,024 offers with 29M edges | 0.19 GB |
+
+A random subset is worth 127.48M there; performance.md has the value.
+
+### Limits
+
+- A capacity below k, or one under which two levels cannot take k picks from each leaf, is refused with one that would do.
+  Mergers and the root take more than the capacity only if a search for hubs needs it.
+- **A search for hubs is dear** when the leaves cannot judge, as under a `coverage` threshold at which a pick covers a few
+  points, or on long vectors with no clusters. Every row then goes to many mergers. A lower threshold, or `auto`, avoids it.
+- **Its traffic can be rows times mergers.** A job that needs more than 8,192 full mergers, as for 400M such rows of 768 numbers, is refused.
+  One leaf of so large a job runs first to tell, as the stage `trial`, which ends at once if random picks earn enough. That limit does not apply where given points serve the rows.
+- The root takes at least 2 k offers, so at k = 200,000 it needs 4.4 GB at 64 dimensions, and 9 GB at 768.

@@ -118,3 +118,115 @@ After that change, under algorithm version 1, with 6.4M x 64 points on 32 nodes 
 |---|---|---|
 | main job | 29.4 s (28.9 to 30.5) | 30.2 s (28.9 to 31.4) |
 | import and snapshot | 7.7 s (7.5 to 8.0) | 8.3 s (7.7 to 8.3) |
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### A cluster on one box
+
+```sh
+medoid up --nodes 100 --machines 10    # again: restart what is dead; with more --nodes: add some
+medoid down                            # keeps the data
+```
+
+`MEDOID_DIR` (default `./.medoid`) holds the ports and options in `cluster.json`, and the folders `credentials/`, `data/`,
+`logs/` and `recovery/`. Only its owner can read it, and git ignores it. Everything listens on 127.0.0.1. The default is 4 nodes, each
+with its own machine label, but all copies share this box's disk. Up to three labels beyond the first three get an etcd spare.
+Nothing is restarted until the next `up`. The nodes share
+`--cores` (default: all) and `--memory` (default: half). If the folder is moved, the cluster stops until the next `up`. A copy of the folder has the same ports, so
+only one of the two can be up at a time.
+
+1,000 nodes start in 6 to 11 s, and an idle one that holds no data takes 12 MB (PSS; its RSS of 69 MB is mostly shared).
+That is three runs of `python -m bench.launch`, on an otherwise idle 32-core AMD EPYC, for release 0.2.0; it was not measured again.
+performance.md has the times of jobs that share a box.
+
+### Access
+
+```sh
+medoid token create --team vision --role write    # prints the token, once
+medoid token create --team guests --role read --expires 30d
+medoid token list
+medoid token revoke ID_OR_TOKEN                   # once this returns, it is refused, and no request with it writes
+```
+
+| Role | May |
+|---|---|
+| `read` | read any team's collections, export them, also to its own team's writable locations, run jobs on them, see, cancel, keep and delete its own team's jobs, let go of the automatic snapshots that its team took, see status and metrics |
+| `write` | also create collections, and change or drop those of its own team |
+| `admin` | do everything |
+
+Teams are not hidden from each other: data that some team must not read needs a cluster of its own. The catalog stores
+only each token's SHA-256. The cluster's secret, which every machine holds, acts as an admin's token.
+
+A token that has expired, by the coordinators' dates, is refused. The jobs and transfers that it started go on.
+
+Revoking a token cancels the jobs that it submitted, and stops its transfers. When you replace a token, let those end first, or run them again with the new one.
+
+A revoked token or location is refused at once. The command then records the revocation in the roll, so that a restore knows of it as it knows of a purge.
+If the recovery location is out of reach, the command says so and exits 3, and the cluster records it when the location is back.
+
+| Traffic to | Is encrypted | Must show |
+|---|---|---|
+| the public API | off loopback | a token |
+| nodes, and coordinators' internal calls | off loopback | the secret |
+| etcd | always | a certificate of this cluster |
+
+`--plain-text`, on all coordinators and nodes, turns the first two off. `medoid up --tls` turns them on for one box.
+Certificates last ten years. To shut out a machine whose credentials have leaked, run `medoid certs` into a new folder,
+hand out the new credentials and restart everything; teams keep their tokens and need the new `ca.pem`.
+
+A process keeps the key of its TLS session tickets until it ends, so whoever can read its memory can also open recorded traffic since its start.
+
+`python -m bench.encryption` measures what TLS costs on your hardware.
+
+### Changing machines
+
+Jobs and inserts go on during all of these, and subsets do not change.
+
+| To | Do |
+|---|---|
+| add nodes or a coordinator | start them; copies spread to new nodes by themselves |
+| borrow machines for a while | start compute-only nodes on them, and stop those at any time |
+| retire nodes | `medoid nodes drain NAME...`, then `medoid nodes remove NAME...`, then stop them and wipe their disks |
+| replace a machine at the same address | start its processes on the empty disk |
+| replace it at another address | start them. The old nodes are removed by themselves, or at once by `medoid nodes remove` |
+| move a node's disk to another host | stop the node, and start it there. If the old host is off by then, also `medoid nodes remove` the node, which then joins with its files |
+| rename a node | stop it, rename its folder, start it, and `medoid nodes remove` the old name |
+| retire a coordinator | stop it with SIGTERM, and it is forgotten |
+| give up a dead machine or coordinator | `medoid nodes remove NAME` |
+| give up files whose last copies were there | `medoid collection accept-loss COLLECTION` |
+
+A name is a node's or a machine's. A drain that would leave fewer than three running machines is refused, and
+`medoid nodes undrain` stops one. If failures leave too few later, the drain waits, and its nodes take the third copy of new files. A drain waits for the writes that began before it, and takes at least 11 s.
+It does not end for a node that is silent while a backup is short of copies, or a lost catalog's files are there: start the node, or remove it if it is dead.
+
+A node is not let in under a name that belongs to another address and disk, or to a process that answers or is merely silent. `status` names it, and it joins once the name is free.
+One that lost its name to a copy of its folder is named too. If an emptied host has taken a moved disk's name, rename that disk's folders.
+A node whose folder is moved or unmounted stops until that is back. Nor is it let in after a restart while nothing is mounted where its disk was. A bind mount within one file system is not noticed.
+
+To add an etcd spare, start `medoid etcd` on it with itself at the end of `--members`. Then restart the other etcd machines
+and the coordinators with the new list, one at a time, so that they still find the catalog once the seats have moved.
+To move a seat, stop its member, and a spare takes it. With no spare, start the new host with itself in place of the old one
+in `--members`, and with `--replaces OLD_HOST`.
+
+### Versions of Python packages
+
+medoid accepts no package older than the one that its tests run on, which `constraints.txt` pins. If a project needs older
+ones, install medoid in an environment of its own.
+
+### Versions of etcd
+
+`dist/etcd` is the one on the building machine's `PATH`, or else Debian's or conda-forge's. medoid looks at `MEDOID_ETCD`,
+then `PATH`, then its own virtual environment. Prefer 3.5.28 or a later 3.5, which has etcd's own fixes to leases and reads. If you install Debian's
+`etcd-server`, stop its own service: `systemctl disable --now etcd`.
+
+| etcd | |
+|---|---|
+| 3.4.7, 3.4.9, 3.4.13 to 3.4.16 (conda-forge); 3.4.23, 3.5.16, 3.5.30 (Debian 12, 13 and unstable) | run, with `tests/operations/test_etcd_members.py` |
+| 3.4.7 | the catalog's client is also tested on it at every commit, by `make oldest-etcd` |
+| other releases from 3.4.7 to 3.5 | accepted |
+| 3.6, 3.7 | accepted; their flags follow etcd's documents and source, but neither was run |
+| before 3.4.7, after 3.7 | refused |
+
+Upgrade etcd one series and one member at a time. A member refuses a program that could not join the others.

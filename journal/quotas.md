@@ -44,3 +44,43 @@ refuses it. A job's files are named in the transaction that starts or ends the j
 
 A snapshot with a wide schema holds its digest. With an empty schema in its place, 0.1.0 would have exported the rows without their attributes, so these
 records alone are of format 2, which it refuses by name. Writing every record in format 2 would have stopped old coordinators for the whole upgrade.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Shares and priorities
+
+```sh
+medoid team set vision --share 2 --disk 10T    # Python: client.set_team("vision", share=2, disk=10 << 40)
+medoid team list
+```
+
+`--disk` limits a team's `rows` and `jobs` together, with every copy, and `--disk none` lifts that. It cannot raise the quotas above, and it deletes nothing.
+
+On each machine the smallest job goes first, whatever its team. Teams whose jobs are about as large get the cores in proportion to their shares, which are 1 by default.
+A team that runs many jobs at once only delays its own, and one that has 100 unfinished jobs gets 429 for the next.
+
+A job with `--priority high` goes before its team's other jobs, and gains nothing over other teams. One with `--priority low` goes after its team's other jobs, and counts as eight times as large beside other teams' jobs.
+A job that waits for admission behind its team's jobs of a higher priority waits for as long as those keep coming.
+
+### Who pays
+
+- A collection's owner pays for its rows, imports, writes and named snapshots, whoever made the call.
+- An automatic or deleted snapshot counts against a team whose results name it, or else against the one that took it.
+  So do the old versions of rows that it keeps, under `jobs`. No reader can use up the owner's quota.
+  Any token of a team that took an automatic snapshot can let go of it with `medoid snapshot delete`. It stays for other teams that took it.
+- While a kept job prevents the deletion of a named snapshot, that job's team pays for the snapshot and its old rows.
+- A write counts by the size of the rows that it becomes, however small its request or its files are.
+- A write counts for the request window, and a dropped collection's record for 30 days.
+
+### Limits
+
+- One coordinator counts every 2 s, or less often in a large catalog, and the coordinators tell each other what they have let in since.
+  They do so each second, and before the untold part would pass 1/64 of a quota in all. That much is kept back, so refusals begin at 63/64.
+- Only the count brings a 413. A call waits up to 30 s for the next count, and then gets 429, if it would fit but for what was let in since, or if something has been deleted since.
+- A write needs two machines, so the free room of one counts for no more than that of all the others together.
+- On the nodes, freed room is free half a minute later, or when no backup needs it.
+- A collection's own two records hold its schema, which may be wide. No other record in etcd holds more than about 2 KiB
+  of a team's text: long requests are files, and a wide schema is stored once for all its snapshots.
+  Only the answers to its requests are kept whole, for the request window.

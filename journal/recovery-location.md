@@ -78,3 +78,73 @@ A cluster of the real 0.4.0 with a backup, a finished purge and an unfinished on
 
 - That the backup needs the location's random mark. Any roll in this catalog's folder that is no older than the backup will do, since a restore that went without one leaves a gap on its own roll. The URL is kept instead, for the message.
 - That a restore can list the roll's files as they are. They may be on machines that are away, so it writes them anew.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### The recovery location
+
+Every coordinator needs the same `--recovery URL`: a folder that all of them mount, or a bucket. install.md sets it up, and `medoid up` uses `MEDOID_DIR/recovery`.
+It holds the automatic backups, and tells a restore what has been purged and which catalog is the current one.
+Keep it as private as the cluster, since it has the digests of tokens, and the IDs of unfinished purges. Each catalog has its own folder in it, so clusters may share a location.
+
+| When | Then |
+|---|---|
+| it is out of reach, full or not mounted, or a coordinator has another | `status` is unhealthy, and names the coordinator. New purges and backups exit 3, and unfinished purges wait. Writes and jobs go on while over two thirds of the machines answer, or all but one |
+| you move it | stop the coordinators, copy it whole, and start them with the new URL |
+| it is lost, or you give it up | start every coordinator with the new `--recovery`, and then run `medoid catalog release`, even if no backup is kept. The earlier backups are then of no use |
+| you try a restore on copies of the disks | use a copy of the location too, or the live cluster takes itself for replaced |
+
+### Restoring
+
+1. Stop every process. Empty the data folders of the etcd members and spares (on one box, `MEDOID_DIR/data/etcd-*`). Leave the recovery location as it is.
+2. Start everything, all of this release and with the same `--recovery`, and wait until `medoid status` counts the nodes. It reports the files of another catalog.
+3. Run `medoid catalog restore --latest` for the last automatic backup, or `medoid catalog restore FILE`. `medoid catalog list` shows the other automatic ones, for `--id`.
+
+Over HTTP, `GET /v1/catalog/backups?lost=true` lists them, `GET /v1/catalog/backups/ID` returns one, and `POST /v1/catalog/restore` takes it.
+
+A restore first checks that every file is on some node, and that it knows every purge. If the recovery location is lost, or the lost catalog had none, the disks of nearly every machine must be there.
+Otherwise it says what is missing and changes nothing; `--skip-lost` restores the rest. Nodes that have not joined are listed as down, until they do or are removed.
+Tokens come back only with `--with-tokens`. Revoked tokens and locations stay revoked. If `--skip-lost` tells you to ask for purges again, repeat the revocations since the backup too. What was written after the backup is left out, but unfinished purges go on.
+
+Until the restore is finished, calls on collections wait and then exit 3, and `status` is unhealthy. An interrupted restore can be run again.
+For one request window afterwards, some plain HTTP requests are refused, since they may be from before the loss.
+
+The lost catalog's other backups are listed again, so you can start over with one of them. Your own are kept until two more (the largest `--keep` at the time) have been saved, and the automatic ones for 24 more.
+After `--skip-lost`, that includes their files on machines that come back later.
+
+With no backup to restore, `medoid catalog abandon NAME` deletes the lost catalog's files and its automatic backups. `status` gives the name.
+Backups that were written with other credentials may be a running cluster's, so the command names their folder for you to empty.
+
+### Backups
+
+A backup's own file never changes, and no other row loses its backup. The purge writes the nodes' files for each kept backup again,
+and records that in a *mend*. A restore gives what the purge would have left at the time of the backup.
+
+The cluster keeps a *roll* in its recovery location. The roll names the kept backups, their mends,
+the unfinished purges and the nodes. A purge is acknowledged only once the roll and its list of IDs are there. The list stays until every backup has lost the rows.
+
+A restore goes by the roll. So any number of machines may be away, empty or put back to old images, as long as every file has a copy and two machines run.
+Unfinished purges go on, and no call returns their rows in between. Never put back an older copy of the location while the location itself exists.
+
+Where a restore cannot rule out that purged rows would come back, it changes nothing and says why:
+
+| `restore` refuses | With `--skip-lost` it |
+|---|---|
+| a released backup, if one of its collections has been purged since | leaves that collection out |
+| if the recovery location is empty, another cluster's or an older copy, or its roll is damaged. It also refuses a backup from before such a restore | applies the mends that the nodes have, keeps every file, and names every collection. Ask again for the purges since the backup |
+| to end a purge whose list is lost | names the collection, and so does `medoid status`, until you purge or drop it |
+
+#### Without a recovery location
+
+Up to release 0.6.0 a cluster could run without one, and then kept its roll on the nodes. Its backups still restore.
+A disk that is away may have a later one, so a restore refuses in more cases:
+
+| `restore` also refuses | With `--skip-lost` it |
+|---|---|
+| while the disks of more than one machine, and of more than a sixteenth of them, are away or empty. All must be there if the cluster has under five machines, has just changed its members, or lost its catalog under 0.5.0 | keeps every file, and names every collection. Ask again for the purges since the backup |
+| if the last roll or a mend has no sound copy within reach, or an earlier restore missed a roll that tells of a purge | the same |
+| while no running node lists the files of some kept backup | keeps every file |
+
+If a disk joins after such a restore and knows of a later purge, `medoid status` names the collection until you ask for a purge of it.

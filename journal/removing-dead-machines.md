@@ -58,3 +58,23 @@ On real processes with TLS and `--remove-after 65`, a paused node was removed af
 
 The seeded search has both features from seed 1,000 on, so that the fixed seeds keep their histories. Seeds 1001 to 1017 kept every promise, 1003 only after its fix. They ran before the fix for backups above.
 A planted bug, in which a purge spares the caches, was found by one of six seeds. Two of three histories that were looked into fetched no rows at all, so the search reaches the caches only now and then.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Dead machines
+
+A node's copies are made again after a minute of silence. After an hour (`--remove-after` of the coordinators and of `medoid up`) the cluster removes the node by itself,
+so that `status` is healthy again and purges stop waiting for it. The node stays for as long as any of these holds:
+
+- One of its files has yet to get three copies on other machines, or any file or backup has no copy within reach.
+- Writes that were stored on only two machines have yet to be repaired, or the nodes hold a lost catalog's files.
+- Fewer than three machines would be left, or the cluster would no longer survive the loss of a rack.
+- The recovery location is out of reach, or the upgrade from 0.6.0 is unfinished.
+
+A removed node may come back at any time, with its disk or without. It joins again by itself, also if it was only paused or cut off, and within a minute it deletes the files that are no longer needed.
+Until then **its disk may hold rows that have been purged**, so wipe a disk that will not come back. `status` names the last 2,000 such nodes for a week, or until a restore, and `--json` lists them as `removed`.
+`medoid nodes remove NAME` takes one off that list. A dead coordinator is forgotten only by that command.
+
+A node that you remove yourself stays out until it is started again, so it takes no copies before you wipe it. Only if it is silent from before its removal until a week later, or until a restore, does it join when it wakes.

@@ -83,3 +83,63 @@ strike in the middle of a job: computing takes no simulated time, so they would 
 
 The simulator alone does not bring CI to 12 minutes. Of the 23,400 s in the last record of durations, the moved tests had 8,600. The fault tests have 4,900 and the
 tree's tests 2,700, and those compute. `tests/client` (2,100) and `tests/transfers` (600) were not part of this move.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Simulated clusters
+
+A test that needs a cluster should use a simulated one, unless it is about real processes. The simulator, in `tests/simulator`, runs the
+real coordinators, nodes, client and commands in the test's own process. The network and the catalog are in memory, and the nodes' files are on disk.
+One thread runs at a time. When all threads wait, the clock jumps to whatever is due next. So waiting is cheap, and a busy machine changes nothing.
+
+To simulate a file's tests, add one line to it:
+
+```python
+pytestmark = pytest.mark.simulated
+```
+
+The tests themselves stay as they are. `Cluster`, the fixtures `cluster`, `start_cluster`, `client` and `steward`, `asyncio.run`, threads and `time.sleep`
+all work as before. Mark a test `@pytest.mark.real` to give it real processes in such a file. Each simulated test gets all of its fixtures anew,
+even those of the file's scope. If you suspect the simulator, `pytest --real` gives real processes to every test that does not ask for `world`.
+
+| To do this | Use |
+|---|---|
+| Kill, restart, pause or wipe processes | `cluster.kill`, `restart`, `pause`, `resume` and `wipe` |
+| Fill a disk | `resource.prlimit(cluster.pid("node-2"), resource.RLIMIT_FSIZE, ...)` |
+| Have nodes join | `cluster.up(nodes=6)` |
+| Lose the catalog | `cluster.wipe("etcd")`, or `lose_catalog` of `tests/support/backups.py` |
+| Cut processes off from everything, or from some others | `world.cut(cluster.slots("m1"))` or `world.cut(some, others)`, and then `world.heal()` |
+| Patch the servers too | `with world.everywhere(): monkeypatch.setattr(...)`. Any other patch of an attribute holds only in the test's own code, but a change to a module's dictionary or list reaches every process |
+| Run one server with other code | Start a script of `tests/` that patches and then runs `medoid`, with `[sys.executable, "-P", script]` |
+| Simulate outside pytest | `with World(seed) as world, Cluster(folder) as cluster:` |
+
+`world` is a fixture. A test fails with `Stuck` once it has used half an hour of simulated time. The servers' logs are in the cluster's folder, as usual.
+
+#### Replaying a run
+
+The delay of every message and thread, and every random ID, follows from a seed. Each test has its own, and `--simulation-seed N` gives all of them others.
+The order of Python's sets matters too. `pytest -n` therefore sets `PYTHONHASHSEED=0`, and you must set that yourself to replay a test without `-n`.
+`world.history.digest` is equal for two runs in which the same things happened. Before you commit a simulated test, run it with a few seeds.
+
+#### Searching histories
+
+`tests/search` plays seeded histories of writes, imports, purges, jobs, refreshes, faults, changes of members, compute-only nodes, removals of dead nodes, backups and restores, and holds every answer to a model of the promises.
+At the end it searches the disks and the caches for purged vectors. `make test` plays eight fixed seeds, and checks that five planted bugs are found.
+
+```sh
+python -m tests.search --minutes 30                     # new seeds on every core; it prints how to replay each failure
+python -m tests.search --replay 25 --folder /tmp/logs   # one history, step by step
+python -m tests.search.churn                            # an hour in which a machine is replaced every 30 s
+```
+
+#### What needs real processes
+
+- **Anything that races against work.** Computing takes no simulated time, so a long job ends within moments. A test that means to strike
+  in the middle of a job may pass without having done so. Check for this when you move a test. Tests under load gain little here in any case.
+- **etcd itself.** The three members share one store, and answer while two are in touch. There is no Raft, no damaged or old disk, no quota, and no spare ever takes a seat.
+  `tests/simulator/test_store.py` sends the same requests to that store and to a real etcd, and requires the same replies.
+- **The operating system:** memory, descriptors, a disk that hangs, TLS, TCP's own time-outs, a terminal, standard input, and nodes that share a box's cores.
+- **What a module reads or keeps for its whole process,** such as `MEDOID_KERNEL` and the counters in `/metrics`. All simulated processes share it.
+- **Other programs,** such as an S3 server or `curl`, and the crashes of the process in which a node reads files. A test's own servers in threads do work.

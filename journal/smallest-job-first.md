@@ -108,3 +108,35 @@ That is 6% of the 33 s that a job may cost. An idle cluster takes 0.6 of it ([et
 Only about 25 of those trips were for jobs. The rest come from some forty loops, of which none makes over six. A coordinator's profile is flat too, and the board takes a twentieth of a node's time in the interpreter.
 
 One loop grew with the open jobs: each looked at its token twice a second, on a trip of its own. Those looks now share the coordinator's beat. Everything else would take watches in place of polling, for at most 2% of the box, and was left.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Sharing the machines
+
+The nodes of a box share its `--cores` and `--memory` through a memory-mapped *board*, with no process in charge.
+
+- A box runs five tasks for every four cores, if it has the memory that the plan states for them. A task that is only pulling, or that has lost a race,
+  does not count. A lone task gets every core, and tasks of which only a few fit in memory share them all. Any task of a quarter of a second
+  or more gets twice its part in threads, so the last ones of a stage use the cores that come free.
+  One that had to wait shares the cores with those that still do.
+  Sealing, merging and copying files wait for memory in the same way.
+- A task that has waited 0.2 s for rows from another node before it starts lends its cores to other tasks until they come.
+- Each node measures what it holds besides, and that counts too. A large task's freed pages stay half a second for the node's next task. When memory is short, nodes give back their spare pages.
+- Outputs stay in memory until their job ends. Past a tenth of the box's memory they go to disk, with digests. A table that every partition needs never does.
+
+**The smallest job goes first.** A job's *size* is the seconds of each core that it is known to need: what it has used and its present stage will, or the least that its products could take.
+A task that outruns the plan raises it. So do the team's earlier jobs of about that size and all its tiny ones, which makes a flood sink. A very brief stage of a large job counts as small.
+
+- A task never waits for the core of a job twice as large. It starts at once, and the other yields by its niceness: between sizes of 1 s and 16 s, each doubling gives 2.4 times less of a core.
+  Among jobs of a size, the team with the fewest cores for its share goes first, and then the oldest job.
+- Memory that comes free goes to the smallest job. Jobs of a size over 1 s fill at most three quarters of what far larger ones leave, so there is room for a smaller one.
+- Nothing starves. The oldest job, with others of its size, is owed a quarter of the cores and of the memory. Once it is 10 s behind that, smaller jobs lose their better niceness.
+
+A coordinator sorts jobs into *size classes*, by estimates of their outputs and of their work. Each class ends at eight times the size of the one before, and a job waits only for others that are in its class by both.
+
+- The smallest class may have jobs on 240,000 partitions at a time, and each other class on 30,000. The outputs of a class may fill a twentieth of the cluster's memory, or 2 GiB if that is more.
+- One team may take a third of a class. Jobs enter in turn, and one that is over a limit by itself runs alone in its class.
+- Before a filtered job waits in any class but the smallest, the rows that pass are counted, and they decide its class.
+- A job that was not admitted at once has a stage `admission` in its trace, with the time that it waited.

@@ -76,3 +76,34 @@ Four clusters started at once on two busy cores took 30 to 47 s before and 39 to
 Of the 45 s on 20 nodes, the job took 13 s, as in one process: 10 s of it is the root, which is one task. The import took about 15 s, judged by its bar. That leaves about 17 s to start and to end.
 A run of three nodes and an empty command took 9.2 s on the same overloaded machine, and 14 s of CPU. Nearly all of that is Python's imports: 1.1 s for the task, 1.1 s for each keeper of etcd, 1.8 s for each `medoid node` and 2.9 s for the coordinator.
 Twenty tasks on one machine pay about 60 s of CPU for them, which separate machines would pay side by side. The end took 0.5 s. No long sleep showed in a healthy start, so none was removed.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### What it uses
+
+| | Default | Option of `medoid run` |
+|---|---|---|
+| cores | those that Slurm has granted the task. Many sites grant one, unless you give `srun` `--exclusive` or `-c` | `--cores` |
+| memory for tasks | half of what Slurm has granted, or of the machine's. See sizing. The first task needs about 2 GB more | `--memory` |
+| disk | `TMPDIR` on each machine. In all it needs up to five times the size of the rows, so it should be a local disk, and not memory | `--scratch` |
+| a folder that all machines see | the current one or, if that is read-only, your home | `--shared` |
+| network | the first machine's address by its name, or else another that answers. Ports are chosen freely | `--interface` |
+
+The tasks meet through one small file in the shared folder, which only you can read, and which is deleted once all have called, or at the end. It has a new secret and a new certificate authority.
+All traffic is encrypted and needs that secret, and etcd listens only on the first machine's loopback. So other users of the machines or of the network can neither read rows nor join.
+Once most tasks are there, the command waits for the rest only a tenth of `--timeout` (300 s), and they join when they come.
+If most have not met within the timeout, the step fails with exit 3. A task that comes only after the command has ended waits as long, and exits 3.
+
+### When it ends early
+
+| Event | What happens |
+|---|---|
+| a node, the coordinator or an etcd member dies | it is started again, and the command goes on |
+| a task other than the first is killed | the command goes on with the other copies, while two machines are left and each file has one. `srun` then exits with that task's code, although the results are whole. Slurm ends the step itself under `--kill-on-bad-exit`, or if a machine fails and the job lacks `--no-kill` |
+| the first task is killed | the others end, and the command must be run again |
+| `scancel`, a time limit or Ctrl-C | the command is stopped, and so is everything that it has started |
+
+In each case the folders are removed. For tasks that get SIGKILL, a second step called `medoid-sweeper` does that.
+If that is killed too, or a machine loses power, a folder `medoid-run-*` stays, which only you can read. Your next run on that machine removes it.

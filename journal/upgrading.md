@@ -94,3 +94,44 @@ The second run passed, with 40 faults and 991 jobs, in 21 minutes on five shared
 We took the checker for most of that run, and looked for something quadratic in it. It was about a quarter, and four fifths of a check is running each job again in process, at 0.2 to 0.3 s each.
 Replaying fewer would be looser. But one process did it all, since the bridge to the earlier release cannot be passed to a worker. Each worker now opens its own: the same history takes 76 s on five cores, for 290 CPU s.
 CI's fault runs gain nothing by it, as its cores are full. Their eleven checks take 13 to 43 s each, which is 1% of its work.
+
+## The finer rules, as of 0.7.0
+
+The manual gives the main rules. These are the cases and numbers that it leaves out.
+
+### Upgrading
+
+Finish your imports first. The upgrade abandons each unfinished import of an earlier release, keeps the rows that it wrote, and names it in `medoid status` for a week, or until `medoid imports abandon`.
+A command that is still sending one fails, and says so. Running it again writes all its rows anew, also those that were changed, deleted or purged since. The changelog has the other steps.
+
+On one box: `medoid down`, install the new release, `medoid up`.
+
+**From 0.6.0,** take one machine at a time, while jobs and inserts go on: stop its processes, run the `pip` line of install.md
+in the new `dist/`, start them, and run `medoid status --wait`.
+
+**From 0.5.0 or earlier,** stop every process before you start any of the new release. All their data and backups open. A new coordinator that finds
+such a process running ends with that message, and the old cluster goes on. Jobs, imports by the nodes and exports that were running are cancelled, so run them again.
+
+Either way, an upgraded coordinator does not start without `--recovery URL`, which must be the same on all. If the cluster has no recovery location yet, set one up first.
+With the new units, put it in the settings as `RECOVERY`. `medoid up` needs nothing.
+The cluster carries its kept backups and unfinished purges into the new location by itself. Until the last coordinator has it, `status` is unhealthy, and backups and purges may have to wait.
+To avoid that, restart the coordinators of 0.6.0 with the location before you upgrade.
+
+Upgrade clients last, except the one that runs `medoid catalog backup`: upgrade it with the last node, since an earlier one refuses the new backups.
+
+A job runs whole on one version of the algorithm, its coordinator's, and only on nodes of that version. So **upgrade about half of the
+nodes, then the coordinators, then the other nodes**. A coordinator with no node of its version is not healthy, and refuses its jobs after 120 s.
+
+The upgrade is *finished* once every coordinator and node runs this release. One that is down counts until it is back, or until `medoid nodes remove NAME` has forgotten it.
+
+| Until the upgrade is finished | |
+|---|---|
+| the same request | may give either version's subset. The result's `algorithm` says which |
+| a job whose coordinator stops | starts over on another, under that one's version. That includes choosing `auto` again. One that gives verdicts or has `--save-as` may exit 3 instead, and can be submitted again |
+| an import, or `--save-as` | is refused by an upgraded coordinator with exit 3. Those of 0.6.0 still take them, by their own rules, and a job beside such an import needs `--partial` |
+| a restore | is refused by an upgraded coordinator, which names the processes to upgrade |
+
+From then on there is no way back, since an earlier release refuses the new files and records by name.
+Its coordinator answers with an error and takes up no work, its node is not let in, and `status` names both. For 0.5.0 and earlier that holds from the first start of this release.
+
+`make release-checks` upgrades clusters of each earlier release in these ways under load, and checks the promises.

@@ -1,4 +1,4 @@
-# See docs/kubernetes.md.
+# See docs/install.md#kubernetes.
 
 image: ""  # Required: built from deploy/Dockerfile.
 imagePullSecrets: []

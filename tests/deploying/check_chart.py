@@ -48,7 +48,7 @@ def pod_named(cluster, name):
 
 @pytest.fixture(scope="module")
 def medoid(cluster):
-    """As docs/kubernetes.md installs it, where pods must meet the strictest security standard."""
+    """As docs/install.md#kubernetes installs it, where pods must meet the strictest security standard."""
     cluster.kubectl("label", "namespace", "default", "pod-security.kubernetes.io/enforce=restricted")
     for machine, zone in ZONES.items():
         cluster.add_machine(machine, zone)

@@ -1,6 +1,6 @@
 """A kept job with a long filter and a wide schema, its backup, and a purge that has just begun.
 
-python -m tests.golden.kept      records it; read 'Later releases' in docs/storage.md first
+python -m tests.golden.kept      records it; read 'Later releases' in docs/formats.md first
 """
 
 import tempfile

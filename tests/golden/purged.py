@@ -1,6 +1,6 @@
 """A backup and a kept result from which a purge has taken a row, and a second purge that has just begun.
 
-python -m tests.golden.purged      records it; read 'Later releases' in docs/storage.md first
+python -m tests.golden.purged      records it; read 'Later releases' in docs/formats.md first
 """
 
 import tempfile

@@ -1,6 +1,6 @@
 """Segments with tombstones and a sparse attribute, also in a backup, in a catalog that has been restored.
 
-python -m tests.golden.sparse      records it; read 'Later releases' in docs/storage.md first
+python -m tests.golden.sparse      records it; read 'Later releases' in docs/formats.md first
 """
 
 import asyncio

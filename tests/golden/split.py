@@ -1,6 +1,6 @@
 """A collection that has just split, so that its partitions still share files, with a write unsealed.
 
-python -m tests.golden.split      records it; read 'Later releases' in docs/storage.md first
+python -m tests.golden.split      records it; read 'Later releases' in docs/formats.md first
 """
 
 import asyncio

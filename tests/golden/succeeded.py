@@ -1,6 +1,6 @@
 """A restored catalog with its successions, rows with widths, and a backup with receipts and used names.
 
-python -m tests.golden.succeeded      records it; read 'Later releases' in docs/storage.md first
+python -m tests.golden.succeeded      records it; read 'Later releases' in docs/formats.md first
 """
 
 import json

@@ -1,6 +1,6 @@
 """All that format 5 adds: tablets and a tail, annotations, verdicts, transfers and the recovery location.
 
-python -m tests.golden.tablets      records it; read 'Later releases' in docs/storage.md first
+python -m tests.golden.tablets      records it; read 'Later releases' in docs/formats.md first
 """
 
 import asyncio

@@ -12,7 +12,7 @@ from tests.support.levels import LEVELS, at_level
 @pytest.mark.parametrize("case", CASES)
 def test_the_subset_is_the_recorded_one(case, threads):
     (recorded,) = [each for each in map(json.loads, RECORD.read_text().splitlines()) if each["case"] == case]
-    assert answer(case, threads) == recorded, "see 'Later releases' in docs/storage.md"
+    assert answer(case, threads) == recorded, "see 'Later releases' in docs/formats.md"
 
 
 @pytest.mark.parametrize("level", LEVELS[1:])

@@ -16,7 +16,7 @@ def recorded():
 @pytest.mark.parametrize("case", CASES)
 def test_the_subset_is_the_recorded_one(case, recorded):
     expected = recorded[case] | {"value": pytest.approx(recorded[case]["value"], rel=1e-12)}
-    assert answer(case) == expected, "see 'Later releases' in docs/storage.md"
+    assert answer(case) == expected, "see 'Later releases' in docs/formats.md"
 
 
 @pytest.mark.parametrize(

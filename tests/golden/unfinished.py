@@ -1,6 +1,6 @@
 """Format 6 as release 0.6.0 wrote it: unfinished imports, known files, an annotation and saved verdicts.
 
-python -m tests.golden.unfinished      records it; read 'Later releases' in docs/storage.md first
+python -m tests.golden.unfinished      records it; read 'Later releases' in docs/formats.md first
 """
 
 import json

@@ -1,4 +1,4 @@
-"""Record this version's data folder and subsets. Read 'Later releases' in docs/storage.md first.
+"""Record this version's data folder and subsets. Read 'Later releases' in docs/formats.md first.
 
 python -m tests.golden.write [data] [subsets]      (default: both)
 """

@@ -110,7 +110,7 @@ def check_a_new_coordinator_adopts(rig, old, new_url, old_url):
 
 
 def roles_apart(rig):
-    """For coordinators and etcd on machines of their own, in the order that operations.md gives."""
+    """For coordinators and etcd on machines of their own, in the order that upgrading.md gives."""
     nodes = [rig.seats("node", machine) for machine in MACHINES]
     return [*nodes[:2], *([seat] for seat in rig.seats("coordinator") + rig.seats("etcd")), *nodes[2:]]
 

@@ -49,7 +49,7 @@ def start_host(name, network_enter, folder):
 
 
 def main(checkout, folder):
-    _, credentials, install, start, _, admit = blocks(checkout / "docs/install.md", "sh")
+    _, credentials, install, start, _, admit, *_ = blocks(checkout / "docs/install.md", "sh")
     network.open_router()
     places = {name: network.attach(number, folder / f"net-{name}") for number, name in enumerate(HOSTS)}
     names = "".join(f"{address} {name}\n" for name, (address, _) in places.items())

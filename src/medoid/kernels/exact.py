@@ -222,4 +222,4 @@ def native_form(objective: Objective) -> tuple[int, float]:
             return 1, gamma
         case Coverage(threshold):
             return 2, threshold
-    raise NotImplementedError(f"the native loops have no formula for {objective}: see docs/arithmetic.md")
+    raise NotImplementedError(f"the native loops have no formula for {objective}: see docs/algorithm.md")
