@@ -17,6 +17,7 @@ from medoid.jobs import bundles, local, plan
 from medoid.jobs.dedup import borders, in_one
 from medoid.jobs.kinds import KINDS
 from medoid.jobs.score import scoring
+from medoid.jobs.score.summary import RESULT_COLUMNS
 from medoid.kernels import unread
 from medoid.net.loops import running
 from medoid.node.box.board import Board
@@ -51,6 +52,7 @@ JOBS = {
     "avoid": ("select", {"k": 5, "avoid": "row < 9", "avoid_threshold": 0.9, "where": "row > 900"}, {}),
     "target": ("select", {"k": 5, "represent": "row < 500", "where": "row > 90"}, {}),
     "groups": ("select", {"k": 9, "balance": "label", "where": "row > 900"}, {}),
+    "refresh": ("select", {"k": 60}, {}),
     "score": ("score", {"where": "row > 900", "columns": ("row",)}, {"ids": range(20)}),
     "describe": ("describe", {}, {}),
     "dedup": ("dedup", {"where": "row > 90"}, {}),
@@ -153,6 +155,9 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
     with_small_regions(monkeypatch.setattr)
     if name == "match":
         tables["against-0"] = DATA.table[:50].select(["$id", "$vector"])
+    if name == "refresh":
+        earlier = local.run(job, DATA.share, {"frame": local.frame_of(job, DATA.share, 1, None)}, 1)
+        tables["refresh"] = earlier.table.select(RESULT_COLUMNS)
     job = msgspec.structs.replace(
         job, options=OPTIONS.get(kind, {}), attachments={n: len(tables[n]) for n in tables}
     )
@@ -173,6 +178,9 @@ async def test_a_job_gives_the_same_bytes_in_any_bundles(name, large, tmp_path, 
         assert {"sample.more", "challenge.1"} <= {stage.name for stage in trace}
     if name == "weighed challengers":
         assert {"weigh", "challenge"} <= {stage.name for stage in trace}
+    if name == "refresh":
+        assert {"recall", "contest"} <= {stage.name for stage in trace}
+        assert bundles.is_streamed(job, plan.next_stage(job, {}).tasks[0]) == large
     if name in ("direct", "region"):
         assert {"leaf.1", "score.1"} <= {stage.name for stage in trace}
 

@@ -66,6 +66,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
             + list_bytes,
             seconds=(rows + listed) * 5e-8,
             filtered=bool(job.request.where),
+            streams=True,
         )
 
     trying = _TRIAL_ROWS, listed, job.schema.dim
@@ -92,9 +93,9 @@ def _scan(job: Job, task: Task, inputs: Inputs) -> Parts:
     owners = partition_of(inputs.share[HASH].to_numpy()[counted], len(job.rows))
     rivals = counted[np.arange(len(counted)) - owners.searchsorted(owners) < _rivals_each(job)]
     return {
-        "survivors": rows.take(survivors),
-        "rivals": inputs.share.select([HASH, VECTOR]).take(rivals),
-        "trial": _first([rows.take(drawn).append_column(HASH, pa.array(keys[drawn]))]),
+        "survivors": inputs.filled(rows.take(survivors)),
+        "rivals": inputs.filled(inputs.share.select([HASH, VECTOR]).take(rivals)),
+        "trial": _first([inputs.filled(rows.take(drawn)).append_column(HASH, pa.array(keys[drawn]))]),
         "points": pa.table({"points": [np.count_nonzero(keep)]}),
     }
 
