@@ -87,7 +87,7 @@ def test_a_stray_space_hides_no_id(collection):
     path = save("a.txt", [IDS[0], f"{IDS[1]} ", "  "])
     with pytest.raises(BadRequest, match=r"'images/1\.jpg '"):
         medoid.Points(X, IDS).select(3, exclude=path)
-    with pytest.raises(BadRequest, match="remove the spaces"):
+    with pytest.raises(BadRequest, match=r"nothing was deleted.*'images/1\.jpg '.*remove the spaces"):
         collection.delete(path)
     collection.insert([f"{IDS[1]} "], X[:1])
     assert len(collection.select(31, exclude=path).ids) == 29

@@ -316,8 +316,8 @@ class Collection:
         padded = ids.filter(are_padded(ids))
         if len(padded) and self._matched(pc.utf8_trim_whitespace(padded)) > self._matched(padded):
             raise BadRequest(
-                f"{file} has IDs with a space at an end, such as {show_id(padded[0].as_py())}, while the "
-                "rows have none there; remove the spaces"
+                f"{file}: nothing was deleted, since IDs such as {show_id(padded[0].as_py())} have a space "
+                "at an end, and would have matched more rows without it; remove the spaces"
             )
 
     def _read_ids(self, path: str, is_strict: bool = False) -> pa.ChunkedArray:
