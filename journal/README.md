@@ -5,7 +5,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 [bugs/](bugs/) has one file for each bug since 0.3.0: who found it, how it showed, its cause, the fix, its test and its cost.
 [cost-of-the-fixes.md](cost-of-the-fixes.md) times them together.
-Those that are still open say so, and are among the manual's [limits](../docs/limits.md).
+A note says what was left open when it was written. The manual has today's [open bugs](../docs/bugs.md) and [limits](../docs/limits.md).
 
 | Choosing the subset | |
 |---|---|

@@ -5,3 +5,4 @@
 - **Cause,** by reading. Only the batches' bytes are counted, and not the keys that a row gains, or those of the older segments.
 - **Open.** No fix was tried. Asking for more room would not do, since work that can never fit runs alone. It takes a seal that reads the keys in pieces.
 - **Test.** The last of `tests/cluster/test_memory.py`, expected to fail.
+- **Closed.** A seal now works in pieces, and that expected failure is a plain test.

@@ -8,3 +8,4 @@
   That needs a seal in pieces, which was not tried.
 - **Test.** `tests/cluster/test_memory.py`, with many requests, and with one, which is expected to fail.
 - **Cost.** More and smaller epochs where partitions times the least `--memory` is under 4G, so such an import is slower.
+- **Closed.** A seal now works in pieces, and that expected failure is a plain test.

@@ -1,4 +1,4 @@
-# `--skip-known` keeps a correction that has been withdrawn (open)
+# `--skip-known` keeps a correction that has been withdrawn
 
 - **Found by** a developer of imports (a model), who compared `--skip-known` with a full import.
 - **Shows** when a later file is changed or removed so that it no longer corrects a row of a known file. A full import brings the known file's row back.
@@ -17,3 +17,4 @@
   Both failures have one cause: neither a row nor a mark says to which input its file belonged, so a removed file looks like another import's file.
 - **Next.** Keep that write, but let it name the imports whose rows it may replace. For that, each import must record, under the mark of every file that it corrects, its own number and those rows.
 - **Test.** `tests/transfers/test_known_files.py`: `test_a_correction_that_is_withdrawn_is_taken_back`, expected to fail.
+- **Since 0.7.0** this is the stated rule: `--skip-known` takes nothing back. `test_a_correction_that_is_withdrawn_stays_until_a_full_import` holds it.
