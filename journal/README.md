@@ -66,6 +66,7 @@ A note says what was left open when it was written. The manual has today's [open
 | [reading-files.md](reading-files.md), [export.md](export.md), [filters.md](filters.md) | files as people save them; files that come back the same; what a condition means |
 | [which-files.md](which-files.md), [what-files-hold.md](what-files-hold.md), [readers-second-look.md](readers-second-look.md) | rules in place of the readers' guesses |
 | [client.md](client.md), [pictures.md](pictures.md) | failing over; the report's examples |
+| [a-shorter-manual.md](a-shorter-manual.md), [figures-from-the-manual.md](figures-from-the-manual.md) | halving the manual; the older figures that it no longer holds |
 | [upkeep-by-machine.md](upkeep-by-machine.md), [ailing-nodes.md](ailing-nodes.md), [busy-or-dead.md](busy-or-dead.md) | a cluster that is never whole; a node that is lossy or slow |
 | [operations.md](operations.md), [upgrading.md](upgrading.md) | the launcher, access and backups; two releases in one cluster |
 
@@ -123,7 +124,7 @@ A note says what was left open when it was written. The manual has today's [open
 |---|---|
 | [gpu.md](gpu.md) | scoring and searching on a GPU, kept as a patch because it has never run on one |
 | [shelved-work.md](shelved-work.md) | speed work that is kept as a patch, with an entry for each part |
-| [a-shorter-manual.md](a-shorter-manual.md), [readers-size.md](readers-size.md) | a rewritten manual; what the readers' lines pay for |
+| [readers-size.md](readers-size.md) | what the readers' lines pay for |
 
 [tests-that-were-loosened.md](tests-that-were-loosened.md) reviews earlier changes to tests, and [leads-at-0.5.0.md](leads-at-0.5.0.md) says what became of the suspicions about that release.
 [leads-after-0.5.0.md](leads-after-0.5.0.md) lists the suspicions that nobody has followed up.

@@ -4,7 +4,7 @@
 
 Teams ask the same question of a corpus that has changed by a percent. That cost the whole job again, and nothing kept the picks that they had labelled.
 The aims, after 1% of change at k = 50,000 and 768 dimensions: a fifth of the CPU time, 0.99 of the cold job's gain, 0.98 after 30 refreshes, and nine picks in ten unchanged.
-[refresh.md](../docs/refresh.md) has the design. *Gain* is over a random subset, as a share of the cold job's on the same rows. Every figure is one seed and one run, in process, on a busy Xeon.
+[refresh.md](../docs/selecting.md#refreshing-a-result) has the design. *Gain* is over a random subset, as a share of the cold job's on the same rows. Every figure is one seed and one run, in process, on a busy Xeon.
 `python -m bench.refresh` has the same cases on a cluster. A *month* is 30 days, each with 1% of the rows deleted and 1% added from drifting topics.
 
 ## What is stored: nothing new

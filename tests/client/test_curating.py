@@ -43,7 +43,7 @@ EXTRAS = {"weight": "w", "given": [3, 160, 500, 850], "where": "row < 800", "exc
 
 
 class Definition:
-    """A request as docs/curating.md reads, on the dense matrix of scores."""
+    """A request as docs/selecting.md reads, on the dense matrix of scores."""
 
     def __init__(self, request, given=(), exclude=()):
         eligible = FILTERS[request.where] & ~np.isin(ROW, exclude)

@@ -1,4 +1,4 @@
-"""Runs the code in docs/tutorial.md and docs/python.md as it is written, and checks what it leaves."""
+"""Runs the code in the README and the users' pages as it is written, and checks what it leaves."""
 
 import json
 import os
@@ -86,7 +86,7 @@ def test_the_tutorial(tmp_path):
     then, evaluation = eligible[eligible.row < 6000], rows[rows.url.str.contains("t10k")]
     assert result["value"] == value(then, january.id)
     assert other == value(then, then.index[:500])
-    doubts = pd.read_parquet(tmp_path / "doubts.parquet").set_index("id").doubt
+    doubts = pd.read_parquet(tmp_path / "model.parquet").set_index("id").uncertainty
     cover = (unit(vectors[eligible.row]) @ unit(vectors[rows.row[picks.id]]).T).max(axis=1).clip(0)
     assert both["value"] == pytest.approx(cover @ doubts[eligible.index], rel=1e-9)
     assert doubts[february.id].mean() > 1.2 * doubts[eligible.index].mean()
@@ -116,6 +116,32 @@ def test_the_tutorial(tmp_path):
     page = (tmp_path / "january.html").read_text()
     assert result["snapshot_digest"] in page
     assert f'<img src="{rows.picture[result["ids"][0]]}"' in page
+
+
+def test_the_readme(tmp_path):
+    text = (DOCS.parent / "README.md").read_text().partition("## A first result")[2]
+    ((command, shown),) = re.findall(r"\$ (medoid .*?\n)(.*?)```", text, re.DOTALL)
+    assert run_commands(text, tmp_path, command).stdout.startswith(shown)
+    assert len(pd.read_parquet(tmp_path / "picks.parquet")) == 500
+
+
+def test_the_pages_that_use_the_tutorials_collection(tmp_path):
+    start = (DOCS / "tutorial.md").read_text().partition("## Pick")[0]
+    pages = "".join((DOCS / f"{page}.md").read_text() for page in ("export", "selecting", "dedup"))
+    end = "```sh\nmedoid export unique unique\nmedoid snapshot create copy v1\n```"
+    ran, (_, rows) = run_commands(start + pages + end, tmp_path), sample()
+
+    def read(name):
+        return pd.read_parquet(tmp_path / name)
+
+    original, copy = re.findall(r"created \S+: 6,000 rows, digest (\w+)", ran.stdout)
+    assert original == copy
+    assert set(rows.label[read("coats").id]) == {"coat"}
+    assert "\n".join(read("picks.parquet").id) in ran.stdout  # as `--from` prints them
+    deleted = set((DOCS / "sample/evaluation.txt").read_text().split())
+    before, after = (set(read(f"{name}.parquet").id) for name in ("before", "after"))
+    assert before & deleted and not after & deleted and len(before & after) >= 450
+    assert set(read("unique").id) == set(rows.index) - deleted
 
 
 @pytest.mark.parametrize("form", ["https://x/w_{},h_9/a.jpg", '="{}"', "0{}"])

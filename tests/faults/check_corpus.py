@@ -1,6 +1,6 @@
 """The promises of annotations, `--save-as`, `dedup`, `match`, `downsample` and transfers.
 
-The arithmetic is plain float64, written from docs/dedup.md and docs/annotations.md.
+The arithmetic is plain float64, written from docs/dedup.md.
 Each check yields complaints.
 """
 

@@ -1,6 +1,6 @@
 """Promises 2 to 5 for one result, and whether a refusal is due.
 
-The arithmetic is plain float64, written from docs/objectives.md.
+The arithmetic is plain float64, written from docs/selecting.md.
 """
 
 import json
