@@ -1,6 +1,6 @@
 # A shorter manual
 
-*The changes in this entry are not in the product, apart from fixes of bugs. [shelved-work.md](shelved-work.md) says where they are.*
+*The draft that the first sections describe was [shelved](shelved-work.md). The manual of 0.7.0 was written anew on the same plan, as the last sections say.*
 
 By 0.5.0 the manual had 49,500 words in one flat folder, and the README 1,669. Each fix had added its case to a page, and each attempt to stay short had squeezed
 the sentences instead of dropping the cases. One known issue read: "While it is kept, the purge of a newer collection exits 3 if it has any dropped one."
@@ -38,3 +38,23 @@ With a 1-NN classifier, `python -m bench.long_tail --keep 1 10 30 50` gives `dow
 
 - The table of HTTP routes lacked those of known files, and the table of records had none for jobs, tokens or nodes.
 - The node's systemd unit may write only to its own folder. No page said that an export to a shared folder needs `ReadWritePaths`.
+
+## The operators' and designers' pages of 0.7.0
+
+Fourteen pages with 32,400 words became eleven with 15,000. The folder stayed flat, since subfolders would have broken every saved link for no reader's gain.
+
+The cases that the pages dropped are still true. So each went, unchanged, to a section "The finer rules, as of 0.7.0" in this journal's entry on its subject.
+The check of each promise and the kinds of fault are in [fault-tests.md](fault-tests.md).
+
+The table of faults had four columns, and two of them said "right" and "kept" in ten of fourteen rows. It is now two tables: the faults under which
+both always hold, and the four larger ones. That made room for whole sentences, and shows at a glance where the promise has conditions.
+
+The procedures were run on a local cluster of real processes: tokens, shares, a drain, backups, a restore, a dead machine with an etcd member,
+and four lost disks with `accept-loss`. That, and reading the code, corrected four statements:
+
+| The draft or the old page said | What is so |
+|---|---|
+| A dead machine needs no action | A dead coordinator is never forgotten by itself. On one box, `status` also lists a dead etcd spare or compute-only node until the next `medoid up` |
+| Run `status --wait` after each machine of an upgrade, and add the recovery location as you go | `status` is then unhealthy until the last coordinator has the location, so that wait would time out. The page now adds the location first |
+| An unfinished upgrade refuses imports, `--save-as` and restores | It also refuses refreshes, outside sets, `team set`, tokens that expire and compute-only nodes |
+| A new reader goes into `_READERS` | That table no longer exists. `open_reader` chooses |
