@@ -27,4 +27,4 @@ All of these have since been taken into the product, as their entries say. The p
 
 [The run of 2B x 768](long-rows.md) and [the comparison with 0.4.0](quality-against-0.4.0.md) were made with that code.
 
-`experiments/shorter-manual.patch.xz` has [the rewritten manual](a-shorter-manual.md), which describes that code, so it was shelved too. The stale passages that it lists are corrected in today's pages.
+[A rewritten manual](a-shorter-manual.md) described that code, so it was shelved too. The manual of 0.7.0 has since replaced it.
