@@ -124,3 +124,8 @@ The first run's took 432, and 0.6.0 on the other cluster had done 97% after 452.
 But the import had also changed: IDs are now fetched in a part's turn, and the last files get a second reader. The slowness was even from the second minute on, so it is not the tail. Time both builds on the same machines before the next run at full size.
 
 **Wrong guess:** we gave a job the ID `main-1`, which is too short, and lost four minutes. A rehearsal on one box would have shown it.
+
+## The question for a third run
+
+Did the import become slower between d136f76e and a9a5a6c2, or were its machines slower? An import is most of the cost of a run at full size, so this decides whether that run can be had.
+One box has no tunnel and no grid. So both builds import the same files on the same 50 machines, in turns, from empty disks.
