@@ -118,7 +118,7 @@ The target is 0.2 of the CPU time. The memos work: the last scoring takes 1,428 
 
 These machines have 0.1 cores for each partition, and the brief has 0.64. So a pass cannot take under 8 s here, and the target of 10 s does not apply. The lone tasks would be as slow on any cluster of such machines.
 
-### The import took 687 s, and we do not know why
+### The import took 687 s, which the third run did not repeat
 
 The first run's took 432, and 0.6.0 on the other cluster had done 97% after 452. The hosts stole up to 37% of one machine, against at most 20% in the other cluster, and every epoch waits for its slowest machine.
 But the import had also changed: IDs are now fetched in a part's turn, and the last files get a second reader. The slowness was even from the second minute on, so it is not the tail. Time both builds on the same machines before the next run at full size.
@@ -129,3 +129,18 @@ But the import had also changed: IDs are now fetched in a part's turn, and the l
 
 Did the import become slower between d136f76e and a9a5a6c2, or were its machines slower? An import is most of the cost of a run at full size, so this decides whether that run can be had.
 One box has no tunnel and no grid. So both builds import the same files on the same 50 machines, in turns, from empty disks.
+
+## The third run: the import is no slower
+
+It took 54 machines for 19 minutes, which cost 34 core-hours. The workers' cores had VNNI. Each build ran once, the newer one first.
+
+| 202M x 768 | d136f76e | a9a5a6c2 |
+|---|---|---|
+| Seconds | 450.1 | 450.8 |
+| Until 195M rows were in | 380 | 373 |
+| The median machine's busy core-seconds, and the most | 639, 886 | 629, 946 |
+| Of those, the median machine's nodes | 266 | 263 |
+| GB that the median machine sent | 45.3 | 44.9 |
+
+The builds are level, so the 687 s most likely came from those machines and their hosts. The busiest machine had both cores busy from start to end, and that is the limit here.
+Only two fifths of a machine's busy time is medoid's. The rest is outside its processes, where the tunnel and the web server with the files run. **The second reader did not shorten the tail,** as [the stand-ins](many-parts.md#the-last-files) had predicted for a machine that is slow at everything.

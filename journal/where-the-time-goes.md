@@ -110,3 +110,14 @@ It had been fine on 50 machines. On 496 it crawled, and after 255 s it gave up w
 
 Examining the 1,984 files takes a minute before the first row, and the last hundredth took 100 s. A machine sent about 60 GB for its 6.2 GB of rows.
 **Wrong guess:** that a rehearsal with the full share on each machine would show the import's faults. All three grow with the number of parts that are ready at once.
+
+## The questions for the last run at full size
+
+[Fifty machines](fifty-machines.md) show a gain of 1.15 times, with no overlap between the builds' runs, and their one obstacle, a slow import, did not come back. Neither run of 2B x 768 has answered these, and fewer machines cannot:
+
+1. Does the product's own import work with 496 machines? The last one failed, and then ran with a patch that is not safe beside other writers. All three of its faults grew with the number of parts that are ready at once.
+2. Is a value right, when it is added up from 10,000 partitions that are read from disks?
+3. What do the teams' jobs and inserts wait when a rack is cut off under them, and do equal requests still get equal picks?
+4. What does the released code take for the main job, and how long is its tail? The model for 800 machines needs both.
+
+The rows need 496 such disks. The steps are queued in that order of need, since the machines can be held for 55 minutes at most.

@@ -7,6 +7,7 @@ KIT/run time traffic once --under 'a rack down'   the same, while you cut machin
 KIT/run time once --under borrowed                after starting the --borrowed machines, which only compute
 KIT/run do --logs DIR -- NAME medoid dedup ...    any other module and its words, as a step
 KIT/run check NUMBER --logs DIR                   on each worker
+KIT/run check NUMBER --logs DIR --job main-job-1 --sample 50000      all rows would take half an hour
 KIT/run summary --logs DIR                        with all machines' logs somewhere under DIR
 KIT/run phases --logs DIR                         and where each job's time went
 
@@ -71,6 +72,7 @@ def rehearse(plan: Plan, options: argparse.Namespace) -> bool:
             time_steps(plan, options, ["once"], "a rack paused")
         for number in plan.worker_numbers:
             machine.check_share(plan, number, steps.CHECKED, options.logs)
+            machine.check_share(plan, number, "main-job-1", options.logs, sample=5_000)
     finally:
         for each in machines:
             each.terminate()
@@ -97,6 +99,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--files", type=Path, help="for the generated files, if not in --data")
     parser.add_argument("--logs", type=Path, default=Path("logs"))
     parser.add_argument("--job", default=steps.CHECKED, help="the one to check")
+    parser.add_argument("--sample", type=int, default=0, help="rows of each worker to check, if not all")
     parser.add_argument("--under", default="", help="the fault in force, for the table")
     parser.add_argument("--seconds", type=float, default=60, help="of the teams' traffic")
     parser.add_argument("--per-hour", type=int, default=3_600)
@@ -117,7 +120,7 @@ def main() -> bool:
             files = options.files or options.data
             machine.start(plan, int(options.which[0]), options.kit, options.data, files, logs)
         case "check":
-            machine.check_share(plan, int(options.which[0]), options.job, logs)
+            machine.check_share(plan, int(options.which[0]), options.job, logs, options.sample)
         case "time":
             return time_steps(plan, options, options.which, options.under)
         case "do":

@@ -10,6 +10,7 @@ import sys
 import time
 from pathlib import Path
 
+import numpy as np
 import psutil
 from aiohttp import web
 from joblib import Parallel, delayed
@@ -113,9 +114,20 @@ def start(plan: Plan, number: int, kit: Path, data: Path, files: Path, logs: Pat
             child.wait()
 
 
-def check_share(plan: Plan, number: int, job: str, logs: Path) -> None:
-    """This worker's part of a job's value, from rows that are generated again, with none of medoid's code."""
+def check_share(plan: Plan, number: int, job: str, logs: Path, sample: int = 0) -> None:
+    """This worker's part of a job's value, from rows that are generated again, with none of medoid's code.
+
+    With `sample`, it is an estimate from so many random rows, and has a variance.
+    """
     result, rows = medoid.Client().job(job).wait(), plan.rows_of(number)
-    part = check.value(plan.data, plan.data[result.ids], start=rows.start, stop=rows.stop)
-    found = {"job": job, "rows": len(rows), "part": part, "points": result.points, "value": result.value}
+    picks, variance = plan.data[result.ids], 0.0
+    if sample:
+        some = np.random.default_rng().integers(rows.start, rows.stop, sample)
+        halves = (delayed(check.scores)(plan.data[ids], picks) for ids in np.array_split(some, 2))
+        parts = np.concatenate(Parallel(2, prefer="threads")(halves)) * len(rows)
+        part, variance = parts.mean(), parts.var() / sample
+    else:
+        part = check.value(plan.data, picks, start=rows.start, stop=rows.stop)
+    found = {"job": job, "rows": len(rows), "part": part, "variance": variance}
+    found |= {"points": result.points, "value": result.value}
     (logs / f"check-{job}-{number}.json").write_text(json.dumps(found))

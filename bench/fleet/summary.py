@@ -50,6 +50,8 @@ def _checked(logs: Path) -> list[bool]:
     for job, parts in jobs.items():
         rows, points = sum(part["rows"] for part in parts), parts[0]["points"]
         error = abs(math.fsum(part["part"] for part in parts) / parts[0]["value"] - 1)
-        print(f"the value of {job!r}, over {rows:,} of its {points:,} rows, is off by {error:.1e}")
-        verdicts.append(rows == points and error <= 1e-9)
+        spread = math.sqrt(sum(part["variance"] for part in parts)) / parts[0]["value"]
+        sampled = f", from a sample whose standard error is {spread:.1e}" if spread else ""
+        print(f"the value of {job!r}, over {rows:,} of its {points:,} rows, is off by {error:.1e}{sampled}")
+        verdicts.append(rows == points and error <= 1e-9 + 4 * spread)
     return verdicts
