@@ -5,7 +5,7 @@ import secrets
 import numpy as np
 import pytest
 
-from medoid.errors import Conflict, Forbidden, NotFound
+from medoid.errors import BadRequest, Conflict, Forbidden, NotFound
 from tests.support.annotating import begin_purge, entries
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
@@ -62,10 +62,7 @@ def test_an_answer_in_csv_is_linked_to_what_gave_all_its_rows(cluster, steward, 
     assert left == [[10, 11, 12], [10], [11, 12, 13, 14, 15], [15]]
 
 
-_ONE_LINK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file may be either's answer")
-
-
-@pytest.mark.parametrize("later", ["", pytest.param("-copy", marks=_ONE_LINK)])
+@pytest.mark.parametrize("later", ["", "-copy"])
 def test_an_answer_that_two_matches_gave_is_linked(cluster, steward, tmp_path, later):
     client, vectors, name = cluster.client(), np.eye(2, dtype=np.float32), f"t{secrets.token_hex(4)}"
     (train := client.create_collection(f"{name}-train", 2)).insert([0, 1], vectors)
@@ -75,6 +72,11 @@ def test_an_answer_that_two_matches_gave_is_linked(cluster, steward, tmp_path, l
         test.drop()
     (test := client.create_collection(name + later, 2)).insert([10, 11], vectors)
     train.match(test.name, above=0.5).write(file := tmp_path / "leaks.csv")
+    if later:  # only the user knows whose IDs they are
+        with pytest.raises(BadRequest, match=f"'{name}'.*'{name}-copy', which gave the same answer"):
+            client.import_files(f"{name}-leaks", file, annotates=train.name)
+        assert nearest_in(cluster, f"{name}-leaks") == []
+        client.collection(f"{name}-leaks").link(test.name)
     client.import_files(f"{name}-leaks", file, annotates=train.name)
     begin_purge(test, [10])
     steward.until()

@@ -11,7 +11,7 @@ from medoid.client.collection import Collection
 from medoid.client.cosines import has_cosines_to
 from medoid.client.file_import import FileImport
 from medoid.client.importer import Imported, Progress
-from medoid.client.nearest import links_of
+from medoid.client.nearest import Links, links_of
 from medoid.client.options import FileOptions, file_options
 from medoid.client.transport import Transport, path_of
 from medoid.errors import BadRequest, Conflict, NotFound
@@ -55,7 +55,7 @@ def import_entries(
         if NEAREST in source.schema.attributes:
             links = links_of(transport, source, parent.name)
             fits, as_given = partial(has_cosines_to, transport, source, parent), bool(given["as_given"])
-            _link(found, links.sure or _by_erased(links.erased, source, found, fits, as_given))
+            _link(found, links.sure or _by_unsure(links, source, found, fits, as_given))
         return found
 
     with (files := FileImport(transport, name, annotation, bool(options.get("replace")))).in_turn(
@@ -79,21 +79,23 @@ def _require_parent(annotation: Collection, parent: Collection) -> None:
         raise BadRequest(f"{annotation.name!r} exists, and is no annotation of {parent.name!r}{but}")
 
 
-def _by_erased(
-    erased: list[frozenset[Link]],
+def _by_unsure(
+    found: Links,
     source: Source,
     annotation: Collection,
     fits: Callable[[str], bool],
     as_given: bool,
 ) -> set[Link]:
-    """No answer shows whose the files are, but a purge has taken some. Unlinked, they would keep its IDs."""
-    names = sorted({link.to for links in erased for link in links})
+    """Several answers fit the files, or a purge has taken some. Unlinked, they would keep purged IDs."""
+    erased = found.erased
+    names = found.rivals or sorted({link.to for links in erased for link in links})
     if not names or as_given or annotation.refresh().linked_to:
         return set()
     is_answer = all(set(shard.columns) >= MATCHES for shard in source.files if shard.rows)
     if not (is_answer and all(erased) and len(names) == 1 and fits(names[0])):
+        why = "which gave the same answer" if found.rivals else "whose answer is gone"
         raise BadRequest(
-            f"these files may be from a match against {listed(names)}, whose answer is gone. If `{NEAREST}` "
+            f"these files may be from a match against {listed(names)}, {why}. If `{NEAREST}` "
             f"holds IDs of a collection, run `medoid collection link {annotation.name} COLLECTION`, and "
             "import again. If it does not, add --as-given"
         )

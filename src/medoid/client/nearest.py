@@ -39,6 +39,8 @@ class Links(NamedTuple):
     sure: set[Link]
     erased: list[frozenset[Link]]
     """Unless some answer fits the files: those of each match whose answer is gone, latest first."""
+    rivals: tuple[str, ...] = ()
+    """The collections of which the files may equally well be the answer."""
 
 
 def links_of(transport: Transport, source: Source, parent: str) -> Links:
@@ -82,10 +84,10 @@ def _agreeing(transport: Transport, source: Source, parent: str) -> Links:
                 exact.update([links] * (its == own.keys()))
     fitting = exact or {links for links, rows in given.items() if len(rows) == len(own)}
     # The purge of a collection also reaches its dropped namesakes, so the latest match stands for all.
-    is_one_name = len({link.to for links in fitting for link in links}) == 1
-    if is_one_name or len(fitting) == 1:
+    names = tuple(sorted({link.to for links in fitting for link in links}))
+    if len(names) == 1 or len(fitting) == 1:
         return Links(set(next(filter(fitting.__contains__, given))), [])
-    return Links(set(), [] if fitting or is_unlinked else erased)
+    return Links(set(), [] if fitting or is_unlinked else erased, names)
 
 
 def _had_answer(info: JobInfo) -> bool:
