@@ -7,6 +7,7 @@ import medoid
 from bench.generators.stream import unit
 from medoid.jobs import sweep
 from medoid.jobs.auto import parameter
+from medoid.jobs.request import Request
 from medoid.kernels.exact import has_neighbour
 
 AUTO = {"objective": "coverage", "threshold": "auto"}
@@ -97,3 +98,12 @@ def test_picks_for_a_target_beside_many_given_points_are_idle_only_when_no_candi
     result = points.select(400, given=points.select(1000, **options).ids, **options, **AUTO)
     reached = has_neighbour(vectors[:2000], vectors[2000:], result.request.threshold)
     assert 0 in result.gains and result.value == reached.sum()
+
+
+@pytest.mark.parametrize("pairs", [2, 3, 16, 37])
+def test_picks_are_crowded_only_if_most_have_a_twin_wherever_it_ranks(pairs):
+    rng = np.random.default_rng(0)
+    twins = rng.normal(size=(pairs, 64)).repeat(2, axis=0)
+    for alone in 2 * pairs - 1, 2 * pairs:
+        picks = rng.permutation(np.vstack([twins, rng.normal(size=(alone, 64))])).astype(np.float32)
+        assert parameter.is_crowded(Request(), picks, 0.0) == (alone < 2 * pairs)

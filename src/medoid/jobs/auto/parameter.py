@@ -210,9 +210,9 @@ def is_crowded(request: Request, picks: np.ndarray, worst: float) -> bool:
     far = 1 - worst if objective.unit else -worst
     ratio = _NEAR_COPIES[0][1] if allotted_by(request) else _CROWDED  # a small group is served worse anyway
     near, place = min(_widest_pile(objective, picks), far / ratio), np.arange(len(picks))
-    # To the nearest other pick: any two differ in some bit of their places.
-    halves = [place >> bit & 1 for bit in range((len(picks) - 1).bit_length())]
-    apart = np.min([_distances(objective, picks, picks, 1, (half, 1 - half)) for half in halves], axis=0)
+    # To the nearest other pick. Any two meet once, at the highest bit in which their places differ.
+    runs = [place >> bit for bit in range((len(picks) - 1).bit_length())]
+    apart = np.min([_distances(objective, picks, picks, 1, (run, run ^ 1)) for run in runs], axis=0)
     return bool(np.mean(apart < near) > 0.5)
 
 
