@@ -252,3 +252,16 @@ def test_float_codes_stay_floats_when_another_argument_must_be_converted(name):
 def test_an_unknown_kernel_is_named():
     with with_kernel("sse9"), pytest.raises(BadRequest, match="sse9"):
         kernel()
+
+
+@pytest.mark.parametrize("name", KERNELS[:-1])
+def test_threads_share_the_sorting_of_many_visits_and_the_unpacking_of_many_rows(name):
+    rng = np.random.default_rng(0)
+    points = Space.around(vectors := rng.normal(size=(30_001, 8)), False).encode(vectors)
+    packed, found = rng.integers(256, size=(len(points), 5), dtype=np.uint8), []
+    for each, threads in ("numpy", 1), (name, 3):
+        with with_kernel(each):
+            visits = search.near_groups(points, points[:97], np.arange(97), 1, points.norm + 1, threads)
+            found.append([*visits, coarse.unpack(packed, 4, 2, threads)])
+    assert len(visits[1]) > 3 << 18
+    assert all(map(np.array_equal, *found))

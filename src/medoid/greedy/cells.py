@@ -109,13 +109,17 @@ class Search:
             return self
         home, visited, visitor = self.visits
         cell = search.nearest(self._narrow(sites), self.centres, self.threads)[0][site]
-        lacking = np.delete(np.arange(len(site), dtype=np.int32), visitor[visited == cell[visitor]])
-        lacking = lacking[search.sort_by_cell(cell[lacking], len(self.centres))]
-        places = _keys(visited, visitor).searchsorted(_keys(cell[lacking], lacking))
-        return replace(
-            self,
-            visits=(home, np.insert(visited, places, cell[lacking]), np.insert(visitor, places, lacking)),
-        )
+        away = np.flatnonzero(cell != home).astype(np.int32)
+        away = away[search.sort_by_cell(cell[away], len(self.centres))]
+        cells = np.arange(len(self.centres), dtype=np.int32)
+        # There are far more visits than points, so each cell's are only searched.
+        runs = np.split(visitor, visited.searchsorted(cells[1:]))
+        for place, more in enumerate(np.split(away, cell[away].searchsorted(cells[1:]))):
+            run = runs[place]
+            at = run.searchsorted(more)
+            if (lacks := at == run.searchsorted(more, "right")).any():
+                runs[place] = np.insert(run, at[lacks], more[lacks])
+        return replace(self, visits=(home, cells.repeat(list(map(len, runs))), np.concatenate(runs)))
 
     def probes(self, sites: Codes, own: np.ndarray | None = None) -> Probes | None:
         """`own` has the point that each site was made from, or -1."""
@@ -142,10 +146,6 @@ class Search:
 
     def _narrow(self, codes: Codes) -> Codes:
         return sketches.narrow(codes, self.sketch, self.threads)
-
-
-def _keys(cell: np.ndarray, point: np.ndarray) -> np.ndarray:
-    return cell.astype(np.int64) << 32 | point
 
 
 def _cell_count(points: Codes, sites: Codes, pairs: float) -> int:

@@ -24,12 +24,12 @@ def pack(codes: Codes, bits: int, packed: np.ndarray, threads: int = 1) -> np.nd
     return scale
 
 
-def unpack(packed: np.ndarray, size: int, bits: int) -> np.ndarray:
+def unpack(packed: np.ndarray, size: int, bits: int, threads: int = 1) -> np.ndarray:
     """The values of codes, from the first `size` bytes of each row."""
     if bits not in _STEP:
         return np.ascontiguousarray(packed[:, :size]).view(np.int8 if bits == 8 else np.float32)
     values = on_lines(len(packed), size * 8 // bits)
-    loops(reference).unpack(packed, bits, values)
+    loops(reference).unpack(packed, bits, values, threads)
     return values
 
 

@@ -138,7 +138,7 @@ def pack(
     packed[:, : width // in_byte] = sum((level[:, at::in_byte] + half) << bits * at for at in range(in_byte))
 
 
-def unpack(packed: ndarray, bits: int, values: ndarray) -> None:
+def unpack(packed: ndarray, bits: int, values: ndarray, threads: int) -> None:
     digits = packed[:, : values.shape[1] * bits // 8, None] >> np.arange(0, 8, bits) & (1 << bits) - 1
     values[:] = (2 * digits + 1 - (1 << bits)).reshape(values.shape)
 

@@ -185,7 +185,9 @@ class Numbering(msgspec.Struct, frozen=True, array_like=True):
         return np.where(numbers == NO_TWIN, numbers, leaf * np.uint32(self.most) + place)
 
 
-def sample_in(table: pa.Table, space: Space, dim: int, numbering: Numbering | None = None) -> Sample:
+def sample_in(
+    table: pa.Table, space: Space, dim: int, numbering: Numbering | None = None, threads: int = 1
+) -> Sample:
     """`space` is the frame's. Each leaf has chosen its own number of bits.
 
     With a `numbering` the rows come in its order, and each only once, in its first role.
@@ -195,7 +197,7 @@ def sample_in(table: pa.Table, space: Space, dim: int, numbering: Numbering | No
     table = table.select(["rows", "unit"])
     parts = [table if len(kinds) == 1 else table.filter(bits == kind) for kind in kinds]
     sample = Sample.join(
-        [_sample(part, kind, space, dim, numbering) for part, kind in zip(parts, kinds, strict=True)]
+        [_sample(part, kind, space, dim, numbering, threads) for part, kind in zip(parts, kinds, strict=True)]
     )
     return (
         sample[first_roles(sample.rows["number"], sample.rows["role"])] if numbering and kinds[1:] else sample
@@ -211,7 +213,9 @@ def _bytes(records: np.ndarray) -> np.ndarray:
     return records.view(np.uint8).reshape(len(records), records.itemsize)
 
 
-def _sample(table: pa.Table, bits: int, space: Space, dim: int, numbering: Numbering | None) -> Sample:
+def _sample(
+    table: pa.Table, bits: int, space: Space, dim: int, numbering: Numbering | None, threads: int
+) -> Sample:
     space = Space(space.unit, None) if bits == FLOAT_BITS else space
     records, counts = unblob(table["rows"], _record_type(space.row_bytes(dim, bits)))
     unit, number = np.repeat(table["unit"].to_numpy(), counts), records["number"].copy()
@@ -224,7 +228,7 @@ def _sample(table: pa.Table, bits: int, space: Space, dim: int, numbering: Numbe
     rows["weight"] = _lengthen(records["weight"]) * unit
     rows["opening"] = _lengthen(records["opening"] & np.uint16((1 << _ROLE_SHIFT) - 1))
     rows["ceiling"] = _lengthen(records["ceiling"])
-    values = coarse.unpack(_bytes(records), records["values"].shape[1], bits)
+    values = coarse.unpack(_bytes(records), records["values"].shape[1], bits, threads)
     return Sample(Codes(values, records["scale"].copy(), records["norm"].copy()), space, rows)
 
 

@@ -135,7 +135,7 @@ class RootOrder(msgspec.Struct, frozen=True, array_like=True, tag="challengers")
         sent = inputs.joined("sent")
         picks, sample = (
             wire.candidates_in(sent, job.schema),
-            wire.sample_in(sent, centres.space, job.schema.dim),
+            wire.sample_in(sent, centres.space, job.schema.dim, threads=inputs.threads),
         )
         check_intake(self.intake, len(picks), len(sample))
         best = centres.challengers(picks.vectors, np.arange(len(picks)), _Sizes.of(job).pool, inputs.threads)

@@ -97,7 +97,7 @@ class MergeOrder(msgspec.Struct, frozen=True, array_like=True, tag="merge"):
             demand, judges = self._sifted(inputs, problem, frame, candidates)
         else:
             self.intake.check(len(candidates), wire.rows_in(received, job.schema.dim))
-            demand = wire.sample_in(received, frame.space, job.schema.dim, self.numbering)
+            demand = wire.sample_in(received, frame.space, job.schema.dim, self.numbering, inputs.threads)
             judges = demand[apart := np.flatnonzero(demand.rows["role"] == Role.JUDGE)]
             demand.rows["weight"][apart] = 0  # which spares a copy of all the others
         return candidates, merge.offers(problem, candidates, twins, demand, self.wanted), judges

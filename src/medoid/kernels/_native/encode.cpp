@@ -148,17 +148,22 @@ void pack(In<int8_t, 2> values, In<float> scale, int bits, double step, Out<uint
   });
 }
 
-void unpack(In<uint8_t, 2> packed, int bits, Out<int8_t, 2> values) {
+void unpack(In<uint8_t, 2> packed, int bits, Out<int8_t, 2> values, int threads) {
   const int64_t rows = values.shape(0), width = values.shape(1);
   require(int64_t(packed.shape(0)) == rows && width % 4 == 0 && int64_t(packed.shape(1)) * 8 >= width * bits, "wrong shape");
   with_bits(bits, [&](auto bits) {
-    constexpr int kMost = (1 << bits()) - 1, kInByte = 8 / bits();
-    for (int64_t index = 0, size = width / kInByte; index < rows; index++) {
-      const uint8_t* __restrict from = packed.data() + index * packed.shape(1);
-      int8_t* __restrict to = values.data() + index * size * kInByte;
-      for (int64_t i = 0; i < size; i++)
-        MEDOID_UNROLL for (int j = 0; j < kInByte; j++) to[i * kInByte + j] = 2 * (from[i] >> bits() * j & kMost) - kMost;
-    }
+    constexpr int64_t kRows = 8 * kChunk;  // or several threads would wait for the same huge page
+    parallel(divide_up(rows, kRows), threads, [&](Tasks& tasks) {
+      constexpr int kMost = (1 << bits()) - 1, kInByte = 8 / bits();
+      const int64_t size = width / kInByte;
+      for (int64_t task; tasks.next(task);)
+        for (int64_t index = task * kRows, stop = std::min(rows, index + kRows); index < stop; index++) {
+          const uint8_t* __restrict from = packed.data() + index * packed.shape(1);
+          int8_t* __restrict to = values.data() + index * size * kInByte;
+          for (int64_t i = 0; i < size; i++)
+            MEDOID_UNROLL for (int j = 0; j < kInByte; j++) to[i * kInByte + j] = 2 * (from[i] >> bits() * j & kMost) - kMost;
+        }
+    });
   });
 }
 

@@ -1,6 +1,4 @@
 // For each point: its nearest site, its few nearest sites, or its distance to every site.
-#include <numeric>
-
 #include "scan.h"
 
 MEDOID_BEGIN
@@ -132,16 +130,33 @@ int64_t near_groups(In<Code, 2> point_values, In<float> point_scale, In<float> p
   require_groups(group, sites.rows, groups);
   std::vector<Visits> lists(divide_up(points.rows, kBlock));
   scan<NearGroups>(points, sites, threads, groups, group.data(), float(stretch), slack.data(), home.data(), lists.data());
-  std::vector<int64_t> next(groups + 1);
-  for (const Visits& list : lists)
-    for (const uint32_t visit : list) next[visit / kBlock]++;
-  std::exclusive_scan(next.begin(), next.end(), next.begin(), int64_t{0});
-  if (next.back() > int64_t(visits.shape(1))) return next.back();
+
+  // A counting sort, in which each part of the points has its own places in every group.
+  constexpr int64_t kSortedAtOnce = 1 << 18;
+  int64_t count = 0;
+  for (const Visits& list : lists) count += list.size();
+  if (count > int64_t(visits.shape(1))) return count;
+  const int64_t parts = std::clamp<int64_t>(count / std::max(kSortedAtOnce, 16 * groups), 1, std::max(threads, 1));
+  std::vector<int64_t> places(parts * groups);
+  const auto each_visit = [&](auto work) {
+    parallel(parts, threads, [&](Tasks& tasks) {
+      for (int64_t part; tasks.next(part);) {
+        int64_t* const next = &places[part * groups];
+        for (size_t block = lists.size() * part / parts, stop = lists.size() * (part + 1) / parts; block < stop; block++)
+          for (const uint32_t visit : lists[block]) work(next[visit / kBlock], block * kBlock + visit % kBlock);
+      }
+    });
+  };
+  each_visit([](int64_t& next, int32_t) { next++; });
+  std::vector<int64_t> start(groups + 1);
+  for (int64_t row = 0, at = 0; row < groups; start[++row] = at)
+    for (int64_t part = 0; part < parts; part++) at += std::exchange(places[part * groups + row], at);
   int32_t *const visited = visits.data(), *const visitor = visited + visits.shape(1);
-  for (int64_t row = 0; row < groups; row++) std::fill(visited + next[row], visited + next[row + 1], row);
-  for (size_t block = 0; block < lists.size(); block++)
-    for (const uint32_t visit : lists[block]) visitor[next[visit / kBlock]++] = block * kBlock + visit % kBlock;
-  return next.back();
+  each_visit([=](int64_t& next, int32_t point) { visitor[next++] = point; });
+  parallel(groups, parts, [&](Tasks& tasks) {
+    for (int64_t row; tasks.next(row);) std::fill(visited + start[row], visited + start[row + 1], row);
+  });
+  return count;
 }
 
 template <class Code>
