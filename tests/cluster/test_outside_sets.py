@@ -12,6 +12,7 @@ from tests.support.backups import back_up
 from tests.support.cluster import team_client
 from tests.support.outside import AVOIDED, COLUMNS, DIM, GIVEN, POOL, ROWS, TARGET, points
 from tests.support.purging import Crowd, scan
+from tests.support.stepping import Stepper
 
 pytestmark = pytest.mark.simulated
 
@@ -191,7 +192,8 @@ def test_a_purge_of_an_outside_row_reaches_the_job(cluster, steward, client, tmp
 def test_a_full_quota_refuses_the_rows_and_keeps_none(cluster, rows, client):
     reader, held = team_client(cluster, "read", "small").collection("rows"), len(pieces(cluster))
     client.set_team("small", disk=1 << 20)
-    cluster.restart("coordinator")  # so that it knows the limit now
+    Stepper(cluster).hand_back()  # only a steward's count refuses, and an earlier test may have its place
+    cluster.up()  # the coordinator has been killed, so it knows the limit now
     client.create_collection("large", DIM).insert(
         range(20 * ROWS), many := np.tile(POOL.astype("f4"), (20, 1))
     )
