@@ -56,11 +56,14 @@ class Backups(threading.Thread):
         rig.start([seat for seat in rig.seats() if seat not in away])
         rig.wait_healthy(only_up=True, away=away)
         rig.run("catalog", "restore", file, "--with-tokens")
-        workload.eraser.check_restored()
+        workload.check_restored()
+        restored = {}
         for shape in workload.shapes:
             user = workload.user(shape)
             name = until_done(lambda user=user: user.snapshot(as_of=backup))["snapshot"]
+            restored[shape.name] = name
             earlier = [name for owner, name in snapshots if owner is shape]
             for each in name, earlier[-1], rng.choice(earlier):
                 until_done(lambda user=user, each=each: user.export(each))
                 until_done(lambda user=user, each=each: user.job(draw_request(rng, user.shape), each))
+        workload.go_on(restored)

@@ -286,6 +286,31 @@ def power_cut(rig, seats, rng):
         yield
 
 
+def blackout(rig, seats, rng):
+    """All are killed at once."""
+    return kill(rig, rig.seats(), rng)
+
+
+@contextlib.contextmanager
+def blackout_twice(rig, seats, rng):
+    """The second comes while the cluster recovers from the first."""
+    with restart(rig, rig.seats(), rng):
+        while not any(map(_listens, rig.seats("node"))):
+            time.sleep(0.05)
+        time.sleep(rng.uniform(0, 4))
+    with blackout(rig, seats, rng):
+        yield
+
+
+@contextlib.contextmanager
+def blackout_wipe(rig, seats, rng):
+    """The seats' disks do not survive it."""
+    with blackout(rig, seats, rng):
+        for seat in seats:
+            shutil.rmtree(seat.data)
+        yield
+
+
 def _listens(seat):
     with socket.socket() as probe:
         return probe.connect_ex((seat.host, seat.port)) == 0
@@ -320,9 +345,10 @@ RECORD_FLIPS = {
     fault.__name__: fault for fault in (flip_records, flip_records_offline, flip_records_blackout)
 }
 STRAINS = {fault.__name__: fault for fault in (overload, flood, slow_disk, power_cut)}
+BLACKOUTS = {fault.__name__: fault for fault in (blackout, blackout_twice, blackout_wipe)}
 _OTHERS = {"lossy": functools.partial(_cut, out="numgen random mod 10 < 3"), "move": move, "unmount": unmount}
-ON_REQUEST = STRAINS | RENAMINGS | RECORD_FLIPS | _OTHERS
+ON_REQUEST = STRAINS | RENAMINGS | RECORD_FLIPS | BLACKOUTS | _OTHERS
 """These are run only if they are asked for, and do not overlap with others."""
 NEED_ISOLATION = {*CUTS, "full_disk", "lossy"}
-LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline", "unseat", *RECORD_FLIPS}
+LOSE_DATA = {"wipe", "old_disk", "flip", "flip_offline", "unseat", "blackout_wipe", *RECORD_FLIPS}
 NEED_A_DISK = LOSE_DATA | {"full_disk", "slow_disk"}

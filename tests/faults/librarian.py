@@ -56,6 +56,12 @@ class Librarian:
             )
             until_done(lambda kept=(job, request, snapshot): user.read_again(*kept))
 
+    def check_restored(self):
+        def endings():
+            return list({ending_of(self._access.client_with(token).collections) for token in self._revoked})
+
+        self._expect("a revoked token stays so after a restore", ["Unauthorized"], endings)
+
     def _discard(self, job, _, snapshot):
         user = self._user
         self._expect("a kept job can be deleted", None, lambda: user.client.job(job).delete())

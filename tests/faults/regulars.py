@@ -16,7 +16,7 @@ from tests.faults.rivals import Rivals
 from tests.faults.user import outcome
 from tests.support.copies import assert_covers
 
-_PLAIN = {"objective": "cosine", "routing": "region"}
+PLAIN = {"objective": "cosine", "routing": "region"}
 _THRESHOLD = 0.95
 
 
@@ -54,7 +54,7 @@ class Regulars(Rivals):
         for turn in self._turns(rng, lambda turn: warm < 2 and turn < 30):  # noqa: B023
             if turn % 6 == 0:
                 objective = {"objective": "rbf", "gamma": 0.1} if turn % 12 else {}
-                request, earlier = _PLAIN | objective | {"k": 150, "seed": rng.randrange(1000)}, {}
+                request, earlier = PLAIN | objective | {"k": 150, "seed": rng.randrange(1000)}, {}
             if "ids" in (reply := self._job(user, request | earlier)):
                 warm += "refresh" in reply["routes"]
                 earlier = {"refresh": user.last_result.to_json()}
@@ -77,37 +77,56 @@ class Regulars(Rivals):
                 {"k": 20, "avoid_from": outside, "avoid_threshold": 0.9, "where": "source = 'web'"},
                 {"k": 8, "given_from": outside, "objective": "rbf", "gamma": 0.1},
             ]
-            self._job(user, _PLAIN | {"seed": rng.randrange(1000)} | extras[turn % len(extras)])
+            self._job(user, PLAIN | {"seed": rng.randrange(1000)} | extras[turn % len(extras)])
 
     def _update(self, rng, user):
-        shape, collection = user.shape, user.collection
-        against = shape.outside(200, 1)
-        unique, near = f"{shape.name}-unique", f"{shape.name}-near"
-
-        def state(job, name):
-            """The rows that it judged, and all the entries after it."""
-            rows = self._access.rows(shape.name, outcome(job, None).snapshot).sort_by("$id")
-            saved = user.client.collection(name)
-            entries = pa.concat_tables(saved.read_rows(saved.snapshot().name)).sort_by("$id")
-            vectors = rows["$vector"].combine_chunks().flatten().to_numpy().reshape(len(rows), -1)
-            return rows["$id"].to_numpy(), vectors, entries
-
-        def is_covered(options):
-            ids, vectors, entries = state(collection.submit_dedup(**options), unique)
-            others = ids.searchsorted(entries["representative"])
-            assert ids.tolist() == entries["$id"].to_pylist()
-            assert ids[others].tolist() == entries["representative"].to_pylist()
-            columns = np.arange(len(ids)), entries["kept"], others, entries["similarity"]
-            assert_covers(pa.table(list(columns), list("abcd")), vectors, _THRESHOLD)
-            return True
-
-        def is_whole(options):
-            ids, vectors, entries = state(collection.submit_match(against, **options), near)
-            whole = medoid.Points(vectors, ids, threads=1).match(against, above=0.8).to_arrow().sort_by("id")
-            return entries.select(["$id", "nearest", "similarity"]).columns == whole.columns
-
+        verdicts = Verdicts(user, self._access, self._daily.name)
         for turn in self._turns(rng, lambda turn: turn < 2):
-            dedup = {"update": unique} if turn else {"threshold": _THRESHOLD, "save_as": unique}
-            match = {"update": near} if turn else {"above": 0.8, "save_as": near}
-            user.expect("every row has a kept representative", True, lambda: is_covered(dedup))  # noqa: B023
-            user.expect("an updated match equals a whole one", True, lambda: is_whole(match))  # noqa: B023
+            verdicts.judge(saved=verdicts.names if turn else ())
+
+
+class Verdicts:
+    """The annotations of a dedup and of a match, which a user keeps up to date."""
+
+    def __init__(self, user, access, prefix):
+        self._user, self._access, self._against = user, access, user.shape.outside(200, 1)
+        self.names = self.unique, self.near = f"{prefix}-unique", f"{prefix}-near"
+
+    def judge(self, saved):
+        """Update those that are `saved`, and save the others."""
+        unique, near = self.names
+        dedup = {"update": unique} if unique in saved else {"threshold": _THRESHOLD, "save_as": unique}
+        match = {"update": near} if near in saved else {"above": 0.8, "save_as": near}
+        user, rows = self._user, self._user.collection
+        user.expect(
+            "every row has a kept representative", True, lambda: self.is_covered(rows.submit_dedup(**dedup))
+        )
+        user.expect(
+            "an updated match equals a whole one",
+            True,
+            lambda: self._is_whole(rows.submit_match(self._against, **match)),
+        )
+
+    def entries(self, name):
+        saved = self._user.client.collection(name)
+        return pa.concat_tables(saved.read_rows(saved.snapshot().name)).sort_by("$id")
+
+    def is_covered(self, job):
+        ids, vectors, entries = self._state(job, self.unique)
+        others = ids.searchsorted(entries["representative"])
+        assert ids.tolist() == entries["$id"].to_pylist()
+        assert ids[others].tolist() == entries["representative"].to_pylist()
+        columns = np.arange(len(ids)), entries["kept"], others, entries["similarity"]
+        assert_covers(pa.table(list(columns), list("abcd")), vectors, _THRESHOLD)
+        return True
+
+    def _is_whole(self, job):
+        ids, vectors, entries = self._state(job, self.near)
+        whole = medoid.Points(vectors, ids, threads=1).match(self._against, above=0.8).to_arrow()
+        return entries.select(["$id", "nearest", "similarity"]).columns == whole.sort_by("id").columns
+
+    def _state(self, job, name):
+        """The rows that it judged, and all the entries after it."""
+        rows = self._access.rows(self._user.shape.name, outcome(job, None).snapshot).sort_by("$id")
+        vectors = rows["$vector"].combine_chunks().flatten().to_numpy().reshape(len(rows), -1)
+        return rows["$id"].to_numpy(), vectors, self.entries(name)

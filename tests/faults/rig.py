@@ -17,7 +17,7 @@ from medoid.cli.launcher.planning import record
 from medoid.cli.launcher.ports import choosing_ports
 from medoid.client.discovery import connect
 from medoid.client.layout import Home, Layout, Slot
-from tests.faults import network
+from tests.faults import network, power
 from tests.support.cluster import MEDOID, clean_env, run_medoid, start_server
 
 MACHINES = ("m0", "m1", "m2", "m3")
@@ -62,6 +62,8 @@ class Rig:
     With `wide`, coordinators and nodes act as they would in a large cluster; see `wide`.
     With `shrunk`, all act as they would on large data too; see `shrunk`.
     With `counted`, they take further short cuts, and count them; see `counted`.
+    With `volatile`, a seat that is killed loses what it had not synced; see `power`. So does the recovery
+    location, when the last coordinator is killed.
     With `spare`, the fourth machine has an etcd spare, which takes the seat of a member after a few seconds.
     With `racks`, each of the four is a rack of so many machines. A seat is then a machine, of two nodes
     or, in a large rack, of one.
@@ -80,8 +82,9 @@ class Rig:
         cores=(1,),
         kernels=("",),
         racks=0,
+        volatile=False,
     ):
-        self._racks, self.dead = racks, []
+        self._racks, self._volatile, self.dead = racks, volatile, []
         self._nodes_each = NODES_EACH if racks <= IN_A_RACK else 1
         self.folder, self._home, self._postal, self._wide = folder, Home(folder), postal, wide
         self._shrunk, self._serials, self._cores = shrunk, itertools.count(), itertools.cycle(cores)
@@ -108,7 +111,13 @@ class Rig:
         network.open_router()
         for number, seat in enumerate(self.all_seats):
             seat.host, seat.enter = network.attach(number, self.folder / "disks" / f"net-{number}")
-            network.mount_disk(seat.disk)
+            (power.make_disk if self._is_volatile(seat) else network.mount_disk)(seat.disk)
+        if self._volatile:
+            (self.folder / "recovery").mkdir()
+            power.make_disk(self.folder / "recovery")
+
+    def _is_volatile(self, seat):
+        return self._volatile and seat.role != "coordinator"
 
     def _reserve_ports(self):
         with choosing_ports(self._home) as ports:
@@ -142,6 +151,8 @@ class Rig:
         """Start those that are not running, as a service manager would."""
         for seat in seats:
             if seat.process is None or seat.process.poll() is not None:
+                if self._is_volatile(seat):  # what a fault has done to the disk must last
+                    power.flush(seat.disk)
                 with (self.folder / "logs" / f"{seat.name}.log").open("a") as log:
                     env = clean_env() | (
                         {"MEDOID_KERNEL": next(self._kernels)} if seat.role == "node" else {}
@@ -194,6 +205,10 @@ class Rig:
         for seat in seats:
             if seat.process:
                 seat.process.wait()
+        disks = [seat.disk for seat in seats if self._is_volatile(seat)]
+        if self._volatile and all(seat.process.poll() is not None for seat in self.seats("coordinator")):
+            disks.append(self.folder / "recovery")
+        power.fail(disks)
 
     def kill_for_good(self, seats):
         """With `racks`. They stay members, and the cluster counts as healed once it is safe without them."""

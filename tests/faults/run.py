@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 from medoid.kernels._native import KERNELS
-from tests.faults import network
+from tests.faults import network, power
 from tests.faults.backups import Backups
 from tests.faults.corpus import Corpus
 from tests.faults.draws import tight_capacity
@@ -27,10 +27,13 @@ from tests.faults.late import FLUSH, users_post
 from tests.faults.regulars import Regulars
 from tests.faults.rig import IN_A_RACK, MACHINES, Rig
 from tests.faults.rivals import Rivals
+from tests.faults.savers import Savers
 from tests.faults.schedule import draw_schedule
 from tests.faults.user import Access
+from tests.faults.veterans import Veterans
 from tests.faults.workload import Workload
 
+WORKLOADS = {kind.__name__.lower(): kind for kind in (Corpus, Governed, Veterans, Regulars, Savers, Rivals)}
 PROBE_K = 500
 CORES = 1, 2, 1, 3, 1, 4, 2
 """So a task that is run again, or replayed on one thread, mostly has another number of threads."""
@@ -142,23 +145,19 @@ def run(args, steps):
         "spare": bool({"unseat", "power_cut"} & kinds),
         "wide": args.wide,
         "shrunk": args.shrunk,
-        "counted": args.regulars,
+        "counted": args.regulars or args.veterans,
         "racks": args.racks * args.in_a_rack,
+        "volatile": args.volatile,
     }
     with Rig(folder, args.inside, cores=CORES, kernels=KERNELS[:-1] or KERNELS, **modes) as rig:
         rig.start(rig.seats())
         rig.wait_healthy()
         recorder = Recorder(folder / "history.jsonl")
-        if args.shrunk or args.regulars:
-            recorder.note("shrunk", pools=args.regulars)
+        if args.shrunk or modes["counted"]:
+            recorder.note("shrunk", pools=modes["counted"])
         access = Access(rig.urls, rig.token, rig.ca_file)
         options = {"seed": seed, "scale": args.scale, "pace": args.pace, "extremes": args.extremes}
-        if args.corpus:
-            workload = Corpus(recorder, access, folder / "disks/location", **options)
-        elif args.governed:
-            workload = Governed(recorder, access, folder / "disks/location", **options)
-        elif args.rivals or args.regulars:
-            kind = Regulars if args.regulars else Rivals
+        if kind := next((kind for name, kind in WORKLOADS.items() if getattr(args, name)), None):
             workload = kind(recorder, access, folder / "disks/location", **options)
         else:
             workload = Workload(recorder, access, **options)
@@ -213,6 +212,9 @@ def main():
     parser.add_argument("--governed", action="store_true", help="add revocations, and purges beside imports")
     parser.add_argument("--rivals", action="store_true", help="add imports that overlap, stop and resume")
     parser.add_argument("--regulars", action="store_true", help="add refreshes, outside sets and updates")
+    parser.add_argument("--veterans", action="store_true", help="--regulars, with revocations and purges")
+    parser.add_argument("--savers", action="store_true", help="only write, import, purge and revoke")
+    parser.add_argument("--volatile", action="store_true", help="each kill drops the unsynced writes")
     parser.add_argument("--wide", action="store_true", help="drive jobs as in a large cluster")
     parser.add_argument("--shrunk", action="store_true", help="--wide, and plan jobs as on large data")
     parser.add_argument("--hold", type=float, default=0, help="seconds for each step; default: 0.3 to 12")
@@ -229,7 +231,9 @@ def main():
         parser.error("--regulars has no user who purges, so it needs --quick, and goes with no restore")
     if args.racks and (args.restore or {"replace_node", *RENAMINGS}.intersection(kinds)):
         parser.error("--racks goes with no restore, and with no --kinds that replace or rename nodes")
-    if (args.racks or NEED_ISOLATION.intersection(kinds)) and not args.inside:
+    if args.volatile and ({"full_disk", "unmount"}.intersection(kinds) or not power.can_fail()):
+        parser.error("--volatile needs root, loop devices and ext4, and goes with no full_disk or unmount")
+    if (args.racks or args.volatile or NEED_ISOLATION.intersection(kinds)) and not args.inside:
         if not network.can_isolate():
             parser.error("cuts and full disks need root, namespaces, ip and nft; choose other --kinds")
         os.execvp(

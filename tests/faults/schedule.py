@@ -4,7 +4,7 @@ import itertools
 import random
 from dataclasses import dataclass
 
-from tests.faults.faults import LOSE_DATA, NEED_A_DISK, RECORD_FLIPS
+from tests.faults.faults import BLACKOUTS, LOSE_DATA, NEED_A_DISK, RECORD_FLIPS
 from tests.faults.rig import MACHINES, NODES_EACH
 
 TARGETS = ("node", "coordinator", "etcd", "machine")
@@ -76,6 +76,8 @@ def _targets(kind):
         return ["nodes"]
     if kind == "unseat" or kind in RECORD_FLIPS:
         return ["etcd"]
+    if kind in BLACKOUTS:
+        return ["machine"]
     if kind == "late":  # etcd sends no requests of medoid's
         return ["node", "coordinator", "coordinator", "machine"]
     return [target for target in TARGETS if target != "coordinator" or kind not in NEED_A_DISK]

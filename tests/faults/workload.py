@@ -67,6 +67,16 @@ class Workload:
         roles = [(self.write, None, None)] * writers + [(self.write, None, 0.3)] * 2
         roles += [(self.read, None, None)] * (readers - 1) + [(self.read, "guests", None)]
         roles += [(self.keep_snapshots, None, None), (self.archive, "guests", None)]
+        self._start_keepers()
+        for number, role in enumerate(roles):
+            self._spawn(self._act, number, *role)
+        for number, patience in enumerate([None, 0.3]):
+            self._spawn(self._reuse, number, patience)
+        for shape in (shape for shape in self.shapes if shape.grows_to):
+            self._spawn(self._grow, shape)
+
+    def _start_keepers(self):
+        """The users who purge, keep jobs and revoke tokens."""
         self.eraser = self.ERASER(self, model.reused_shape(f"{self._prefix}-purged"))
         self.eraser.prepare()
         shelf = dataclasses.replace(
@@ -74,14 +84,8 @@ class Workload:
         )
         self._librarian = Librarian(self, self._access, shelf)
         self._librarian.prepare()
-        for number, role in enumerate(roles):
-            self._spawn(self._act, number, *role)
-        for number, patience in enumerate([None, 0.3]):
-            self._spawn(self._reuse, number, patience)
         self._spawn(self._repeat, self.eraser, "eraser")
         self._spawn(self._repeat, self._librarian, "librarian")
-        for shape in (shape for shape in self.shapes if shape.grows_to):
-            self._spawn(self._grow, shape)
 
     def _spawn(self, life, *arguments):
         """A user who dies would leave its promises unchecked, so that goes into the history."""
@@ -137,6 +141,14 @@ class Workload:
         if self._librarian:
             self._librarian.review()
         self.recorder.note("finished")
+
+    def check_restored(self):
+        """What a restore must not bring back."""
+        self.eraser.check_restored()
+        self._librarian.check_restored()
+
+    def go_on(self, snapshots):
+        """What further users do after a restore, given each collection's first snapshot since."""
 
     def named_snapshots(self):
         """Those that have been read, and that nobody deletes."""
