@@ -56,7 +56,7 @@ def deal(draw: random.Random, deck: Sequence) -> Iterator:
 class Load:
     def __init__(self, options: argparse.Namespace) -> None:
         self.name, _, self.snapshot = options.target.partition("@")
-        self.data = Corpus(options.points, options.dim)
+        self.data = Corpus(options.points, options.dim, options.data_seed)
         self.random = random.Random(options.seed)
         self.kinds = deal(self.random, [kind for kind, (count, _, _) in KINDS.items() for _ in range(count)])
         # With draws of their own, so that both mixes have the same jobs otherwise.
@@ -77,7 +77,7 @@ class Load:
         earlier = {k: collection.select(k, snapshot=self.snapshot) for k in sizes}
         for result in earlier.values():
             self.note("cold", result, result.seconds, fresh=False)
-        others = Corpus(2 * options.points, options.dim, dtype=collection.schema.vector_type)
+        others = Corpus(2 * options.points, options.dim, options.data_seed, collection.schema.vector_type)
         ids = np.random.default_rng(options.seed).choice(options.points, options.points // 100, False)
         for some in np.array_split(ids, len(ids) // 50_000 + 1):
             collection.insert(some, others[2 * some + 1], **self.data.attributes(some))
@@ -166,7 +166,7 @@ class Load:
 
 def keep_inserting(options: argparse.Namespace) -> list[float]:
     """The seconds that each insert took. It has its own process, so that reading results cannot delay it."""
-    data, end = Corpus(options.points, options.dim), time.monotonic() + options.seconds
+    data, end = Corpus(options.points, options.dim, options.data_seed), time.monotonic() + options.seconds
     collection, draw = medoid.Client().collection(options.target.partition("@")[0]), np.random.default_rng(0)
     vector_type, waits = collection.schema.vector_type, []
     while time.monotonic() < end:
@@ -204,6 +204,7 @@ def main() -> None:
     parser.add_argument("--at-once", type=int, default=0)
     parser.add_argument("--mix", choices=("plain", "varied", "refresh"), default="plain")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--data-seed", type=int, default=0, help="that of the corpus in the collection")
     options = parser.parse_args()
     load, lock = Load(options), threading.Lock()
     with ProcessPoolExecutor(1) as inserter:

@@ -86,7 +86,8 @@ def run(options: argparse.Namespace, rest: list[str]) -> None:
     found += [(each, process.parent()) for each, process in found if process.name() == "etcd"]
     processes = list({process: (each.role, process) for each, process in found}.values())
     before, output = cpu_by_role(processes), options.folder / "teams.jsonl"
-    arguments = ["big@v1", "--points", str(options.points), "--dim", str(options.dim), *rest]
+    corpus = f"--points={options.points}", f"--dim={options.dim}", f"--data-seed={options.data_seed}"
+    arguments = ["big@v1", *corpus, *rest]
     threading.Thread(target=watch_cores, args=(busy := [],), daemon=True).start()
     with output.open("w") as lines:
         teams = subprocess.Popen([sys.executable, "-m", "bench.teams", *arguments], stdout=lines)
@@ -107,6 +108,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--points", type=int, default=3_200_000)
     parser.add_argument("--dim", type=int, default=768)
+    parser.add_argument("--data-seed", type=int, default=0)
     parser.add_argument("--partitions", type=int, help=f"by default of {PARTITION:,} rows each")
     parser.add_argument("--nodes", type=int, help="by default one for each core")
     parser.add_argument("--pause", metavar="MACHINE", help=f"for {PAUSED_FOR} s of every {2 * PAUSED_FOR}")
@@ -121,7 +123,8 @@ def main() -> None:
             collection = medoid.Client().create_collection(
                 "big", dim=options.dim, partitions=partitions, vector_type="float16"
             )
-            load("big", Corpus(options.points, options.dim, dtype="float16"), writers=min(cores, 16))
+            data = Corpus(options.points, options.dim, options.data_seed, "float16")
+            load("big", data, writers=min(cores, 16))
             collection.snapshot("v1")
             time.sleep(20)  # for the merges that follow
             loaded.touch()
