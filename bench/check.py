@@ -12,7 +12,7 @@ from joblib import Parallel, delayed
 from threadpoolctl import ThreadpoolController
 
 PICKS_AT_ONCE, POINTS_AT_ONCE, POINTS_A_TASK = 256, 1024, 32_768
-PAIRS_WORTH_PROCESSES = 2e9
+PRODUCTS_WORTH_PROCESSES = 1.28e11
 
 
 def _unit(vectors: np.ndarray) -> np.ndarray:
@@ -97,7 +97,7 @@ def value(
 ) -> float:
     """The sum of `scores` over the rows start:stop of a matrix or generated stream. `picks` are vectors."""
     stop = len(data) if stop is None else stop
-    if (stop - start) * len(picks) < PAIRS_WORTH_PROCESSES:
+    if (stop - start) * np.size(picks) < PRODUCTS_WORTH_PROCESSES:
         workers = 1
     parts = [slice(i, min(i + POINTS_A_TASK, stop)) for i in range(start, stop, POINTS_A_TASK)]
     # A worker generates its own rows of a stream, and is sent only its own rows of a matrix.
