@@ -10,7 +10,7 @@ from medoid.coordinator.safety import Domains
 from medoid.coordinator.upkeep.removals import _leaves_enough
 from medoid.coordinator.upkeep.survey import Holdings
 from medoid.protocol.nodes import NodeInfo
-from tests.support.backups import back_up
+from tests.support.backups import back_up, lose_catalog
 from tests.support.cluster import eventually
 from tests.support.purging import Crowd, nodes
 
@@ -74,6 +74,20 @@ def test_it_comes_back_and_loses_what_was_purged(cluster, crowd, tmp_path, fault
     eventually(lambda: not crowd.left_of(purged), 60, "the rows to leave its disk")
     cluster.wait_healthy()
     assert not cluster.status()["removed"]
+
+
+def test_a_restores_leap_of_the_clock_counts_as_no_silence(cluster, crowd, tmp_path):
+    back_up(cluster, tmp_path / "backup.json")
+    dead = max(crowd.left_of(purged := crowd.names[:40]))
+    lose_catalog(cluster)
+    cluster.kill(dead)
+    time.sleep(10)
+    cluster.run("catalog", "restore", tmp_path / "backup.json")
+    crowd.points = cluster.client().collection(crowd.name)
+    state = crowd.purge(purged)
+    time.sleep(AFTER - 10)
+    assert dead in nodes(cluster) and state()["waits_for_nodes"] == [dead]
+    await_removal(cluster, dead)
 
 
 def test_one_that_was_cut_off_for_long_soon_joins_again(world, cluster):

@@ -13,6 +13,7 @@ from medoid.coordinator.data.fencing.location import own_folder
 from medoid.coordinator.members import DEPARTED, REMEMBERED_FOR, Departure
 from medoid.coordinator.safety import Domains
 from medoid.coordinator.upgrade import is_known_finished
+from medoid.coordinator.upkeep.absences import silent_since
 from medoid.coordinator.upkeep.held import Held
 from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.net.loops import breathing
@@ -27,8 +28,9 @@ async def remove_dead(context: Context, survey: Survey, listing: Listing, now: i
     members, absences = context.members, context.members.absences
     dead = {
         name
-        for name in absences.record.gone
-        if now - absences.record.since[name] >= context.config.remove_after
+        for name, when in silent_since(absences.record, now).items()
+        if name in absences.record.gone
+        and now - when >= context.config.remove_after
         and (held := survey.holdings.get(name))
         and not (held.answers or held.fails)
     }
