@@ -79,9 +79,7 @@ def with_relisted(
 ) -> dict[str, Candidates]:
     """The ranked sets, and one more if the least gain calls for it. It is as long as they are."""
     first = next(iter(sets.values()))
-    if not problem.least_gain or not len(rows) or not len(first):
-        return sets
-    if not (count := _length(problem, _gains(problem, first, rows))):
+    if not (count := _length_on(problem, first, rows)):
         return sets
     parts = np.array_split(problem.shuffled(len(candidates)), 8)  # each is copied in its turn
     whole = _Whole(lambda: (candidates[part] for part in parts), lambda: [rows], (len(candidates), len(rows)))
@@ -128,9 +126,7 @@ def with_relisted_for(
 ) -> dict[str, Candidates]:
     """The same, for a target that is at hand. Only its candidates, so many, are read in pieces."""
     first = next(iter(sets.values()))
-    if not problem.least_gain or not len(rows) or not len(first):
-        return sets
-    if not (count := _length(problem, _gains(problem, first, rows))):
+    if not (count := _length_on(problem, first, rows)):
         return sets
 
     def allowed() -> Iterator[Rows]:
@@ -195,6 +191,11 @@ def _is_nearly_whole(problem: Problem, gains: np.ndarray) -> bool:
     stays = gains[gains >= problem.least_gain]
     lost = (len(gains) - len(stays)) * problem.least_gain
     return len(stays) >= _NEARLY_ALL * len(gains) and lost <= MOST_LOST * total(stays)
+
+
+def _length_on(problem: Problem, picks: Candidates, rows: Target) -> int:
+    may_be_cut = problem.least_gain and len(rows) and len(picks)
+    return _length(problem, _gains(problem, picks, rows)) if may_be_cut else 0
 
 
 def _length_from(problem: Problem, picks: Candidates, pieces: Pieces, size: int) -> int:
