@@ -102,6 +102,7 @@ A note says what was left open when it was written. The manual has today's [open
 |---|---|
 | [where-the-time-goes.md](where-the-time-goes.md) | the main job at full size, stage by stage, beside its limit; an import that failed there |
 | [one-box-in-turns.md](one-box-in-turns.md) | the main job, small jobs and the teams' load on 32 cores, in turns with 0.6.0 |
+| [targets-of-0.7.0.md](targets-of-0.7.0.md), [the-last-tuning.md](the-last-tuning.md) | each speed target beside its roofline and the designs tried; where filtered jobs wait, and less serial time in a root |
 | [fifty-machines.md](fifty-machines.md) | the teams' load, power losses and borrowed machines, on real disks and networks |
 | [challengers.md](challengers.md), [tighter-screens.md](tighter-screens.md) | a small k in one cheap pass; the tree for a large k on long vectors |
 | [weighted-axes.md](weighted-axes.md) | better sketches; cheaper leaves, mergers and lone tasks on long vectors |

@@ -87,7 +87,7 @@ Scoring gained least, and is now 56 to 58% of the main job's CPU and half of its
 | Inserts: median, ms | 64, 54, 52 | 61, 61, 66 |
 | Inserts: slowest, ms | 359, 325, 356 | 447, 612, 466 |
 
-**Three things got worse.** The slowest small filtered job and the slowest insert were slower in every new run than in any old one, and so was the slowest middling job in two runs of three. The new runs have about 1.6 times as many jobs to take the slowest from. We did not look for the cause.
+**Three things got worse.** The slowest small filtered job and the slowest insert were slower in every new run than in any old one, and so was the slowest middling job in two runs of three. The new runs have about 1.6 times as many jobs to take the slowest from. The first [turned out to compare different jobs](the-last-tuning.md#the-slowest-small-filtered-job).
 As above, the rate includes the 40 to 60 s in which the last jobs end and none starts. The sustained rate was not measured.
 
 These runs say nothing about the other targets: the small jobs at 70% of the load or with a machine paused, one partition of 10,000 with VNNI, k = 100 in 10,000 partitions, the job in process against SuperKMeans, the tail at full size, and the varied mix. Neither VNNI nor AMX was timed.
