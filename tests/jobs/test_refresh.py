@@ -21,6 +21,7 @@ IDS = np.arange(len(DATA))
 @pytest.fixture(params=["few", "many"])
 def either_search(request, monkeypatch):
     monkeypatch.setattr(refresh, "_FEW_PICKS", K * (request.param == "few"))
+    monkeypatch.setattr(refresh, "_FEW_ROWS", 2 * ROWS * (request.param == "few"))
 
 
 def points(rows=slice(ROWS), vectors=DATA, partitions=4, **options):
@@ -190,3 +191,13 @@ def test_what_cannot_be_refreshed_is_refused():
             rows.select(**options)
     with pytest.raises(BadRequest, match="not to score"):
         rows.score([1], refresh=first())
+
+
+@pytest.mark.parametrize("sampled", [ROWS, ROWS + 1])
+def test_the_size_of_the_sample_decides_the_search_whatever_k_is(sampled, monkeypatch):
+    earlier, made, of = first(), [], refresh.Sites.of
+    monkeypatch.setattr(refresh, "_FEW_PICKS", 0)
+    monkeypatch.setattr(refresh, "_FEW_ROWS", ROWS)
+    monkeypatch.setattr(refresh.Sites, "of", lambda *given: made.append(of(*given)) or made[-1])
+    points(slice(sampled)).select(refresh=earlier)
+    assert {sites.by_index for sites in made} == {sampled > ROWS}

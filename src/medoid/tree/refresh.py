@@ -26,11 +26,11 @@ MOST_CHANGE = 0.1
 _MOST_SHIFT = 0.03  # of the mean loss, beyond the noise of its estimate
 _HIT = 1 - 1 / math.e  # of k equal clusters, by k random rows
 
-_FEW_PICKS, _FEW_PAIRS = 12_000, 4000
-"""Up to here the cold job misses few pairs, and the index's would lose 0.03 of the gain in a month. So each
-sampled row gets a search of its own, of so many pairs."""
-_CELL, _CELLS = (64, 16), (64, 4096)
-"""The survivors in a cell, up to there and beyond; the least cells, and the most."""
+_FEW_ROWS, _FEW_PAIRS = 1_800_000, 4000
+"""With a sample up to here the cold job misses few pairs, and the index's would lose up to 0.03 of the gain
+in a month. So each sampled row gets a search of its own, of so many pairs."""
+_CELL, _FEW_PICKS, _CELLS = (64, 16), 12_000, (64, 4096)
+"""The survivors in a cell, up to so many picks and beyond; the least cells, and the most."""
 _LEAF_PAIRS = 256  # for each row
 _VISITS = 8  # of a sampled row
 _WORST, _STRAYS = (0.03, 0.1), 2048
@@ -227,6 +227,8 @@ class Sites:
     cell: np.ndarray
     locked: Codes
     """The other survivors."""
+    by_index: bool
+    """Or else each row is searched for."""
 
     @staticmethod
     def of(
@@ -236,10 +238,13 @@ class Sites:
         is_open: np.ndarray,
         new: np.ndarray,
         cell: np.ndarray,
+        sampled: int,
     ) -> "Sites":
         codes = problem.encode(index.space, np.concatenate([old[is_open], new]))
         locked = index.space.encode(old[~is_open], problem.threads)
-        return Sites(index, is_open, codes, np.append(index.near[is_open, 0], cell), locked)
+        return Sites(
+            index, is_open, codes, np.append(index.near[is_open, 0], cell), locked, sampled > _FEW_ROWS
+        )
 
     def edges(
         self, problem: Problem, vectors: np.ndarray, nearest: np.ndarray, loss: np.ndarray, weight: np.ndarray
@@ -263,7 +268,7 @@ class Sites:
     def _to_locked(self, rows: Codes, nearest: np.ndarray, threads: int) -> np.ndarray:
         if not len(self.locked):
             return np.full(len(rows), np.inf, np.float32)
-        if len(self.is_open) <= _FEW_PICKS:
+        if not self.by_index:
             return near(rows, self.locked, len(rows) * _FEW_PAIRS / 2, threads)[1]
         probes = Probes(self.index.cells, self.index.near[~self.is_open, 0], *self.index.visits(nearest))
         return search.nearest(rows, self.locked, threads, probes)[1]
@@ -271,7 +276,7 @@ class Sites:
     def _probes(self, rows: Demand, nearest: np.ndarray, loss: np.ndarray, threads: int) -> Probes:
         """Each row meets its own survivor, which would otherwise look worthless."""
         sites, cells = self.codes, self.index.cells
-        if len(self.is_open) <= _FEW_PICKS:
+        if not self.by_index:
             found = Search.within(rows, rows.limit, sites, len(rows) * _FEW_PAIRS, threads, Hubs())
             own, all_ = (
                 np.maximum(self.is_open.cumsum()[nearest] - 1, 0),

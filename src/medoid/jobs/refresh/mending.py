@@ -36,7 +36,7 @@ _EDGE_BYTES = 48  # in the root's copies
 class _Order(msgspec.Struct, frozen=True, array_like=True):
     seed: int
     count: int = 0
-    """A leaf's challengers, or the root's rows."""
+    """A leaf's challengers, or the sampled rows."""
     share: float = 1.0
     of_all: float = 1.0
     """The sampled part of a partition's rows, and of all that count."""
@@ -91,7 +91,7 @@ def next_stage(job: Job, reports: Reports) -> Stage | None:
     )
     count = int(np.cumsum(points).searchsorted(sampled)) + 1
     if EDGES not in reports:
-        order = _Order(found.seed, share=sampled / sum(points[:count]), of_all=sampled / found.points)
+        order = _Order(found.seed, sampled, sampled / sum(points[:count]), sampled / found.points)
         leaves = (
             searching(rows, found.survivors + challengers, order.share / 2) for rows in job.rows[:count]
         )
@@ -160,7 +160,7 @@ def _edges(job: Job, task: Task, inputs: Inputs) -> Output:
     (points, cover), challengers = _covered(job, task, inputs, survivors), pool["challengers"]
     old = to_matrix(survivors[VECTOR]), pool["survivors"]["is_open"].to_numpy()
     new = to_matrix(challengers[VECTOR]), challengers["cell"].to_numpy()
-    sites = inputs.once("sites", lambda: refresh.Sites.of(problem, index, *old, *new))
+    sites = inputs.once("sites", lambda: refresh.Sites.of(problem, index, *old, *new, order.count))
     sample = points[: math.ceil(order.share * len(points))]  # a share is in the order of a hash
     is_site = eligible.has_id(sample, survivors[ID]) | eligible.has_id(sample, challengers[ID])
     weight = np.where(is_site, order.of_all, 1)  # such a row would otherwise stand for many
