@@ -1,11 +1,11 @@
-"""Judges the selection tree against greedy and the earlier releases. docs/quality.md has the method.
+"""Judges the selection tree against greedy and the earlier releases. The README here has the method.
 
 python -m bench.panel                        the tuning half
 python -m bench.panel --quick                a part of it, in about ten CPU minutes
 python -m bench.panel 'tail*' cloud-k5000    jobs by name or pattern
 python -m bench.panel --held-out             the other half, for final figures only
-    python -m bench.panel --long                 also 20M rows, and the main job at 200M
-    python -m bench.panel --cliffs               what given points, a small k and coverage cost
+python -m bench.panel --long                 also 20M rows, and the main job at 200M
+python -m bench.panel --cliffs               what given points, a small k and coverage cost
 """
 
 import argparse
