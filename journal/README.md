@@ -120,6 +120,7 @@ A note says what was left open when it was written. The manual has today's [open
 | [checking-teams-and-indexes.md](checking-teams-and-indexes.md) | an outside check of early picks, teams, indexes and overlapping epochs |
 | [checking-refreshes-and-kernels.md](checking-refreshes-and-kernels.md) | an outside check of refreshes, outside sets and updates under faults; the same bits at every kernel level; edited tests |
 | [lance-delta-iceberg.md](lance-delta-iceberg.md) | tables by their own libraries, and following their versions |
+| [measuring-0.7.0.md](measuring-0.7.0.md), [figures-before-0.7.0.md](figures-before-0.7.0.md) | every run behind the manual's times, with each target beside its figure; the times that it gave before |
 
 | Shelved | |
 |---|---|

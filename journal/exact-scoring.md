@@ -3,7 +3,7 @@
 The last round compares every point with every pick: 200,000 x 50,000 pairs for each partition. No job can be faster than
 that. The value must match float64 to 1e-9 and be the same bits on any CPU, and the same pass must give each pick's marginal
 gain in rank order. Float32 BLAS meets none of this, and needs 12 s for the maxima alone at 64 dimensions. Current timings
-are in [docs/scoring.md](../docs/scoring.md); those here are from one core of a busy Xeon unless marked.
+are in [figures-before-0.7.0.md](figures-before-0.7.0.md#speed-of-the-scoring-pass); those here are from one core of a busy Xeon unless marked.
 
 ## Gains need records, not maxima
 

@@ -104,7 +104,7 @@ A quarter of a leaf's time costs about 0.01, however it is taken. Elsewhere:
 
 ## Whole jobs
 
-[performance.md](../docs/performance.md#one-box) has the final code (b79f2f7) against 0.2.0. These are the other comparisons, on a quiet 32-core AMD EPYC with AVX2 only unless stated.
+[figures-before-0.7.0.md](figures-before-0.7.0.md#one-box) has the final code (b79f2f7) against 0.2.0. These are the other comparisons, on a quiet 32-core AMD EPYC with AVX2 only unless stated.
 
 **Against [the baseline](baseline.md),** in turns: `python -m bench.job --points 6400000 --data-seed 90817 -k 50000 --no-check`. The job takes 0.42 of the baseline's time, by medians.
 The baseline's leaves and its snapshot are faster. The values were not checked separately.

@@ -86,7 +86,7 @@ A long job is now owed half of the cores. When it is far behind that, quick task
 |---|---|---|---|
 | no limit | 5.8 times; 5.8 on 4 busy cores | 18.6, 13.1 s | 13.0, 6.6 s |
 | 10 s | 4.3, 4.3 | 27.3, 13.2 | 16.4, 10.4 |
-| **30 s** | 3.9 on 4 busy cores, one run | see [performance.md](../docs/performance.md#jobs-that-share-a-box) | |
+| **30 s** | 3.9 on 4 busy cores, one run | see [figures-before-0.7.0.md](figures-before-0.7.0.md#jobs-that-share-a-box) | |
 
 A task that takes minutes longer than planned, as a search for hubs can, also counts as behind. Small jobs in a burst wait for each other's leaves, so only cheaper leaves help them.
 
