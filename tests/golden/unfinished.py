@@ -22,7 +22,7 @@ FOLDER = Path(__file__).with_name("format-6-unfinished")
 FILE = "known.parquet"
 
 
-def _rows(numbers, version):
+def numbered_rows(numbers, version):
     matrix = vectors(version, len(numbers), 4, "float32").tolist()
     return {
         number: {"id": number, "vector": vector, "version": version}
@@ -30,14 +30,14 @@ def _rows(numbers, version):
     }
 
 
-KNOWN = _rows(range(40), 1)
+KNOWN = numbered_rows(range(40), 1)
 """The file's rows, which `photos` and `halted` have."""
 KNOWN[39] = KNOWN[0] | {"id": 39}  # for `dedup` to find
-STOPPED = _rows(range(30, 50), 2)
+STOPPED = numbered_rows(range(30, 50), 2)
 """A client has sent these to `halted`, and died before it could finish its import."""
-SENT = _rows(range(5), 3)
+SENT = numbered_rows(range(5), 3)
 """The first of two parts of an import into `arriving`, over HTTP. The backup lacks the second."""
-UNSEALED = _rows(range(5, 8), 4)
+UNSEALED = numbered_rows(range(5, 8), 4)
 SCORES = {number: {"id": number, "score": number % 7 / 4} for number in range(0, 40, 2)}
 
 _DIES_BEFORE_THE_END = """
@@ -61,11 +61,15 @@ def copy_file(parent):
     return file
 
 
-def _write(rows, file):
+def as_table(rows):
     table = pa.Table.from_pylist(list(rows.values()))
     if "vector" in table.column_names:
         table = table.set_column(1, "vector", table["vector"].cast(pa.list_(pa.float32(), 4)))
-    pq.write_table(table, file)
+    return table
+
+
+def _write(rows, file):
+    pq.write_table(as_table(rows), file)
     return file
 
 
