@@ -59,7 +59,7 @@ class Job:
 
     def ends(self):
         out, errors = self.process.communicate(timeout=600)
-        eventually(self.slurm.is_idle)
+        self.slurm.await_idle()
         assert not left_over(self.scratch, self.shared), errors
         return self.process.returncode, out, errors
 
@@ -67,7 +67,7 @@ class Job:
 @pytest.fixture
 def job(slurm):
     yield Job(slurm)
-    slurm.ask("scancel", f"--user={USER}")
+    slurm.cancel_all()
 
 
 @pytest.mark.parametrize("shape", ["-N1", "-N2", f"-N{NODES}", "-N1 -n2", "-N3 -n6"])

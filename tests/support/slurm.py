@@ -1,9 +1,12 @@
 """A real Slurm on this machine's loopback, with several nodes. It needs root, and Debian's packages."""
 
+import contextlib
 import os
 import socket
 import subprocess
 from pathlib import Path
+
+import psutil
 
 from medoid.cli.launcher.ports import Ports
 from tests.support.cluster import eventually
@@ -74,6 +77,22 @@ class Slurm:
 
     def is_idle(self) -> bool:
         return self.ask("sinfo", "-h", "-o", "%t %D") == f"idle {len(self.names)}"
+
+    def await_idle(self) -> None:
+        eventually(lambda: self.is_idle() and not self._steps(), what="the end of every step")
+
+    def cancel_all(self) -> None:
+        """And wait: a step whose `slurmd` stops before it hears of this runs on for good."""
+        self.ask("scancel", f"--user={USER}")
+        self.await_idle()
+
+    def _steps(self) -> list[psutil.Process]:
+        found = []
+        for each in psutil.process_iter():
+            with contextlib.suppress(psutil.Error):
+                if each.name() == "slurmstepd" and each.environ().get("SLURM_CONF") == self.env["SLURM_CONF"]:
+                    found.append(each)
+        return found
 
     def start(self, *command, cwd, env) -> subprocess.Popen:
         """As a user with no rights."""
