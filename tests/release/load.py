@@ -7,6 +7,7 @@ import json
 import os
 import threading
 from collections import Counter
+from functools import partial
 
 import numpy as np
 
@@ -24,6 +25,7 @@ from tests.support.cluster import eventually
 _SINCE_SECOND = {"candidates_ids", "represent_ids", "avoid", "avoid_threshold"}
 _SINCE_FIRST = {"allow_missing_given", "min_gain", "balance", "stratify", "candidates", "represent"}
 _FOR_AUTO = {"gamma": 0.3, "threshold": 0.7}
+_IMPORTS_WAIT = "an import must wait until the upgrade is finished"
 
 
 def _as_in_second_release(request):
@@ -41,6 +43,16 @@ def _as_in_first_release(request):
     return plain | ({"given": request["given"][:10]} if "given" in request else {})
 
 
+def excuse_waiting_imports(ops):
+    """As the changelog says, imports wait from the last old coordinator to the last old node."""
+    steps = [op for op in ops if op["kind"] == "fault" and op["fault"].startswith("upgrade")]
+    since = max((op["end"] for op in steps if "coordinator" in op["fault"]), default=0)
+    until = max((op["end"] for op in steps if "node" in op["fault"]), default=0)
+    for op in ops:
+        if op["kind"] == "import" and _IMPORTS_WAIT in op.get("message", "") and since < op["end"] < until:
+            op["impatient"] = True
+
+
 class _User(User):
     def __init__(self, load, release, *arguments):
         super().__init__(*arguments)
@@ -53,9 +65,17 @@ class _User(User):
                 request = _as_in_second_release(request)
             if self._load.earlier.algorithm == FIRST.algorithm:
                 request = _as_in_first_release(request)
-        if recompute and "#" in self.shape.name:  # a tenant's only job: of three runs, two share a version
-            super().job(request, snapshot, recompute)
-        return super().job(request, snapshot, recompute)
+        run = partial(super().job, request, snapshot, recompute)
+        if "#" not in self.shape.name:
+            return run()
+
+        def past_the_upgrade():
+            """The checker still judges whether it may have been cancelled."""
+            return run() if (reply := run()).get("error") == "Cancelled" else reply
+
+        if recompute:  # a tenant's only job: of three answers, two share a version
+            until_done(past_the_upgrade)
+        return past_the_upgrade()
 
     @contextlib.contextmanager
     def _operation(self, kind, **fields):
@@ -187,6 +207,7 @@ class Load(Workload):
         for op in ops:
             if op.get("error") == "Cancelled" and op["op"] in self._may_be_cancelled:
                 op["error"] = "Unavailable"
+        excuse_waiting_imports(ops)
         workers = min(8, len(os.sched_getaffinity(0)))
         report = check(ops, single_faults=single_faults, workers=workers, earlier=self.earlier)
         pairs = Counter((op["client"], op["algorithm"]) for op in self._results())
