@@ -118,6 +118,7 @@ A note says what was left open when it was written. The manual has today's [open
 | [top-and-alerts.md](top-and-alerts.md) | how the machines' figures reach `top` and Prometheus, and what is worth an alert |
 | [compute-only-nodes.md](compute-only-nodes.md), [removing-dead-machines.md](removing-dead-machines.md) | nodes with no copies; machines that come and go with no person |
 | [checking-teams-and-indexes.md](checking-teams-and-indexes.md) | an outside check of early picks, teams, indexes and overlapping epochs |
+| [checking-the-release.md](checking-the-release.md) | the last outside check of 0.7.0; power cuts that drop unsynced writes; edited tests |
 | [checking-refreshes-and-kernels.md](checking-refreshes-and-kernels.md) | an outside check of refreshes, outside sets and updates under faults; the same bits at every kernel level; edited tests |
 | [lance-delta-iceberg.md](lance-delta-iceberg.md) | tables by their own libraries, and following their versions |
 | [measuring-0.7.0.md](measuring-0.7.0.md), [figures-before-0.7.0.md](figures-before-0.7.0.md) | every run behind the manual's times, with each target beside its figure; the times that it gave before |

@@ -22,6 +22,7 @@ This entry says how each [promise](../docs/promises.md) is checked, what the wor
 | | A backup holds every write that was acknowledged before it began. | The restored rows are checked like those of a snapshot that was taken during the backup. |
 | | No pick is near a row to avoid, and a job is refused only where a rule says so. | Both, and `near_copies`, are worked out from the snapshot's rows. |
 | | After an accepted loss, a row that was deleted or replaced is not served again, unless an admin allows that with `--keep-outdated`. No snapshot answers without some of its rows. | Other tests lose each kind of file, and three machines under load, and compare the rows with what was acknowledged. |
+| | A refresh is exact and repeatable, and keeps nine picks in ten. Early picks are the result's. An outside set counts as if it were in the snapshot. An update leaves no row without a verdict that holds. | [checking-refreshes-and-kernels.md](checking-refreshes-and-kernels.md) has each check. |
 | | A subset takes two or three rounds. | Each result's trace. |
 | | A valid request within the limits fails only with `Unavailable` (exit 3), and an accepted job always ends. | Any other error is a violation, and so is a traceback in a log. |
 
@@ -38,6 +39,7 @@ at the end the disks are searched for their vectors, and a restore must give all
 rows and import to its digest. `--extremes` adds a collection with large writes
 and segments, one with 150 partitions, and one of 768 dimensions. `--corpus` adds users of annotations, `--save-as`, `dedup`, `match`, `downsample`, and imports and exports by the nodes. `--governed` adds users whose tokens and locations are revoked during imports, and who purge beside imports and namesakes. `--rivals` adds four users whose imports into one collection overlap, and are stopped, resumed or abandoned.
 `--regulars --quick` has only writers, importers, and users who refresh, ask for early picks, bring outside sets and update verdicts. It lowers thresholds so that small data leaves memos, is read by blocks and goes by pools.
+`--veterans` adds purges to those, and a user whose token is revoked while a refresh or an update runs. With `--restore` they refresh and update again afterward. `--savers` is a cheap set of users who only have things stored.
 The history records each call, each reply and each snapshot's rows, in about 1 MB a minute.
 
 **The checker** reads only the history. What it cannot check, such as a result whose snapshot was never read, is a violation.
@@ -79,8 +81,11 @@ Each time a node starts it gets 1 to 4 cores, and the kernel of one kind of CPU.
 | `relabel`, `twin`, `retire_machine` | a machine's nodes get another label; a second node has one's name; all are drained and destroyed, and new ones take their ports. Only if named |
 | `move`, `unmount` | a node comes back at another address; the recovery location is an empty folder. Only if named |
 | `overload`, `slow_disk`, `power_cut` | 300 more writers with no rest; 0.2 s more for each sync (needs strace); all are killed, and must serve again without the target. Only if named |
+| `blackout`, `blackout_twice`, `blackout_wipe` | all are killed at once; again while they recover; one machine comes back empty. Only if named |
 | `flood` | one more team sends inserts from up to 8,000 callers, until they get 429. None of those may be stored, and no other team refused. Only if named |
 | `flip_records`, `flip_records_offline`, `flip_records_blackout` | flipped bits in the keys or revisions of every kind of record on one etcd member: while it runs, while it is stopped, or while the whole cluster is. Only if named |
+
+With `--volatile` (needs root and loop devices), every kill is [a power cut that drops unsynced writes](checking-the-release.md#power-cuts).
 
 `tests/faults/test_borrowed.py` adds compute-only nodes, and keeps machines away until the cluster has removed them.
 
@@ -94,7 +99,7 @@ python -m tests.faults.delays
 python -m tests.faults.ailing /tmp/ailing
 ```
 
-One box cannot show lost unsynced writes, clock skew or network delay. Those take real machines.
+One box cannot show clock skew or network delay. Those take real machines.
 
 ## Figures of 0.3.0 and 0.2.0
 
