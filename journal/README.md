@@ -109,6 +109,7 @@ A note says what was left open when it was written. The manual has today's [open
 | [refresh.md](refresh.md) | starting from an earlier result: which picks to change |
 | [rescoring.md](rescoring.md) | scoring again from each row's records, which beat lists; the nodes' memos |
 | [judging-the-new-routes.md](judging-the-new-routes.md) | an outside check of their quality, and one loss that is still open |
+| [quality-against-0.6.0.md](quality-against-0.6.0.md) | the whole panel and the planted cases, before the release |
 | [one-pass.md](one-pass.md), [reading-a-share.md](reading-a-share.md) | scoring against its rooflines; exact reads, and the index for filters |
 | [the-teams-ledger.md](the-teams-ledger.md), [gathered-shares.md](gathered-shares.md) | what the teams' mean job costs; keeping a share's vectors, or reading them by blocks |
 | [cheaper-passes.md](cheaper-passes.md) | why scoring needs its products; few picks in float64; challengers on hashed rows |

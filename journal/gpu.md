@@ -1,6 +1,6 @@
 # The main job on a GPU
 
-**None of this has run on a GPU, so none of it is in `src/`.** We asked for an H200 thirteen times in eight hours, and got none. `experiments/gpu.patch` has the code, its tests and its page of the manual,
+**None of this has run on a GPU, so none of it is in `src/`.** We asked for an H200 seventeen times, and got none. The last three requests, for the release of 0.7.0, had the patched build and its wheels ready, and no machine could be started. `experiments/gpu.patch` has the code, its tests and its page of the manual,
 and applies to commit 637a4fe9. It moves exact scoring and the large searches to a GPU, and adds `--device`, the extra `gpu` and notes in `status`. Every time for a GPU below is arithmetic.
 
 ## What it has run on

@@ -100,3 +100,39 @@ It found four faults, now fixed: [a purged ID](bugs/refresh-copies-purged-id-fro
 The comparison with random rows sent none of 35 ordinary refreshes cold: corpus, texts and tokens, with k from 1 to 1,000.
 About 400 small random refreshes, with copies, ties, filters and text IDs, matched NumPy's gains, and had the same bits without memos on another kernel.
 In five shapes of up to 400,000 rows, a task of the refresh's own stages used at most 0.52 of its stated memory, and one of the scoring 0.89.
+
+## Before the release
+
+The cases ran again, with one seed each. Those on the corpus in 16 partitions ran by `python -m bench.refresh` on three nodes, and the others in process. At least 97% of the picks stayed each time.
+
+| Gain | added | replaced | deleted | new topic | hubs (found; by the cold job) | half the k | month |
+|---|---|---|---|---|---|---|---|
+| corpus, 256,000 x 128, k = 4,000 | 0.998 | 0.997 | 1.002 | 1.000 | 0.999 (13; 13) | 0.994 | 0.990 |
+| corpus, 500,000 x 128, k = 13,000 | 1.000 | 0.997 | 1.000 | 1.002 | 1.002 (25; 25) | | **0.974** |
+| real texts, 500,000 x 384, k = 13,000 | | 0.997 | | | | | **0.966** |
+| corpus, 2M x 64 in 300 partitions, k = 1,500 | | | | | 0.997 (**21; 85**) | | |
+
+So one refresh meets its aim. A month misses it where a pick has 38 rows, and rare hubs are still missed. No quality was measured again at k = 50,000.
+
+### The month past 12,000 picks
+
+**Wrong guess:** that only real texts miss. The corpus had not run at that size, and had 0.959. We tried one change at a time, at k = 13,000.
+
+| | corpus | texts |
+|---|---|---|
+| as it was, with the index's edges | 0.959, for 6.3 CPU s a day | 0.966, for 12 |
+| 2.5% of swaps before the price rises | the same picks for 17 days | no better on day 3 |
+| a price of 0.02 | 0.001 more on day 10 | |
+| cells of 64 survivors | under 0.001 more on day 10 | |
+| **each row is searched for by itself** | 0.974; 0.975 with cells of 64, for 8.4 | 0.966, for 18 |
+
+That search used to end at 12,000 picks. But it is the number of rows that decides how many pairs the cold job misses, and what the search costs. It now runs for any sample of up to 1.8M rows, which is the most that 12,000 picks had.
+With 40,000 picks of 600,000 x 128 it had gained about 0.001 by day 6, for a quarter more time. **On texts it gains nothing, and takes half as long again.** The main job still uses the index, and has the same bits.
+
+Rare hubs were left alone. A leaf that holds a hub and none of its spokes cannot tell it from any other badly served row, so those rows would have to travel by region, as in the cold job.
+
+### Finding the survivors without reading every vector
+
+On [real disks](fifty-machines.md), `recall` read every share whole. It now takes only the vectors that it sends, as the search for given points does, and has the same bits.
+On three nodes with 200,000 x 768 and a cold page cache, the stage read 7 MB where it had read 315. For that test we cut the trial to 32 rows, so that it was about as sparse as at full size, and let no node keep a share in memory.
+A node with memory to spare still reads the share here, and keeps it for the next stage. That hid the gain in our first measurement. A refresh with `--where` still reads all rows that pass.
