@@ -76,6 +76,7 @@ The two long tails have 0.99 and 1.00 of 0.1.0's gain, as in 0.6.0, and one thre
 **[Faint hubs within domains](judging-the-new-routes.md#open-faint-hubs-within-domains) remain a real loss:** 0.80 of 0.6.0's gain (10,229 for 12,735), and 0.70 of the hubs'. That is above half of greedy, and the instance is in neither set of cases, but it would break the limit of 0.02.
 
 `python -m bench.worst --seeds 0 20` gave 1.000 or more on its first five instances. We stopped the sixth, with stars of three among 4M x 128, after some 20 CPU minutes and at 21 GB on five threads, so it has no result.
+Thirty smaller instances (`--seeds 0 30 rows=120000 merge_capacity=40000`) had a median of 1.000 and a worst of 0.985.
 
 ## A job that became dearer
 

@@ -109,7 +109,8 @@ The cases ran again, with one seed each. Those on the corpus in 16 partitions ra
 |---|---|---|---|---|---|---|---|
 | corpus, 256,000 x 128, k = 4,000 | 0.998 | 0.997 | 1.002 | 1.000 | 0.999 (13; 13) | 0.994 | 0.990 |
 | corpus, 500,000 x 128, k = 13,000 | 1.000 | 0.997 | 1.000 | 1.002 | 1.002 (25; 25) | | **0.974** |
-| real texts, 500,000 x 384, k = 13,000 | | 0.997 | | | | | **0.966** |
+| real texts, 256,000 x 384, k = 4,000 | | 1.000 | | 1.003 | 1.004 (13; 13) | | 0.985 |
+| real texts, 500,000 x 384, k = 13,000 | | 0.997 | | 1.002 | 1.004 (25; 25) | | **0.966** |
 | corpus, 2M x 64 in 300 partitions, k = 1,500 | | | | | 0.997 (**21; 85**) | | |
 
 So one refresh meets its aim. A month misses it where a pick has 38 rows, and rare hubs are still missed. No quality was measured again at k = 50,000.
@@ -125,9 +126,11 @@ So one refresh meets its aim. A month misses it where a pick has 38 rows, and ra
 | a price of 0.02 | 0.001 more on day 10 | |
 | cells of 64 survivors | under 0.001 more on day 10 | |
 | **each row is searched for by itself** | 0.974; 0.975 with cells of 64, for 8.4 | 0.966, for 18 |
+| that, and leaves that meet 2,048 rows in cells of 200 survivors | | 0.970, for 18 |
 
 That search used to end at 12,000 picks. But it is the number of rows that decides how many pairs the cold job misses, and what the search costs. It now runs for any sample of up to 1.8M rows, which is the most that 12,000 picks had.
 With 40,000 picks of 600,000 x 128 it had gained about 0.001 by day 6, for a quarter more time. **On texts it gains nothing, and takes half as long again.** The main job still uses the index, and has the same bits.
+Better leaves explain only 0.004 of the texts' loss, and were not kept. The rest has no known cause.
 
 Rare hubs were left alone. A leaf that holds a hub and none of its spokes cannot tell it from any other badly served row, so those rows would have to travel by region, as in the cold job.
 
