@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import medoid
-from medoid.api.collections import BeginImport, ColumnsRead
+from medoid.api.collections import BeginImport
 from medoid.errors import BadRequest, Conflict
 from medoid.readers import ReadOptions, open_source, read_ids, repeats
 from medoid.rows import foreign
@@ -140,7 +140,7 @@ def test_nor_does_any_other_list_take_it_for_the_ids(client, name, by):
 @pytest.mark.simulated
 def test_where_the_columns_left_out_are_unknown_a_list_must_name_the_ids(client, name):
     (rows := client.create_collection(name, len(ROWS[0]))).insert(NUMBERS, ROWS)
-    rows.finish_import(rows.begin_import(BeginImport(fingerprint="a"), ColumnsRead(["doc_id"])).import_id)
+    rows.finish_import(rows.begin_import(BeginImport(fingerprint="a"), ["doc_id"]).import_id)
     parquet("list.parquet", row_id=[2, 3])
     with pytest.raises(BadRequest, match="from 'doc_id', and 'row_id' may be others"):
         rows.select(2, exclude="list.parquet")

@@ -23,7 +23,6 @@ from medoid.api.collections import (
     PART_WAITS,
     BeginImport,
     CollectionInfo,
-    ColumnsRead,
     CreateCollection,
     CreateSnapshot,
     Delete,
@@ -410,9 +409,11 @@ class Collection:
         """The unfinished imports."""
         return self._call("GET", "imports", reply=list[ImportInfo])
 
-    def begin_import(self, begin: BeginImport, columns: ColumnsRead | None = None) -> ImportInfo:
+    def begin_import(
+        self, begin: BeginImport, id_columns: list[str] | None = None, left_out: list[str] | None = None
+    ) -> ImportInfo:
         """For `send_rows` in parts. Most callers want `Client.import_files`."""
-        noted = {ID_COLUMNS: columns.ids, LEFT_OUT_COLUMNS: columns.left_out} if columns else {}
+        noted = {ID_COLUMNS: id_columns, LEFT_OUT_COLUMNS: left_out}
         texts = {name: json.dumps(names) for name, names in noted.items()}
         headers = {name: text for name, text in texts.items() if len(text) <= MAX_NOTED_COLUMNS}
         return self._call("POST", "imports", reply=ImportInfo, message=begin, headers=headers)

@@ -115,7 +115,8 @@ class Import:
         self._collection = collection
         # Loading machines may keep different shares under one path, which must not pass for one input.
         source = f"{begin.source} (on {socket.gethostname()}) {_place_of(first)}"
-        self._info = collection.begin_import(msgspec.structs.replace(begin, source=source), columns)
+        noted = (columns.ids, columns.left_out) if columns else ()
+        self._info = collection.begin_import(msgspec.structs.replace(begin, source=source), *noted)
         self._landed = set(self._info.parts)
         self._senders = min(_IN_FLIGHT * len(transport.urls), _MOST_IN_FLIGHT)
         self._window = Window(self._senders)

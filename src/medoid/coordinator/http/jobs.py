@@ -44,11 +44,11 @@ class Listing(msgspec.Struct, forbid_unknown_fields=True):
     kept: bool = False
 
 
-class Waiting(msgspec.Struct, forbid_unknown_fields=True):
+class Patience(msgspec.Struct, forbid_unknown_fields=True):
     wait: Annotated[float, msgspec.Meta(ge=0, le=600)] = 0
 
 
-class Watching(Waiting, forbid_unknown_fields=True):
+class Waiting(Patience, forbid_unknown_fields=True):
     after: int | None = None
 
 
@@ -113,11 +113,11 @@ class JobRoutes:
             change("POST", "/v1/jobs", self._submit, body=Submit),
             *VerdictRoutes(self._data, self._jobs, self._own).routes(self._submit),
             Route("GET", "/v1/jobs", self._list, "read", query=Listing, reply=list[JobInfo]),
-            Route("GET", one, self._show, "read", query=Watching, reply=JobInfo),
+            Route("GET", one, self._show, "read", query=Waiting, reply=JobInfo),
             change("DELETE", one, self._cancel),
             change("POST", f"{one}/keep", self._keep),
             Route("POST", f"{one}/delete", self._delete, "read"),
-            Route("GET", f"{one}/picks", self._picks, "read", query=Waiting, reply=Picks),
+            Route("GET", f"{one}/picks", self._picks, "read", query=Patience, reply=Picks),
             Route("GET", f"{one}/result", self._result, "read", query=Fetching, reply=Result),
             Route("POST", f"{one}/result", self._query_result, "read", body=Fetching, reply=Result),
             Route("GET", f"{one}/assignments", self._assignments, "read"),
