@@ -97,6 +97,7 @@ A note says what was left open when it was written. The manual has today's [open
 | [half-or-refused.md](half-or-refused.md), [unjudged-rows.md](unjudged-rows.md) | a least gain's list keeps half of greedy; saved verdicts know which rows they judged |
 | [simulated-cluster.md](simulated-cluster.md), [searching-histories.md](searching-histories.md) | whole clusters in one process; seeded histories on them, and the bugs that they find |
 | [test-edits-checked-0.7.md](test-edits-checked-0.7.md), [bug-scripts-at-0.7.md](bug-scripts-at-0.7.md) | an independent reading of the changed tests; which bugs' scripts hold |
+| [release-checks-0.7.md](release-checks-0.7.md) | upgrades, installs, sanitizers, Slurm and the chart on 0.7.0, with each failure |
 
 | The speed and features of 0.7.0 | |
 |---|---|
