@@ -60,3 +60,56 @@ The rest were not run, among them most of those on imports, purges, readers and 
 233 more ran, and 224 hold. The other nine could not set their scene, and none showed its bug. Three need the programs of old releases: `old-float32-column-filters-wrongly`, `old-release-ruins-backups` and `upgraded-empty-disks-undo-purge`.
 The rest are `purge-revives-overwritten-entry`, `save-as-drops-imported-entries`, `replace-deletes-again-after-failover`, `failed-save-blocks-job-of-same-id`, `drain-outruns-seal` and `delete-wedges-collection`. Nobody has looked into why the last two could not.
 `large-backup-cannot-be-restored` gave no result in 11 minutes.
+
+## All of them again, with the release's features, on 7f28722b
+
+They ran six at a time on three or four cores, and later on six. Scripts that start a coordinator without `--recovery` were given one. No bug was found to be back.
+
+| Scripts | At their first run |
+|---|---|
+| The 28 of this release | All hold, and so they do on 75ed6fb7 |
+| The same with `--control` | All hold |
+| The 286 earlier ones | 270 hold, 2 reported their bug, and 14 could not set their scene |
+| The 24 cases of bad input | 23 pass. The other passes since the message below was changed |
+
+`large-backup-cannot-be-restored`, which had never given a result, restored a backup of 275 MB and held after 382 s on three quiet cores.
+
+### The two that reported their bug
+
+Both judge by the clock, and shared three cores with five other clusters. Each was run once more, unchanged, on a core of its own.
+
+| Script | Crowded | Alone |
+|---|---|---|
+| `queued-task-loses-files` | The job had not ended after 901 s. That bug makes attempts fail, and none had. It waited behind another team's tasks of 50 CPU seconds, on about a fifth of a core | Holds: done after 356 s, and no attempt failed |
+| `json-rows-stall-coordinator` | Another team's insert took 4.4 s, where 1.5 s are allowed. `/ping` took at most 0.5 s, so the coordinator itself was not stalled | Holds: 0.7 s and 0.2 s |
+
+### Those with no scene
+
+| Scripts | Why | Then |
+|---|---|---|
+| `read-only-disk` | Its cluster never became healthy. For two minutes the coordinators' calls to etcd timed out, with seven clusters on three cores | Holds on a core of its own |
+| `absent-annotation-keeps-purged-rows-readable`, `etcd-disk-from-before-restore` | Their clusters did not come up either. **The cause is not confirmed,** since they had deleted their logs. Crowding is likely, or a port that another cluster took | Both hold in a network of their own |
+| `export-error-keeps-purged-entry` | Another program took a port that `medoid up` had chosen, and `up` said so | Holds there too |
+| `delete-wedges-collection` | It waits for one segment for each partition, and [tablets have replaced those](recovery-location.md) | A copy without that wait holds. Deleting four fifths of the rows took the disks from 57% to 58% |
+| `drain-outruns-seal` | It waits for three segments that lie only on the old machines | A copy that drains at the first segment holds. Its seal ended long before the drain did, so only `tests/data/test_drains.py` shows the race |
+| `purge-revives-overwritten-entry` | Its second file replaces every row of the first, which is now refused | A copy with `--as-given` holds |
+| `renamed-host-spins-for-ever` | It waits for the stage `leaf`, and its job now goes by challengers | A copy whose job has `routing="hash"`, and so has leaves, holds. One that waited for the challengers missed them |
+| `replace-deletes-again-after-failover`, `save-as-drops-imported-entries`, `failed-save-blocks-job-of-same-id` | They wait for a half-written import to show | [Tests stand in for them](staged-imports.md) |
+| `old-float32-column-filters-wrongly`, `old-release-ruins-backups`, `upgraded-empty-disks-undo-purge` | They need the programs of 0.1.0 or 0.2.0 | Not run |
+
+After the first 60 scripts, the logs of the processes that scripts start by hand were kept by hard links. None of those 472 logs has a traceback.
+
+### Bad input
+
+A purge of a list with `user-001 ` in it was refused for the space, where the case expects to hear that the IDs matched nothing. Naming the space is the more useful, since it says what to mend.
+But the message did not say that the rows were still there, which matters most to someone who must erase them. It now begins "nothing was deleted".
+
+Five small files were saved again in 217 ways, as spreadsheets and people do: rows in CSV, in a CSV with a column for each value, and in JSON lines, and lists of IDs in text and CSV.
+No vector was misread. Each of the 36 refusals names its cause. Dates and numbers in local spellings stay text, in CSV with a note.
+Serial dates are read as the integers that they are. A list's IDs keep the spaces at their ends, and a delete that would miss rows for that is refused.
+Three crashes under an ASCII locale were in the script that printed the values. The command itself read the CSV rows there.
+
+### The 24 expected failures
+
+One has been fixed: a match's CSV answer that fits two collections is now refused until it is linked. The others were sorted into [open bugs](../docs/bugs.md) and [limits](../docs/limits.md).
+A limit is what no program could tell from its input, what lies beyond the promised faults and cannot be mended, or a stated cost in quality. The one in `test_bursts.py` is on neither page, since it makes bare calls to etcd that no request can.
