@@ -52,7 +52,8 @@ def rows_of(data: Stream, part: str) -> tuple[int, int]:
 
 
 def report(**figures: object) -> None:
-    print(msgspec.json.encode(figures).decode(), flush=True)
+    # One write, so that two threads' lines cannot run together.
+    print(msgspec.json.encode(figures).decode() + "\n", end="", flush=True)
 
 
 def file_name(start: int) -> str:
