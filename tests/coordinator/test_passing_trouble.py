@@ -4,6 +4,7 @@ import pytest
 
 from medoid.coordinator.jobs.driver import STUCK_SECONDS, Stuck
 from medoid.errors import Unavailable
+from medoid.jobs.tasks import Pull, Stage, Task
 from medoid.protocol.tasks import Lost
 from tests.support.driving import SCANS, SUM, Job, scans
 
@@ -47,3 +48,48 @@ def test_a_task_that_always_fails_late_still_ends_the_job():
     with pytest.raises(Stuck):
         for _ in range(12):
             job.end(wait(job, 60), SILENT)
+
+
+MERGERS = Stage(
+    name="merge", round=2, tasks=tuple(Task(index=i, pulls=(Pull("scan", (0, 8)),)) for i in range(6))
+)
+
+
+def miss_inputs(job, running, seconds):
+    """Every 5 s merger 0 misses an input, whose holder is silent just then. Scans that run again succeed."""
+    for _ in range(seconds // 5):
+        job.now += 5
+        for attempt in [each for each in running if (each.stage, each.task.index) == ("merge", 0)]:
+            running.remove(attempt)
+            holder = attempt.sources[0].holders[3]
+            job.down = {holder}
+            job.end([attempt], Lost([("scan", 3, holder)]))
+            job.down = set()
+        while started := job.step():
+            job.end(each for each in started if each.stage == "scan")
+            running += (each for each in started if each.stage == "merge")
+
+
+def merge_slowly():
+    """One of the other mergers ends every minute."""
+    job = Job(SCANS, MERGERS)
+    job.end(job.step())
+    running = job.step()
+    for index in range(1, 6):
+        miss_inputs(job, running, 60)
+        job.end(each for each in running if each.task.index == index)
+    return job, running
+
+
+def test_missed_inputs_do_not_end_a_job_whose_other_tasks_are_finishing():
+    job, running = merge_slowly()
+    job.end(running)
+    job.step()
+    assert job.driver.finished
+
+
+def test_making_inputs_again_is_no_progress():
+    job, running = merge_slowly()
+    miss_inputs(job, running, int(STUCK_SECONDS))
+    with pytest.raises(Stuck, match=r"merge task 0 .* could not pull"):
+        miss_inputs(job, running, 30)

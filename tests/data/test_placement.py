@@ -72,6 +72,16 @@ def test_machines_that_come_or_go_move_about_their_share(large, count):
     assert fullest(new, set(range(count))) == 13
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rack-repair-at-full-size.md")
+def test_the_copies_of_a_lost_rack_are_spread_over_the_other_machines():
+    placement = Placement(nodes_of(list(range(496)), 2, 31))
+    homes = placement.deal([()] * 10_000, "large")
+    left = [machine for machine in range(496) if machine // 31 != 5]
+    new = Placement(nodes_of(left, 2, 31), placement.triples).deal(homes, "large")
+    held = Counter(machine for its in on_machines(new) for machine in its)
+    assert max(held.values()) <= 1.15 * held.total() / len(left)
+
+
 def test_the_random_homes_of_an_earlier_release_become_runs():
     nodes, draw = nodes_of(list(range(12)), 1, 0), random.Random(0)
     old = [tuple(node.name for node in draw.sample(nodes, 3)) for _ in range(240)]

@@ -77,6 +77,7 @@ class Driver:
         self._troubled: set[Slot] = set()
         self._missing: set[Slot] = set()
         self._next_review = self._next_recall = self._last_success = 0.0
+        self._last_progress = 0.0  # when a task last finished for the first time
         self._plan_ended = False
 
     @property
@@ -434,6 +435,8 @@ class Driver:
                 f"{attempt.stage} task {attempt.task.index} gave another answer on {attempt.node.name}"
             )
         self._last_success = now
+        if slot.report is None:
+            self._last_progress = now
         slot.stage.record(slot, attempt, done, now)
         slot.report, slot.encoded, slot.holders = done.report, done.encoded, [attempt.node.url]
         slot.missed_by.clear()
@@ -495,6 +498,8 @@ class Driver:
         if not isinstance(outcome, Lost) or slot.has_failed:
             slot.resting[attempt.node.name] = now + min(0.25 * slot.tries, 5)
         since, reason = self._note_trouble(slot, reason, now)
+        if isinstance(outcome, Lost):  # on busy machines, a task with many inputs often misses one
+            since = max(since, self._last_progress)
         # With many tasks or nodes some retry is always running, so `_review` alone would never give up.
         slot.overdue += now - since > STUCK_SECONDS
         if slot.overdue >= _LAST_TRIES and not slot.attempts:
