@@ -8,8 +8,8 @@ import os
 import posixpath
 import re
 import secrets
-import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar
 from urllib.parse import quote, unquote
@@ -26,7 +26,7 @@ T = TypeVar("T")
 # Other protocols, such as tar and ftp, may read all their files through one position or connection.
 _CONCURRENT = {"local", "http", "https", "s3", "gs", "gcs", "abfs", "az", "hf"}
 _REQUESTS = 16  # at a time
-_asking = threading.local()
+_is_asking = ContextVar("is_asking", default=False)
 
 # The drafts, logs and copies of Spark, Hadoop, Hive, medoid, editors, version control and operating systems.
 _LEFTOVER = re.compile(
@@ -52,13 +52,16 @@ def is_concurrent(filesystem: Any) -> bool:
 
 def side_by_side(filesystem: Any, ask: Callable[[S], T], subjects: Sequence[S]) -> list[T]:
     """A request for each file or folder must not wait for the one before, where each takes a round trip."""
-    is_nested = getattr(_asking, "is_on", False)  # or the requests would multiply with each level of folders
+    is_nested = _is_asking.get()  # or the requests would multiply with each level of folders
     if len(subjects) < 2 or is_nested or is_local(filesystem) or not is_concurrent(filesystem):
         return list(map(ask, subjects))
 
     def asked(subject: S) -> T:
-        _asking.is_on = True  # the thread ends with the pool
-        return ask(subject)
+        before = _is_asking.set(True)
+        try:
+            return ask(subject)
+        finally:  # a pool that can start no thread works in the caller's
+            _is_asking.reset(before)
 
     with Pool(_REQUESTS) as pool:
         return list(pool.map(asked, subjects))
