@@ -11,7 +11,7 @@ Each cell has its runs in order. [targets-of-0.7.0.md](targets-of-0.7.0.md) has 
 | The varied mix | 888 | 1,734, or 1.95 times | 2.5 times | missed |
 | The mix of refreshes, warm | | 2,772 | 9,000 | missed |
 | The slowest small job at 70% of the rate, s | | 19.3 | 10 | missed |
-| The same with a machine paused | | not run | 10 | |
+| The same with a machine paused | | 19.5 | 10 | missed |
 | k = 50,000, s | 45.0 | 28.4 | 22 | missed |
 | Its CPU s | 1,181 | 718 | 600 | missed |
 | k = 1,000, CPU s | 213 | 84 | 80 | missed, but for one run |
@@ -89,6 +89,7 @@ bcdd7989 differs from the release in how a refresh searches, and in fixes. The m
 At 1,300 jobs an hour for 150 s, 5 of 44 small jobs took over 10 s. The slowest took 19.3 s, and was k = 1,000 of all rows. None of its tasks waited for a turn, but its root took 7.4 s where it takes 2 alone. With 44 jobs, the slowest stands for the slowest 1%.
 
 The first run with pauses gave no figures. Two threads of `bench.teams` printed at once, and their lines of JSON ran together. Each line is now one write.
+In the second, at a04beba7, a node, a coordinator and a member of etcd were stopped for 10 s of every 20. No job failed, 7 of the 44 small ones took over 10 s, and the slowest took 19.5 s. So the pauses added little to the jobs, but the slowest insert took 2.4 s in place of 0.43. Only that one of the 32 machines was tried.
 
 | CPU s, and seconds | Cold | Three refreshes in a row, each after 1% was replaced | Picks that stayed |
 |---|---|---|---|
