@@ -46,9 +46,9 @@ def begun_with(**changes):
     """Each change is a function of the request."""
     begin = medoid.Collection.begin_import
 
-    def changed(collection, request, columns):
+    def changed(collection, request, *noted):
         return begin(
-            collection, replace(request, **{key: how(request) for key, how in changes.items()}), columns
+            collection, replace(request, **{key: how(request) for key, how in changes.items()}), *noted
         )
 
     return mock.patch.object(medoid.Collection, "begin_import", changed)
