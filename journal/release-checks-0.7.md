@@ -7,19 +7,27 @@ So `make release-checks` was run in parts, and not as one command. [An earlier r
 |---|---|---|
 | From 0.6.0, whole machines in turn, under load and faults | `a9a5a6c2` | Passed, in 29 minutes |
 | The same, with roles apart | `a9a5a6c2` | **Failed** (1) |
-| The same, with the replaced test | NEW | Passed, in 27 minutes |
+| The same, with the replaced test | `0f461e79`\* | Passed, in 27 minutes |
 | After a kill, from 0.6.0, 0.5.0, 0.3.0 and 0.1.0 | `a9a5a6c2` | Passed |
 | After a kill, from 0.4.0 and 0.2.0 | `a9a5a6c2` | **Both failed** (2) |
-| The same, with the replaced test | NEW | Both passed |
+| The same, with the replaced test | `0f461e79`\* | Both passed |
 | A cluster with no recovery location; imports across an upgrade; going back (9 cases) | `a9a5a6c2` | Passed |
-| The examples of 0.6.0's manual, and its interface | NEW | The 10 cases of examples passed. **Both cases of the interface failed** (3) |
+| The examples of 0.6.0's manual, and its interface | `0f461e79`\* | The 10 cases of examples passed. **Both cases of the interface failed** (3) |
 | The install guide on four hosts; a wheel and a git URL, each with k = 50,000 of 1.2M rows | `0f461e79` | Passed. Both gave the same picks, and the value equalled the checked one |
 | `make demo` in a fresh clone | `a7e4718b` | Passed |
 | `make slurm-check`, on Slurm 22.05 | `a7e4718b` | 13 passed, and no `slurmstepd` was left |
 | `make chart-check` | `a7e4718b` | 13 passed |
-MORE
+| `make sanitize-thread` | `a9a5a6c2` | 691 passed, in 86 minutes |
+| The same for the two loops that `c9818665` made parallel: recorded subsets on this CPU's path, `test_search.py` and `test_graph.py` | `d9f6ac8f` | 192 passed |
+| `make sanitize-address` | `d9f6ac8f` | All 699 passed. The last 63 were queued on one worker, so we stopped it after 636, and ran them in five processes of the same build |
+| Again: the examples and the interface of 0.6.0, imports across an upgrade, and Slurm | `75ed6fb7` | 13 and 13 passed |
+| Again: the demo, the install guide, the wheel and the git URL | `48780e62` | Passed |
 
-The first try of the Slurm check was stopped after six failures. Its Python lay in a folder that only root could enter, which the check's first lines forbid. All later runs used Debian's.
+\* With its tests, but before it was rebased on a change to the search of refreshes.
+
+The long upgrades were not repeated on the last commit. The tests are dealt by their times without a sanitizer, so each half of `make sanitize` ends with a long tail on one or two workers.
+
+The first try of the Slurm check was stopped after six failures. Its Python lay in a folder that only root could enter, which the check's first lines forbid. The runs above used Debian's.
 
 ## The failures
 
@@ -39,7 +47,7 @@ With roles apart the coordinators go in the middle, and nobody took an import fo
 From 0.4.0 it died of the cancellation. From 0.2.0 it was left with one answer of each algorithm, so nothing could be compared. It now runs the job again, as the changelog says.
 The runs that passed had no such job under way at the kill. We did not look whether the two later runs had one, so they may not show the change.
 
-REVIEW
+A second tester (a model), who had not written these two changes, read them and found them as strict as before.
 
 **3. Two names of the interface had changed by accident,** after the earlier run. `Collection.begin_import` had lost its argument `id_columns`, and the schema `Waiting` of `/openapi.json` its field `after`, which had moved to another schema.
 No page used either, and no request was affected. Both are back, which was shorter than two more exceptions. Only `make release-checks` compares the interfaces, which is why nobody saw it.
