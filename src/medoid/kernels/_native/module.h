@@ -2,6 +2,7 @@
 #pragma once
 #include <nanobind/nanobind.h>
 #include <nanobind/ndarray.h>
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -17,7 +18,6 @@
 #include <mutex>
 #include <new>
 #include <stdexcept>
-#include <thread>
 #include <type_traits>
 #include <utility>
 #include <vector>
@@ -126,12 +126,24 @@ class Helpers : public std::enable_shared_from_this<Helpers> {
 
  private:
   void add_two() {
-    try {
-      for (int i = 0; i < 2 && tasks_.are_left() && most_.fetch_sub(1, std::memory_order_relaxed) > 0; i++)
-        std::thread([self = shared_from_this()] { self->help(); }).detach();
-    } catch (const std::exception&) {
-      // Fewer threads give the same bytes.
-    }
+    for (int i = 0; i < 2 && tasks_.are_left() && most_.fetch_sub(1, std::memory_order_relaxed) > 0; i++) add_one();
+  }
+
+  // It is born detached: glibc's pthread_detach reads the stack of a thread that may have ended and unmapped it.
+  // A failure is ignored, since fewer threads give the same bytes.
+  void add_one() {
+    using Share = std::shared_ptr<Helpers>;
+    const auto start = [](void* share) -> void* {
+      (*std::unique_ptr<Share>(static_cast<Share*>(share)))->help();
+      return nullptr;
+    };
+    pthread_t thread;
+    pthread_attr_t detached;
+    if (pthread_attr_init(&detached)) return;
+    pthread_attr_setdetachstate(&detached, PTHREAD_CREATE_DETACHED);
+    Share* const share = new (std::nothrow) Share(shared_from_this());
+    if (share && pthread_create(&thread, &detached, start, share)) delete share;
+    pthread_attr_destroy(&detached);
   }
 
   void help() {
