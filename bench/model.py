@@ -1,10 +1,10 @@
 """The main job on 800 machines, on a simulated clock: its stages, calls, and the coordinator's own time.
 
-    python -m bench.model --dim 768 --cores 2 --down 16
+    python -m bench.model --dim 768 --kernel avx2 --cores 2 --down 16
 
 The driver, its placement, bundles and hops are real, and their CPU time passes on the clock. The plan has the
 main job's shape, and its tasks only take time. A call off the grid is one that no greeting has prepared.
-The costs are fitted to 496 real machines of one core. journal/fitted-model.md says how, and what they omit.
+The costs are fitted to three runs on 496 real machines. journal/fitted-model.md says how, and what they omit.
 """
 
 import argparse
@@ -28,12 +28,13 @@ from medoid.protocol.nodes import NodeInfo
 from medoid.protocol.tasks import Done
 
 CPU_SECONDS = {
-    64: {"leaf": 3_800, "merge": 130, "root": 1.4, "score": 14_500, "score.end": 0.16},
-    768: {"trial": 2.1, "leaf": 21_000, "merge": 850, "root": 7.7, "score": 62_000, "score.end": 1.3},
+    (64, "vnni"): {"leaf": 3_800, "merge": 130, "root": 1.4, "score": 14_500, "score.end": 0.16},
+    (768, "vnni"): {"trial": 1, "leaf": 22_500, "merge": 500, "root": 5, "score": 91_400, "score.end": 0.3},
+    (768, "avx2"): {"trial": 1, "leaf": 34_000, "merge": 1100, "root": 6, "score": 226_500, "score.end": 0.3},
 }
 BYTES = {
     64: {"leaf": 6.75e9, "merge": 135e6, "root": 6.8e6, "score": 20e9},
-    768: {"leaf": 39.6e9, "merge": 450e6, "root": 77e6, "score": 20e9},
+    768: {"leaf": 33e9, "merge": 430e6, "root": 77e6, "score": 20e9},
 }
 """That are pulled from each stage's outputs."""
 CALL, SLICE, MESSAGE = 1e-3, 2e-4, 0.01  # seconds
@@ -44,9 +45,11 @@ TAKEN = 0.1  # cores of each machine that tasks do not get
 STALLS, STALL = 0.01, 0.5  # the part of the tasks that stall, and the most seconds
 
 
-def stages(partitions: int, mergers: int, dim: int = 64) -> list[Stage]:
+def stages(partitions: int, mergers: int, dim: int = 64, kernel: str = "vnni") -> list[Stage]:
+    costs = CPU_SECONDS[dim, kernel]
+
     def stage(name: str, pulls: list[tuple[Pull, ...]], reads: bool = False, **form: bool) -> Stage:
-        each = CPU_SECONDS[dim][name] / len(pulls)
+        each = costs[name] / len(pulls)
         tasks = (
             Task(index=i, partition=i if reads else None, pulls=p, seconds=each) for i, p in enumerate(pulls)
         )
@@ -61,7 +64,7 @@ def stages(partitions: int, mergers: int, dim: int = 64) -> list[Stage]:
         return Pull("leaf", leaves, (first, first + 1)), Pull("leaf", (0, partitions), (first + 1, first + 2))
 
     return [
-        *([stage("trial", [()], True)] if "trial" in CPU_SECONDS[dim] else []),
+        *([stage("trial", [()], True)] if "trial" in costs else []),
         stage("leaf", [()] * partitions, True, joins=True),
         stage("merge", list(map(of_merger, range(mergers))), joins=True),
         stage("root", [tuple(Pull("merge", (m, m + 1), (0, 9)) for m in range(mergers))]),
@@ -119,7 +122,7 @@ def run(options: argparse.Namespace, paces: dict[str, float]) -> dict[str, float
     others = [dict(zip(boxes, draw.sample(list(boxes), len(boxes)), strict=True)) for _ in range(2)]
     homes = [(name, *(each[box_of[name]] + name[name.index("-") :] for each in others)) for name in names]
     holders = [homes[p * len(homes) // options.partitions] for p in range(options.partitions)]
-    planned = stages(options.partitions, options.mergers, options.dim)
+    planned = stages(options.partitions, options.mergers, options.dim, options.kernel)
 
     def plan(reports):
         return (*planned, None)[len(reports)]
@@ -197,7 +200,8 @@ def main() -> None:
         "seed": 0,
     }.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--dim", type=int, default=64, choices=CPU_SECONDS)
+    parser.add_argument("--dim", type=int, default=64, choices=BYTES)
+    parser.add_argument("--kernel", default="vnni", choices=("vnni", "avx2"))
     parser.add_argument("--down", type=int, default=0, help="machines")
     parser.add_argument(
         "--spread", type=float, default=1.7, help="the slowest machine's time over the fastest's"
@@ -207,6 +211,8 @@ def main() -> None:
     parser.add_argument("--spells", type=float, default=0.03, help="the part of its time at half speed")
     parser.add_argument("--plain", action="store_true", help="with no bundles and no hops")
     options = parser.parse_args()
+    if (options.dim, options.kernel) not in CPU_SECONDS:
+        parser.error(f"there are costs only for {list(CPU_SECONDS)}")
     gc.disable()  # a busy coordinator collects only young objects
     print("A first job:")
     paces = run(options, {})

@@ -40,7 +40,21 @@ The real CPU seconds at 64 are multiplied by what one task takes at 768 over 64,
 
 The plan then also starts with a trial of one leaf.
 
-## Predictions
+## Fitted again, to the runs of 2B x 768
+
+Those multiples were too kind: scoring was predicted at 62,000 CPU s, and took 91,400 with VNNI. The costs at 768 are now the CPU seconds and bytes of [the two runs at full size](where-the-time-goes.md). Nothing else was changed, so the rest of the model is tested by them.
+
+| Seconds on 496 machines of two cores | Whole | Leaves | Hop and mergers | Hop and root | Scoring |
+|---|---|---|---|---|---|
+| VNNI, ba21dfb5: real | 161.5 | 30.5 | 7.6 | 6.7 | 109.4 |
+| The model, one seed | 151.9 | 26.6 | 5.8 | 5.7 | 110.9 |
+| AVX2, ad7ce960: real | 350.1 | 50.2 | 10.5 | 7.0 | 278.3 |
+| The model | 317.5 | 39.6 | 7.1 | 6.2 | 261.2 |
+
+It is 6 and 9% too fast. It reads no disk, and its stalls last half a second, where a real leaf took up to 19 s. We did not tune that away on two runs.
+For 800 machines it gives 210 to 214 s with two AVX2 cores and 79 to 80 with eight. With VNNI it gives 105 to 106, and 44 to 46. No run had more than two cores on a machine.
+
+## The first predictions
 
 k = 50,000 of 2B rows in 10,000 partitions. Seconds, from three seeds of two jobs, and in brackets what the CPU time fills.
 

@@ -121,3 +121,56 @@ Examining the 1,984 files takes a minute before the first row, and the last hund
 4. What does the released code take for the main job, and how long is its tail? The model for 800 machines needs both.
 
 The rows need 496 such disks. The steps are queued in that order of need, since the machines can be held for 55 minutes at most.
+
+## The last run at full size: 350 s with AVX2, and no gain in CPU time
+
+The build was ad7ce960. This time all 496 workers had only AVX2, as in [the run of 358 s](long-rows.md), and unlike the run of 162 s above. The three coordinators and their etcd shared one machine of eight cores, and the kit again let one team fill nine tenths of the disks.
+The machines were held for 52 minutes, which cost 870 core-hours. Each figure is of one run.
+
+| Stage | Half done, s | 90% | The last | CPU s | Computing | Sending | On disk | Waiting | In the run of 358 s |
+|---|---|---|---|---|---|---|---|---|---|
+| Leaves | 42.2 | 43.6 | 50.2 | 33,971 | 79% | 7% | 2% | 8% | 57 s |
+| Their hop | 2.1 | 2.6 | 4.5 | 587 | 29% | 18% | 0% | 47% | 15 s, with the mergers |
+| Mergers | 2.7 | 3.6 | 6.1 | 1,538 | 41% | 15% | 0% | 38% | |
+| The root, with its hop | | | 7.0 | 9 | 1% | 6% | 0% | 89% | 8 s |
+| Scoring | 256.4 | 263.7 | 278.3 | 226,475 | 87% | 6% | 0% | 3% | 266 s |
+| Sums, and the last task | | | 2.3 | 83 | | | | | |
+| **The job** | | | **350.1** | **262,665** | | | | | 358 s, and 269,000 CPU s |
+
+**The aim was half of that run's CPU time, and this is 0.98 of it.** Scoring is 86% of the CPU time, at 22.6 s a partition, and no change of this release made it cheaper at this size. What one machine gained lay mostly in the mergers, which are under 1% here.
+The two runs were on other machines and days, so a difference of a tenth could hide in either direction. The part that does not shrink with more machines is still 21 s, where the aim was 6.
+**Wrong guess:** that 1.15 times on fifty machines was the clear gain that this run was to wait for. That was in seconds. Their CPU time had fallen by only 5%, which foretold this.
+
+| Other jobs | Seconds | CPU s | In the run of 358 s |
+|---|---|---|---|
+| k = 1,000 | 77.3 | 42,001, and the root's, which was not reported | 86 s; 60,000 |
+| k = 100 of 384,204 rows, three times | 11.1, 12.2, 9.0 | 961, 1,899, 246, where the aim is 100 | 12 to 15.5 s; 725 to 993 |
+
+### The values are right
+
+Each worker generated its rows again, and scored them with none of medoid's code. For k = 1,000 the sum over all 2B rows equalled the result's value to the last bit.
+The main job's would take half an hour, so each worker scored 40,000 random rows. That estimate was off by 1.4e-5, with a standard error of 3.7e-5. It would show four missing partitions, but hardly one.
+
+### The import works, in 948 s
+
+It needed no patch, and no second run. The last thousandth took about a minute, where it had taken seven. But **its start is fragile.** After 150 s only 3% of the rows were in.
+The coordinator that drove the import had a full core, its calls to etcd timed out, and it lost its lease of 2 s. The work moved to a second coordinator, which fared the same, and then back. From then on it ran at 3 to 5M rows a second, with more time-outs twice.
+We think that 1,600 parts and their thousands of new TLS connections start too fast, but profiled only the steady state. The host also stole up to a quarter of that machine's time. A slower start is the thing to try.
+In the steady state the driver's core is still full, and a seventh of it copies IDs for the write leader. It grew to 2.2 GB early in the import, where the stand-ins had promised 0.7, and had 4.5 GB at the end of the run.
+
+### A rack cut off under load
+
+The main job ran again, with ten jobs of `bench.teams --seconds 300 --per-hour 120` and their inserts. After 83 s, as the main job began to score, 31 machines were cut off for good.
+That offers about twice the work that these cores can do in 300 s, and repair began a minute later.
+
+| | Seconds |
+|---|---|
+| The main job, with **the same picks and value** | 748 |
+| Filtered, k = 10 or 100 | 30, 36, 74 |
+| Filtered, k = 5,000 and 20,000 | 296, 434, and **one was refused** after 433 |
+| All rows, k = 10 | 316, 436 |
+| All rows, k = 1,000 | 396, 563 |
+| 1,027 inserts, of which none failed | a median of 0.06, and at most 7.1 |
+
+No answer failed the client's checks. After ten minutes, 664 of the 5,394 missing copies were left. But the waits are poor: a job of k = 10 did not get ahead of the main job as it does on one box.
+Live machines timed out, 93 disks filled up, and `medoid status` once got no answer. [The bug's note](bugs/rack-repair-at-full-size.md) has what the logs show, and the change to the driver that followed, which has not run at this size.
