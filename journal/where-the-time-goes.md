@@ -149,11 +149,11 @@ The two runs were on other machines and days, so a difference of a tenth could h
 ### The values are right
 
 Each worker generated its rows again, and scored them with none of medoid's code. For k = 1,000 the sum over all 2B rows equalled the result's value to the last bit.
-The main job's would take half an hour, so each worker scored 40,000 random rows. That estimate was off by 1.4e-5, with a standard error of 3.7e-5. It would show four missing partitions, but hardly one.
+The main job's would take half an hour, so each worker scored 40,000 random rows. That estimate was off by 1.4e-5, with a standard error of 3.7e-5. It would show two missing partitions, but not surely one.
 
 ### The import works, in 948 s
 
-It needed no patch, and no second run. The last thousandth took about a minute, where it had taken seven. But **its start is fragile.** After 150 s only 3% of the rows were in.
+It needed no patch, and no second run. The last thousandth took at most about a minute, where it had taken seven. But **its start is fragile.** After 150 s only 3% of the rows were in.
 The coordinator that drove the import had a full core, its calls to etcd timed out, and it lost its lease of 2 s. The work moved to a second coordinator, which fared the same, and then back. From then on it ran at 3 to 5M rows a second, with more time-outs twice.
 We think that 1,600 parts and their thousands of new TLS connections start too fast, but profiled only the steady state. The host also stole up to a quarter of that machine's time. A slower start is the thing to try.
 In the steady state the driver's core is still full, and a seventh of it copies IDs for the write leader. It grew to 2.2 GB early in the import, where the stand-ins had promised 0.7, and had 4.5 GB at the end of the run.
@@ -167,7 +167,8 @@ That offers about twice the work that these cores can do in 300 s, and repair be
 |---|---|
 | The main job, with **the same picks and value** | 748 |
 | Filtered, k = 10 or 100 | 30, 36, 74 |
-| Filtered, k = 5,000 and 20,000 | 296, 434, and **one was refused** after 433 |
+| Filtered, k = 5,000 and 20,000 | 296, 434 |
+| One more job, in its mergers | **refused** after 433 |
 | All rows, k = 10 | 316, 436 |
 | All rows, k = 1,000 | 396, 563 |
 | 1,027 inserts, of which none failed | a median of 0.06, and at most 7.1 |
