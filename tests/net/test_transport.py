@@ -1,18 +1,24 @@
 """The transport, against a real server process."""
 
 import asyncio
+import contextlib
+import gc
 import os
 import signal
 import socket
 import subprocess
 import sys
 import time
+import weakref
+from functools import partial
 
 import numpy as np
 import pytest
+import uvloop
 
 from medoid.errors import NotFound, Unavailable
 from medoid.net.hangups import worth_logging
+from medoid.net.hedging import Hedges
 from medoid.net.loops import SingleFlight
 from medoid.net.peers import PATIENCE, Peers, Unreachable
 from medoid.net.security import Security
@@ -64,6 +70,35 @@ async def test_bulk_bytes_arrive_whole_and_aligned(server, peers, size):
     reply, received = await peers.fetch(server.url, ECHO, 0.0, [sent])
     assert (reply, received) == (0.0, sent)
     assert not size or np.frombuffer(received, np.uint8).ctypes.data % 8 == 0
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_a_body_that_a_paused_peer_never_took_is_freed_with_no_collector(server, is_overtaken):
+    async def race(peers, body):
+        attempts = [partial(peers.call, server.url, ECHO, 0.0, [body], 1)]
+        if is_overtaken:
+            await Hedges(1).first_answer([*attempts, partial(asyncio.sleep, 0)], 0.3, "no echo")
+        else:
+            with contextlib.suppress(Unavailable):  # pytest.raises would keep the frames
+                await Hedges(1).first_answer(attempts, 0.3, "no echo")
+                pytest.fail("a paused peer answered")
+
+    async def run():
+        async with Peers(SECURITY) as peers:
+            while not await peers.probe(server.url):
+                assert server.poll() is None
+            server.send_signal(signal.SIGSTOP)
+            freed = asyncio.Event()
+            weakref.finalize(body := np.zeros(64 << 20, np.uint8), freed.set)
+            await race(peers, body.data)
+            del body
+            await asyncio.wait_for(freed.wait(), 10)
+
+    gc.disable()
+    try:
+        uvloop.run(run())  # as servers do. Unlike asyncio's own loop, it keeps unsent bytes without a copy
+    finally:
+        gc.enable()
 
 
 async def test_an_error_keeps_its_class(server, peers):

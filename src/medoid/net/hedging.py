@@ -56,6 +56,8 @@ class Hedges:
                         return attempt.result()
                     except Unavailable as error:
                         failures.append(str(error))
+                        # Its frames and the task form a cycle, which would keep all that was sent.
+                        error.__traceback__ = error.__context__ = error.__cause__ = None
         finally:
             self.free += spares
             for attempt in running:

@@ -118,6 +118,8 @@ class _Pool(aiohttp.TCPConnector):
     _room = 0
 
     def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
+        if should_close and protocol.is_connected() and protocol.transport.get_write_buffer_size():
+            protocol.abort()  # closing waits for a paused peer, and one unsent slice keeps its whole body
         super()._release(key, protocol, should_close=should_close)
         self._room -= 1
         if self._room < 0:

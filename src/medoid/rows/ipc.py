@@ -19,20 +19,24 @@ def encode_table(table: pa.Table) -> pa.Buffer:
     return buffer
 
 
+class _Parts(io.RawIOBase):
+    """Not made anew for each table: only the collector frees a class, and all that its methods close over."""
+
+    def __init__(self) -> None:
+        self.parts: list[bytes | pa.Buffer] = []
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        self.parts.append(data)
+        return len(data)
+
+
 def encode_parts(table: pa.Table) -> list[bytes | pa.Buffer]:
     """The same bytes, without a copy of the table's buffers."""
-    parts = []
-
-    class Sink(io.RawIOBase):
-        def writable(self) -> bool:
-            return True
-
-        def write(self, data: Any) -> int:
-            parts.append(data)
-            return len(data)
-
-    write_table(table, pa.PythonFile(Sink(), "w"))
-    return parts
+    write_table(table, pa.PythonFile(sink := _Parts(), "w"))
+    return sink.parts
 
 
 def write_table(table: pa.Table, sink: pa.NativeFile) -> None:
