@@ -62,6 +62,23 @@ No committed test runs it, since the suite is long enough.
 
 A wrong guess: that a job outlives the token that submitted it. The first trial (seed 7203) counted a cancelled refresh as an error. The manual says that a revocation cancels the token's jobs, so the new user was wrong, and was changed before it was committed.
 
+## Again, after the last fixes
+
+| | On 993d6cdf | On 8c1b3c4e, after a last change to the driver |
+|---|---|---|
+| Seeds | `--veterans` with power cuts 8105-8108, `--governed` 8200-8202, `--corpus` 8301-8302, `--savers` 8403-8404, `--racks` 8501 | `--veterans` 8604, `--savers` with power cuts 8702; both `--quick`, and about a minute of faults |
+| Faults | 114 | 29 |
+| Acknowledged inserts and deletes; imports | 7,510; 148 | 661; 12 |
+| Readings of snapshots; results | 1,401; 1,182 | 150; 111 |
+| Purges; restores | 30; 7 | 6; 1 |
+| Runs with no violation | 11 of 12 | 2 of 2 |
+
+**Seed 8404 broke off,** so its last writes were never read back. It was not run again. The schedule was at fault: every fourth seed overlaps its faults, and the kinds that must be named are not meant to overlap.
+One etcd member's disk had been emptied, and `power_cut` then kept a second member away and required service. The third waited for them, "since this disk may be old", which is what the promises say.
+The rig does not refuse such a schedule, so give `power_cut` only to seeds that are not multiples of four.
+
+The run with racks met only its two dead machines, since its time had passed before the first fault.
+
 ## The full quota on real processes
 
 `test_a_full_quota_refuses_the_rows_and_keeps_none` had failed once under `--real`, for no known cause. It fails whenever it follows the test of purges in its file, and passes alone.
@@ -75,11 +92,12 @@ The test now hands the steward back first, and its assertions are the same. Othe
 | The last check's additions to the rig (7f913ac6) | They only add checks, and no earlier limit, seed or draw has changed. The rule of nine picks in ten has no planted bug of its own |
 | A refusal is due if no group can score (d136f76e) | Right, and it has a test of each side |
 | Fixes that testers made themselves: 2358d1c0, ed01e255, 85c7b1ee, e3ab7169, d2d6b631 | Most of their lines were read, and no fault was seen. The search by ranges needs sorted hashes, as the search before it did |
-| Every edit to an existing test after a9a5a6c2 | None is weaker. An expected failure in `test_purge_nearest.py` became a refusal, with the same last assertion. The others follow a renamed page or file, or add cases |
+| Every edit to an existing test from a9a5a6c2 to 8c1b3c4e | None is weaker. `release/load.py` now excuses one refusal of imports, in the span of an upgrade for which the manual states it, and the import must still finish. An expected failure in `test_purge_nearest.py` became a refusal, with the same last assertion. The others follow a renamed page, file or argument, or add cases |
 
 ## Not covered
 
 - Clock skew, network delay and real disks. All runs were on one box, with small collections.
 - Under faults: imports of Lance, Delta and Iceberg tables, teams' shares and quotas, an outside set from another collection, and two sets in one job.
 - A purge of a refresh's earlier picks, and accepted losses. Both have tests of their own, which were not repeated with new seeds.
+- Racks that fail, with new seeds.
 - Slurm, Kubernetes and upgrades, which have their own checks.
