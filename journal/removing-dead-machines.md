@@ -38,19 +38,20 @@ Each coordinator also went on pinging every address that had ever been down. It 
 ## Under churn
 
 `python -m tests.search.churn` destroys one of 12 machines and adds one every 30 s, with `--remove-after 120`, while rows are written and each job's value is recomputed. So four dead members are to be expected.
-Times are simulated, and computing takes none. An hour with 1,000 collections takes 55 to 90 minutes to simulate.
+Times are simulated, and computing takes none. An hour with 1,000 collections took 105 minutes of CPU to simulate.
 
 | Run | Replaced | Members at each tenth replacement | Slowest job | The end |
 |---|---|---|---|---|
 | 20 collections | 10 | 16 | 0.16 s | healthy after 89 s; every row as written |
 | 1,000 collections | 20, then stopped | 19, 16 | 0.15 s | not checked |
-| 1,000 collections, `--rest 10` | 50 of 120 | 16, 16, 16, 21, 22 | 0.15 s | its process was gone before the check, so the whole hour has not been shown |
+| 1,000 collections, `--rest 10` | 50 of 120 | 16, 16, 16, 21, 22 | 0.15 s | its process was gone before the check |
 | 60 collections and a kept backup, `--rest 10`, before the fix below | 20 | 16, 17 | 12.6 s | healthy after 104 s; every row as written |
 | the same, after it | 20 | 16, 16 | 12.3 s | healthy after 103 s; every row as written |
+| **The whole hour,** with 1,000 collections and a kept backup, on 7f28722b | 120 | 16 each time, but 15 once | 0.17 s of 1,143 jobs | healthy after 93 s; all 25,716 rows as written, and no traceback |
 
 The third run showed that removals fell behind once a backup had been made, by up to 368 s. A file that only a backup needs has no record, so the steward counts every node that ever showed it as its holder.
 Each later failure thus made the file short again, and kept the earlier dead. Now a file keeps a node only until it has three holders that have not been given up.
-The 1,000-collection runs were made before that fix, and without the kept backup. Why one job took 12 s in the runs with that backup is not known.
+The two shorter runs with 1,000 collections were made before that fix, and without the kept backup. Why one job took 12 s in the runs with 60 collections is not known. None did in the whole hour, which was run once, with seed 0.
 
 With 12 machines and the default of an hour, `status` would ask for a person long before any removal, since over a quarter are down. Such a cluster needs a lower `--remove-after`.
 

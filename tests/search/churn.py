@@ -3,7 +3,7 @@
     python -m tests.search.churn [--minutes 60] [--collections 1000] [--machines 12]
 
 Meanwhile rows are written and jobs run, also on compute-only nodes that come and go. At the end every row is
-read, and the cluster must be healthy. An hour takes about an hour and a half. `--rest` slows the steward
+read, and the cluster must be healthy. An hour takes nearly two hours. `--rest` slows the steward
 down to a round in so many seconds, which is harder on repair, and quicker to simulate.
 """
 
