@@ -3,6 +3,7 @@
 - **Found by** one failure in CI of `test_a_small_body_waits_for_the_room_that_it_unfolds_to`.
 - **Showed** as a coordinator that grew by 2,579 MiB, where the limit is 2,500. Sampled twice a second, it grew by 395 MiB for each failed
   write, although only one at a time had room. So the peak depended on how many writes ended before the collector's next run, every 20 s.
+  On two cores it was 2,172 and 2,580 MiB when they were idle, and 2,172 twice when they were busy: one write more or less.
 - **Cause.** Three things kept 191 MiB after a write had given its room back. The last two kept the same bytes.
   1. `encode_parts` defined a class at each call, whose method closed over the parts. Only the collector frees a class, so the table stayed.
      That happened after a success too, and on nodes.
