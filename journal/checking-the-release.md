@@ -79,6 +79,8 @@ The rig does not refuse such a schedule, so give `power_cut` only to seeds that 
 
 The run with racks met only its two dead machines, since its time had passed before the first fault.
 
+**The last check ran on e4307b90,** after two more fixes (060030e6 and c1e8bdcd). It was two short runs like those on 8c1b3c4e, with seeds 8804 and 8902. They had 25 faults, 548 acknowledged writes and 95 results, and no violation.
+
 ## The full quota on real processes
 
 `test_a_full_quota_refuses_the_rows_and_keeps_none` had failed once under `--real`, for no known cause. It fails whenever it follows the test of purges in its file, and passes alone.
@@ -92,7 +94,7 @@ The test now hands the steward back first, and its assertions are the same. Othe
 | The last check's additions to the rig (7f913ac6) | They only add checks, and no earlier limit, seed or draw has changed. The rule of nine picks in ten has no planted bug of its own |
 | A refusal is due if no group can score (d136f76e) | Right, and it has a test of each side |
 | Fixes that testers made themselves: 2358d1c0, ed01e255, 85c7b1ee, e3ab7169, d2d6b631 | Most of their lines were read, and no fault was seen. The search by ranges needs sorted hashes, as the search before it did |
-| Every edit to an existing test from a9a5a6c2 to 8c1b3c4e | None is weaker. `release/load.py` now excuses one refusal of imports, in the span of an upgrade for which the manual states it, and the import must still finish. An expected failure in `test_purge_nearest.py` became a refusal, with the same last assertion. The others follow a renamed page, file or argument, or add cases |
+| Every edit to an existing test from a9a5a6c2 to e4307b90 | None is weaker. `release/load.py` now excuses one refusal of imports, in the span of an upgrade for which the manual states it, and the import must still finish. An expected failure in `test_purge_nearest.py` became a refusal, with the same last assertion. The others follow a renamed page, file or argument, or add cases |
 
 ## Not covered
 
