@@ -133,3 +133,16 @@ A note says what was left open when it was written. The manual has today's [open
 
 [tests-that-were-loosened.md](tests-that-were-loosened.md) reviews earlier changes to tests, and [leads-at-0.5.0.md](leads-at-0.5.0.md) says what became of the suspicions about that release.
 [leads-after-0.5.0.md](leads-after-0.5.0.md) lists the suspicions that nobody has followed up.
+
+| Other entries | |
+|---|---|
+| [clients-at-full-rate.md](clients-at-full-rate.md) | what held imports by clients at 150 MB/s |
+| [feeding-the-cores.md](feeding-the-cores.md) | keeping two cores busy at 768 dimensions |
+| [import-passes.md](import-passes.md) | an import's passes over its bytes, and its idle time |
+| [long-rows.md](long-rows.md) | billions of long rows |
+| [needless-work.md](needless-work.md) | work that nobody needed |
+| [pools.md](pools.md) | pools for small leaves |
+| [quality-against-0.4.0.md](quality-against-0.4.0.md) | quality against 0.4.0 |
+| [small-partitions.md](small-partitions.md) | a large k on thousands of small partitions |
+| [test-edits-checked.md](test-edits-checked.md) | a check of edited tests |
+| [tests-awaiting-repeats.md](tests-awaiting-repeats.md) | tests that awaited their repeated runs |
