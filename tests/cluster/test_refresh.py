@@ -1,7 +1,5 @@
 """A refresh on a cluster: by a job's ID or from a file, and beside deletes and purges."""
 
-import asyncio
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -9,10 +7,7 @@ import pytest
 
 import medoid
 from bench.corpus import Corpus
-from medoid.catalog import coordinators, etcd, records
-from medoid.catalog.least_release import LEAST_RELEASE
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
-from medoid.protocol.release import LEAST_BESIDE as LAST
 from tests.support.cluster import eventually, team_client
 from tests.support.purging import Crowd
 
@@ -136,21 +131,3 @@ def test_nor_from_a_job_that_began_before_the_purge_could_retire_its_snapshot(cl
         message = {"collection": crowd.name, "refresh": late.job}
         cluster.transport().call("POST", "/v1/jobs", message=message, patience=1)
     assert crowd.points.select(refresh=fresh.job).unchanged >= 35
-
-
-def test_it_waits_for_the_end_of_an_upgrade(cluster):
-    points = filled(cluster, "upgraded")
-    earlier = points.select(5)
-
-    async def go_back():
-        async with cluster.etcd() as store:
-            laggard = coordinators.CoordinatorInfo("laggard", "gone", "", algorithm=LAST, release=LAST)
-            await coordinators.announce(store, laggard)
-            await store.txn((), [etcd.put(LEAST_RELEASE.prefix, records.encode(LAST, LAST))])
-
-    cluster.kill("coordinator")
-    asyncio.run(go_back())
-    cluster.start("coordinator")
-    for given in earlier, earlier.job:
-        with pytest.raises(Conflict, match="a refresh must wait"):
-            points.select(refresh=given)

@@ -146,7 +146,7 @@ async def test_a_coordinator_does_not_start_beside_release_3(idle, context, monk
     monkeypatch.setattr(upgrade, "WHICH_RELEASE", Rpc("unknown-to-the-nodes", type(None), int))
     await as_release_3_left_it(context)
     async with coordinator(idle) as data:
-        with pytest.raises(Conflict, match=r"before 0.6.0 still runs on node-0, .* Stop every process"):
+        with pytest.raises(Conflict, match=r"before 0.7.0 still runs on node-0, .* Stop every process"):
             await upgrade.shut_out_the_earliest(data.context, cancel := mock.AsyncMock())
     assert (await LEAST_RELEASE.get(context.etcd, ""), cancel.called) == (None, False)
     assert await format_of(context.etcd, TIME) == 1  # so that release goes on

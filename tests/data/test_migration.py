@@ -76,15 +76,6 @@ async def test_an_earlier_releases_import_is_abandoned_and_named_without_its_pas
     assert not (await data.health()).notes
 
 
-async def test_an_import_stays_while_an_earlier_release_may_carry_it_on(data, uid):
-    await leave_import(data, (await data.collections.get("old")).record)
-    with mock.patch.object(migration.upgrade, "is_finished", mock.AsyncMock(return_value=False)):
-        await migrate(data)
-    assert await IMPORTS.scan(data.context.etcd, uid)
-    await migrate(data)
-    assert not await IMPORTS.scan(data.context.etcd, uid)
-
-
 async def test_an_annotation_that_an_earlier_release_has_half_saved_takes_no_write_and_goes(data, uid):
     parent = (await data.collections.get("old")).record
     half = await data.collections.add(

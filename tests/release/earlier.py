@@ -67,5 +67,6 @@ THIRD = Release("0.3.0", "89454ff", 3)
 FOURTH = Release("0.4.0", "39f6e63", 4)
 FIFTH = Release("0.5.0", "a1bbc0b", 5)
 SIXTH = Release("0.6.0", "e2fae4e4", 6)
-LAST = SIXTH
+SEVENTH = Release("0.7.0", "fe6f8802", 7)
+LAST = SEVENTH
 """Only its processes run beside ours. What any release stored must open."""

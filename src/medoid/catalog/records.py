@@ -6,7 +6,7 @@ import msgspec
 
 from medoid.errors import NEWER_RECORD, Error
 
-FORMAT = 7
+FORMAT = 8
 """The latest that this release reads."""
 T = TypeVar("T")
 

@@ -14,7 +14,6 @@ from itertools import compress
 from medoid.catalog import etcd
 from medoid.coordinator.context import Context
 from medoid.coordinator.members import COMPUTE_CHANGED, COMPUTE_NODES, NODES
-from medoid.coordinator.upgrade import require_finished
 from medoid.errors import Conflict, Error
 from medoid.net.loops import all_of
 from medoid.protocol.compute import EVICT, FORGOTTEN_AFTER, ComputeInfo
@@ -37,7 +36,6 @@ class ComputeNodes:
     async def join(self, node: ComputeInfo, _: object = None) -> None:
         """A late join may put a dead process in a live one's place. That one then joins again."""
         async with self._joins:
-            await require_finished(self._context, "a compute-only node", to=7)  # or purges would miss it
             known = await COMPUTE_NODES.get(self._context.etcd, node.name)
             if node.release < self._members.least_release:
                 raise _refusal(node, "it runs an earlier release than the cluster's files need. Upgrade it.")

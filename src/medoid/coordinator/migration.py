@@ -11,7 +11,6 @@ from medoid.catalog.data import COLLECTIONS, HEADS, Collection, Head
 from medoid.catalog.layout import Layout, Tablet
 from medoid.catalog.segment_names import OLD_SEGMENTS, is_old_segment, tail_of
 from medoid.catalog.tables import InBackup, Table
-from medoid.coordinator import upgrade
 from medoid.coordinator.data.imports.earlier import abandon_all_earlier
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.splits import Splits
@@ -25,8 +24,7 @@ MIGRATED = Table("migrated", tuple[int, str], InBackup.REBUILT)  # by which rele
 async def migrate(data: Data) -> None:
     """Every step can be taken again, so one that is cut short or must wait starts over."""
     store = data.context.etcd
-    if await upgrade.is_finished(data.context, to=7):
-        await abandon_all_earlier(store)
+    await abandon_all_earlier(store)
     done, time, restore = (await store.txn((), [MIGRATED.read(""), TIME.read(""), RESTORE.read("")])).reads
     if not (clock := TIME.one(time)):
         return

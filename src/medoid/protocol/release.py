@@ -4,8 +4,8 @@ import msgspec
 
 from medoid.net.wire import Rpc
 
-RELEASE = 7
-"""Release 0.7.0. It is raised with `catalog.records.FORMAT`, whether or not the algorithm changes."""
+RELEASE = 8
+"""Release 0.8.0. It is raised with `catalog.records.FORMAT`, whether or not the algorithm changes."""
 LEAST_BESIDE = RELEASE - 1
 """Only the last release's processes may run beside this one's. The data of all earlier ones opens."""
 _LAST_UNSTATED = 4

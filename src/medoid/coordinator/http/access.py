@@ -15,7 +15,6 @@ from medoid.catalog.turns import Turns
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.roll import Rolls
 from medoid.coordinator.http.routes import Call, Caller, Route
-from medoid.coordinator.upgrade import require_finished
 from medoid.errors import Forbidden, Unauthorized
 
 OPERATOR = Caller("admin", "admin")
@@ -77,8 +76,6 @@ class Access:
     async def _create(self, call: Call) -> NewToken:
         """Create a token for a team."""
         asked: CreateToken = call.body
-        if asked.expires:
-            await require_finished(self._context, "a token that expires", to=7)
         request, now = asked.request_id or call.request_id or secrets.token_hex(), time.time()
         message = msgspec.json.encode([asked.team, asked.role, request, *filter(None, [asked.expires])])
         token = PREFIX + hmac.digest(self._security.secret.encode(), message, "sha256").hex()

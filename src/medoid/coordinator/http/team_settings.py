@@ -8,7 +8,6 @@ from medoid.api.teams import SetTeam, TeamInfo
 from medoid.catalog.usage import TEAMS
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.routes import Call, Route
-from medoid.coordinator.upgrade import require_finished
 
 _HEARD_WITHIN = 1.5  # seconds, by the other coordinators
 
@@ -25,7 +24,6 @@ class TeamRoutes:
 
     async def _set(self, call: Call) -> TeamInfo:
         """Set a team's share of the cores, or the most that it may keep on the nodes."""
-        await require_finished(self._context, "setting a team's share or disk", to=7)
         store, team = self._context.etcd, call.body.team
         changes = {
             name: new for name, new in msgspec.structs.asdict(call.body).items() if new is not msgspec.UNSET

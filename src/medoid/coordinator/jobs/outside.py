@@ -7,7 +7,6 @@ from medoid.api.jobs import Role, Submit
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
 from medoid.coordinator.jobs.verdict_requests import take_other
-from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest
 from medoid.jobs.outside.sets import check_count
 from medoid.jobs.request import OUTSIDE, SENT_ROWS, spelled_option
@@ -21,7 +20,6 @@ async def take_outside(
     named = {role: text for role in OUTSIDE if isinstance(text := getattr(asked, role), str)}
     if not (named or sent):
         return asked, {}
-    await require_finished(data.context, "a job with an outside set", to=7)
     named = dict.fromkeys(sent, SENT_ROWS) | named
     if asked.save_as and "represent_from" in named:
         raise BadRequest(

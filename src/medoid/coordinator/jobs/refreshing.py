@@ -18,7 +18,6 @@ from medoid.catalog.purges import PURGES, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
-from medoid.coordinator.upgrade import require_finished
 from medoid.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from medoid.rows.ipc import decode_table
 
@@ -42,7 +41,6 @@ async def filled_in(data: Data, asked: Submit, team: str) -> tuple[Submit, Earli
         raise BadRequest("refresh applies to select, not to score")
     if not re.match(JOB_ID, asked.refresh):
         raise BadRequest(f"refresh takes the ID of a job, not {asked.refresh[:100]!r}")
-    await require_finished(data.context, "a refresh", to=7)
     if not isinstance(asked, SubmitRefresh):
         return asked, Earlier()
     stored = await JOBS.get(data.context.etcd, asked.refresh)

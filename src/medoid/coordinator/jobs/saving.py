@@ -15,7 +15,7 @@ from medoid.catalog.jobs import JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
 from medoid.catalog.tables import Stored
 from medoid.catalog.tokens import permit_of
-from medoid.coordinator.data.imports.earlier import abandon_earlier, require_upgrade
+from medoid.coordinator.data.imports.earlier import abandon_earlier
 from medoid.coordinator.data.imports.stages import id_in, import_id_of, name_taken
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.intake import ByNode
@@ -32,7 +32,6 @@ from medoid.storage.preparing import IdsToDelete
 
 async def require_free(data: Data, name: str) -> None:
     """Before the job does its work. Its commit makes sure."""
-    await require_upgrade(data.context)
     while taken := await COLLECTIONS.get(data.context.etcd, name):
         if not await abandon_earlier(data.context.etcd, taken.record):  # which drops one that is half saved
             raise name_taken(name)

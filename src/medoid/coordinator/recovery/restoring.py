@@ -69,7 +69,7 @@ async def restore(data: Data, file: bytes, options: RestoreOptions) -> Restored:
         raise Conflict(f"this backup's catalog, {backup.time.catalog}, has been abandoned")
     request, progress = options.request_id or secrets.token_hex(8), await RESTORE.get(store, "")
     if progress is None or progress.record.finished_by is None:
-        await upgrade.require_finished(data.context, "a restore", to=7)
+        await upgrade.require_finished(data.context, "a restore", to=8)
         with contextlib.suppress(_TakenOver, Outdated):
             await _Restore(data, backup, await whereabouts(data.context)).run(options, request)
         progress = await RESTORE.get(store, "")  # another request may have got there first

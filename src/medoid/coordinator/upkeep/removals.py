@@ -18,6 +18,7 @@ from medoid.coordinator.upkeep.held import Held
 from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.net.loops import breathing
 from medoid.protocol.copies import COPIES
+from medoid.protocol.release import RELEASE
 
 log = logging.getLogger(__name__)
 
@@ -34,8 +35,8 @@ async def remove_dead(context: Context, survey: Survey, listing: Listing, now: i
         and (held := survey.holdings.get(name))
         and not (held.answers or held.fails)
     }
-    # An earlier release's node would not ask to be let in again, and its removal could finish the upgrade.
-    if not (dead and is_known_finished(context, to=7)):
+    # The removal of an earlier release's node could finish the upgrade.
+    if not (dead and is_known_finished(context, to=RELEASE)):
         return
     if not (dead := await _unneeded(context, survey, listing, dead)):
         return

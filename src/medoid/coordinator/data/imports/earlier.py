@@ -1,6 +1,6 @@
 """The unfinished imports of releases up to 0.6.0, which wrote straight into their collections.
 
-Those releases' coordinators carry them on until the upgrade is finished. Then each is abandoned.
+The upgrade abandons each.
 """
 
 import logging
@@ -24,21 +24,11 @@ from medoid.catalog.data import (
 from medoid.catalog.etcd import Etcd, Op
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, Abandoned
-from medoid.coordinator.context import Context
-from medoid.coordinator.upgrade import require_finished
 from medoid.errors import Conflict, Unavailable
 
 log = logging.getLogger(__name__)
 
 _NAMED_FOR = 7 * 86_400  # seconds
-
-
-async def require_upgrade(context: Context) -> None:
-    """An earlier release would misread a stage, and the turns that writes bear."""
-    try:
-        await require_finished(context, "an import", to=7)
-    except Conflict as refusal:
-        raise Unavailable(refusal) from None
 
 
 async def unfinished_earlier(store: Etcd, collection: Collection) -> list[Stored[Import]]:

@@ -14,7 +14,7 @@ from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import COLLECTIONS, IMPORTS, RESERVED, Collection, Import, Reserved
 from medoid.coordinator.context import Context
-from medoid.coordinator.data.imports.earlier import abandon_earlier, require_upgrade
+from medoid.coordinator.data.imports.earlier import abandon_earlier
 from medoid.coordinator.data.imports.stages import discarding, import_id_of
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.errors import NotFound, TooLarge
@@ -54,7 +54,6 @@ class Turns:
 
         `annotation` is a draft of that one, by which purges of its parent reach the import.
         """
-        await require_upgrade(self._context)
         await self._quota.reserve(team, catalog=RECORD_BYTES)
         async with self.one_by_one(name):
             while True:
