@@ -5,10 +5,12 @@ from functools import partial
 import pyarrow as pa
 
 from medoid.node.computing import compute
+from medoid.node.naming import Named
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Patch, Patched, Piece
 from medoid.rows.digest import Tally
+from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH
@@ -18,9 +20,10 @@ from medoid.storage.segment import CHECKSUM, WIDTH, join, merge
 
 
 class Patching:
-    def __init__(self, shelf: Shelf, order: Patch) -> None:
+    def __init__(self, shelf: Shelf, order: Patch, bulk: memoryview) -> None:
         self._shelf = shelf
         self._order = order
+        self._bulk = bulk
         self._later: list[pa.Table] = []
         self._ended: list[pa.Table] = []
         self._hidden: list[bytes] | None = [b""] * (len(order.staged) + 1)
@@ -31,10 +34,12 @@ class Patching:
 
     async def compare(self, span: Span) -> None:
         """Once for each part of the order's span, in rising order."""
-        order, keys = self._order, Reading(self._shelf, ())
+        order, keys = self._order, Reading(self._shelf, self._order.columns)
         own, staged = Piece(tuple(order.segments), span), Piece(tuple(order.staged), span)
 
         def find() -> tuple[Rivals | None, pa.Table | None]:
+            if order.columns:
+                return None, Named.find(keys, own, order.columns, decode_table(self._bulk)).live
             old, new = keys.segments(own), keys.segments(staged)
             rivals = find_rivals(old, new, span, order.turn) if new else None
             return rivals, find_ended(old, new, span, order.ends) if order.ends else None

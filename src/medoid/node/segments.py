@@ -15,6 +15,7 @@ from medoid.net.server import HELD_WHOLE
 from medoid.net.wire import WithBulk
 from medoid.node.box.board import Board
 from medoid.node.computing import compute
+from medoid.node.naming import trace_values
 from medoid.node.patching import Patching
 from medoid.node.reading import Reading, from_keys
 from medoid.node.rewriting import Make, Rewrite, Rewriting, in_pieces, yielding_to_jobs
@@ -38,7 +39,6 @@ from medoid.protocol.files import (
     Trace,
     Traces,
 )
-from medoid.rows.annotating import is_among
 from medoid.rows.digest import MODULUS, Tally
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import TOPS, Span
@@ -84,8 +84,8 @@ class Segments:
             )
         return _in_file(sealing.counts, built)
 
-    async def patch(self, order: Patch, _: memoryview) -> Patched:
-        patching, size = Patching(self._shelf, order), _KEY_BYTES * order.versions
+    async def patch(self, order: Patch, bulk: memoryview) -> Patched:
+        patching, size = Patching(self._shelf, order, bulk), _KEY_BYTES * order.versions
         parts = 1 + size // self._piece()
         for span in order.span.in_parts(parts):
             async with self._board.room(_COPIES_IN_MEMORY * size // parts, True):
@@ -167,6 +167,8 @@ class Segments:
 
     async def trace(self, asked: Trace, bulk: memoryview) -> Traces:
         all_wanted = decode_table(bulk)
+        if asked.columns:
+            return await trace_values(self._shelf, asked, all_wanted)
 
         def look(keys: list[pa.Table], own: slice) -> Traces:
             wanted = all_wanted[own]
@@ -194,9 +196,7 @@ class Segments:
         def without(inputs: list[Ragged]) -> Ragged:
             (versions,) = inputs
             if order.columns:
-                naming = np.zeros(len(versions), bool)
-                for places, values in map(versions.cells, set(order.columns).intersection(versions.names)):
-                    naming[places] |= is_among(values, decode_table(bulk)[ID]).to_numpy()
+                naming = segment.naming(versions, order.columns, decode_table(bulk), order.through)
                 return segment.as_tombstones(versions, naming)
             return segment.without(
                 versions, segment.to_purge(versions.full, decode_table(bulk), order.through)

@@ -303,6 +303,8 @@ class Patch(msgspec.Struct, frozen=True, kw_only=True):
     targets: list[Target]
     ends: list[int] = []
     """The turns whose rows are deleted, unless the stage has their IDs."""
+    columns: list[str] = []
+    """If given, nothing is staged, and the rows go that have one of the bulk's IDs in these columns."""
 
 
 class MadeFrom(msgspec.Struct, frozen=True):
@@ -321,6 +323,8 @@ class Trace(msgspec.Struct, frozen=True):
     """The last epoch that the purge covers."""
     segments: list[FileRef]
     span: Span = Span()
+    columns: list[str] = []
+    """If given, it erases the versions that have one of the IDs in these columns."""
 
 
 class Traces(msgspec.Struct, frozen=True):

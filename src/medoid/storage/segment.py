@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.rows import ragged
+from medoid.rows.annotating import is_among
 from medoid.rows.digest import Tally
 from medoid.rows.ipc import decode_table, encode_parts
 from medoid.rows.placement import Span
@@ -266,8 +267,11 @@ def lifetimes(segments: Sequence[pa.Table], wanted: pa.Table, through: float = n
         return {}
     versions = join(found)
     versions = versions.filter(pc.is_in(versions[ID], wanted[ID].combine_chunks()))
+    return lifetimes_of(versions, versions[EPOCH].to_numpy() <= _throughs(versions, wanted, through))
+
+
+def lifetimes_of(versions: pa.Table, are_counted: np.ndarray) -> dict[int, int]:
     order, followed = group_by_id(versions)
-    are_counted = versions[EPOCH].to_numpy() <= _throughs(versions, wanted, through)
     live = (~versions[DELETED].to_numpy() & are_counted)[order]
     change = live.astype(np.int64) - np.roll(live & followed, 1)
     epochs, which = np.unique(versions[EPOCH].to_numpy()[order], return_inverse=True)
@@ -323,6 +327,19 @@ def to_purge(versions: pa.Table, wanted: pa.Table, through: int) -> np.ndarray:
     hidden_since = versions[EPOCH].to_numpy().astype(np.int64) - versions[DELETED].to_numpy()
     are_wanted = pc.is_in(versions[ID], wanted[ID].combine_chunks()).to_numpy()
     return are_wanted & (hidden_since <= _throughs(versions, wanted, through))
+
+
+def naming(versions: Ragged, columns: Sequence[str], wanted: pa.Table, through: float) -> np.ndarray:
+    """What a purge by value erases: the versions up to `through` with a wanted ID in one of the columns."""
+    by_through = {through: wanted[ID]}
+    if _THROUGH in wanted.column_names:
+        own = wanted[_THROUGH].to_numpy()
+        by_through = {each: wanted[ID].filter(own == each) for each in np.unique(own)}
+    found, epochs = np.zeros(len(versions), bool), versions.full[EPOCH].to_numpy().astype(np.int64)
+    for places, values in map(versions.cells, set(columns).intersection(versions.names)):
+        for last, ids in by_through.items():
+            found[places] |= is_among(values, ids).to_numpy() & (epochs[places] <= last)
+    return found
 
 
 def live_purged(segments: Sequence[pa.Table], wanted: pa.Table, through: int, span: Span) -> Tally:

@@ -2,7 +2,7 @@
 
 Each tablet compares the staged keys with its own. Where its newest version has the import's turn or a later
 one, that version is copied into a *patch*, which is listed after the staged segments. The patch also has the
-tombstones of the rows that a table's new version lacks.
+tombstones of the rows that a table's new version lacks. A purge withdraws entries by a patch with no stage.
 """
 
 from collections.abc import Sequence
@@ -20,6 +20,7 @@ from medoid.coordinator.data.writes.builds import Builds
 from medoid.coordinator.data.writes.epochs import grown_from, weights_after
 from medoid.coordinator.data.writes.splits import Split, Splits
 from medoid.net.loops import all_of
+from medoid.net.wire import Bytes
 from medoid.protocol.files import PATCH, Built, Patch, Patched, Target
 from medoid.rows.digest import MODULUS, Tally
 from medoid.storage.recounting import united
@@ -76,7 +77,7 @@ class Graft(NamedTuple):
             weights=weights_after(own.head, own.layout, built),
             replaced={},
             grown_from=grown_from(own.head, layout, built),
-            shifts=own.head.shifts | {self.turn: self.shift},
+            shifts=own.head.shifts | ({self.turn: self.shift} if self.turn else {}),
         )
 
 
@@ -95,8 +96,13 @@ class Grafter:
         staged: Sealed,
         stamp: int,
         ends: Sequence[int] = (),
+        columns: Sequence[str] = (),
+        bulk: Sequence[Bytes] = (),
     ) -> Graft:
-        """The rows that the turns `ends` wrote last are deleted, unless the stage has their IDs."""
+        """The rows that the turns `ends` wrote last are deleted, unless the stage has their IDs.
+
+        With `columns`, so are those that have one of the `bulk`'s IDs there. The turn is then 0.
+        """
         shift, added = own.head.epoch - STAGED, staged.layout if staged.head.layout else own.layout.emptied()
         epoch, before = staged.head.epoch + shift + 1, None
         layout = own.layout if own.head.layout else added.emptied()
@@ -116,9 +122,10 @@ class Grafter:
                 replace(s, file=_shifted(s.file, shift), first_epoch=s.first_epoch + shift)
                 for s in new.segments
             ]
-            if not (old.segments and (segments or ends)):
+            if not (old.segments and (segments or ends or columns)):
                 return replace(new, segments=tuple(segments))
-            versions = sum(each.own_versions for each in [*segments, *(old.segments if ends else ())])
+            searched = old.segments if ends or columns else ()
+            versions = sum(each.own_versions for each in [*segments, *searched])
 
             def order(name: str, targets: list[Target]) -> Patch:
                 return Patch(
@@ -128,6 +135,7 @@ class Grafter:
                     versions=versions,
                     turn=turn,
                     ends=list(ends),
+                    columns=list(columns),
                     epoch=epoch,
                     most_outdated=layout.most_outdated_in(old.span),
                     name=name,
@@ -136,8 +144,8 @@ class Grafter:
                 )
 
             # At worst all of its rows give way, and as many of the tablet's are copied.
-            size = new.size + old.size * bool(ends)
-            file, built = await builds.run(old, PATCH, order, size)
+            size = new.size + old.size * bool(searched)
+            file, built = await builds.run(old, PATCH, order, size, bulk)
             patches.append(built)
             if built.versions:
                 segments.append(
