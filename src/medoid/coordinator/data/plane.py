@@ -40,7 +40,9 @@ class Data:
         self.collections = Collections(context.etcd, clock, quota)
         self.intake = Intake(context, clock, replicas, backlog, self.collections, quota)
         self.search = Search(context.peers, replicas, self.layouts)
-        self.imports = Imports(context, clock, self.layouts, self.sealer, quota, self.search)
+        self.imports = Imports(
+            context, clock, self.layouts, self.sealer, quota, self.search, self.intake.overtaking
+        )
         self.stages = StageEraser(context, clock, replicas, self.layouts, self.sealer, self.search)
         self.commits = Commits(context, clock, replicas, self.layouts, self.sealer, quota, self.stages)
         self.known_files = KnownFiles(context.etcd, quota)

@@ -223,7 +223,7 @@ class _Handlers:
                     digest,
                     by_name=not call.uid,
                     unfolded=unfolded,
-                    seen=_seen(call),
+                    seen=seen_by(call),
                     upload=call.request[UPLOAD_SECONDS],
                 )
             return api.Written(rows=rows, ticket=await self._data.clock.now())
@@ -259,7 +259,7 @@ class _Handlers:
                 *asked,
                 along or ([], []),
                 during=call.body.during,
-                seen=_seen(call),
+                seen=seen_by(call),
                 upload=call.request[UPLOAD_SECONDS],
                 purge=purge,
             )
@@ -515,7 +515,7 @@ def _newest(names: list[str]) -> list[str]:
     return [name for name in names if name not in older]
 
 
-def _seen(call: Call) -> int:
+def seen_by(call: Call) -> int:
     return call.fence.as_of if call.fence else UNSAID
 
 

@@ -12,7 +12,7 @@ from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, TRANSFERS,
 from medoid.coordinator.data.imports.claims import claimed_names
 from medoid.coordinator.data.imports.tables import tables_of
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.http.collections import own_uid_if_any, owned
+from medoid.coordinator.http.collections import own_uid_if_any, owned, seen_by
 from medoid.coordinator.http.downloads import chosen
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
@@ -70,7 +70,9 @@ class TransferRoutes:
         name, uid = call.path["collection"], await own_uid_if_any(self._data, call)
         request = ImportRequest(call.body, uid, call.caller.role == "admin", token=call.caller.digest)
         call.concludes_on(TRANSFERS, _name(call), partial(_told, call))
-        return await self._transfers.submit_import(_name(call), call.caller.team, name, request)
+        return await self._transfers.submit_import(
+            _name(call), call.caller.team, name, request, seen_by(call)
+        )
 
     async def export_rows(self, call: Call) -> api.TransferInfo:
         """Have the nodes write a snapshot to one of the team's locations. The reply comes at once."""

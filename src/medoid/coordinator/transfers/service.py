@@ -30,9 +30,11 @@ from medoid.catalog.transfers import (
 )
 from medoid.catalog.turns import Turns
 from medoid.coordinator.data.export import contents_of
+from medoid.coordinator.data.imports.turns import Submitted
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.snapshots import Snapshot
+from medoid.coordinator.data.writes.write_leader import UNSAID
 from medoid.coordinator.transfers.exporting import ExportRequest, run_export
 from medoid.coordinator.transfers.importing import ImportRequest, imports_beside, run_import
 from medoid.coordinator.transfers.locations import Locations
@@ -75,15 +77,19 @@ class Transfers:
         self._wanted = asyncio.Event()
 
     async def submit_import(
-        self, name: str, team: str, collection: str, request: ImportRequest
+        self, name: str, team: str, collection: str, request: ImportRequest, seen: int = UNSAID
     ) -> TransferInfo:
+        """`seen` is the last revision that its sender had seen."""
+        if stored := await TRANSFERS.get(self._etcd, name):  # by another copy of the request
+            return stored.record
         info = Transfer(transfer=name, kind="import", collection=collection, team=team, started=time.time())
         info.paths_digest = digest_of_paths(request.asked.paths, asdict(request.asked))
         await self._admit(team, request)
-        turn = (
-            request.asked.turn
-            or (await self._data.imports.turns.take(collection, request.uid, team)).import_id
-        )
+        if not (turn := request.asked.turn):
+            own = Submitted(name, f"{team}/{info.paths_digest}", seen)
+            turn = (
+                await self._data.imports.turns.take(collection, request.uid, team, submitted=own)
+            ).import_id
         request = replace(request, turn=turn)
         while not (recorded := await self._record(info, request, [], [])):
             pass

@@ -27,10 +27,11 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.imports import claims, earlier, stages
 from medoid.coordinator.data.imports.stages import NAMED, Open, id_in, info_of, stage_of
-from medoid.coordinator.data.imports.turns import Turns
+from medoid.coordinator.data.imports.turns import Turns, turn_mark
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota, collection_bytes
 from medoid.coordinator.data.search import Search
+from medoid.coordinator.data.writes.overtaking import Overtaking
 from medoid.coordinator.data.writes.sealer import Sealer
 from medoid.errors import Conflict, Error, NotFound, TooLarge
 
@@ -39,7 +40,14 @@ MAX_UNFINISHED = 100
 
 class Imports:
     def __init__(
-        self, context: Context, clock: Clock, layouts: Layouts, sealer: Sealer, quota: Quota, search: Search
+        self,
+        context: Context,
+        clock: Clock,
+        layouts: Layouts,
+        sealer: Sealer,
+        quota: Quota,
+        search: Search,
+        overtaking: Overtaking,
     ) -> None:
         self._etcd = context.etcd
         self._clock = clock
@@ -47,7 +55,7 @@ class Imports:
         self._sealer = sealer
         self._quota = quota
         self._search = search
-        self.turns = Turns(context, clock, quota)
+        self.turns = Turns(context, clock, quota, overtaking)
 
     async def begin(
         self,
@@ -175,7 +183,11 @@ class Imports:
 
     async def begin_update(self, annotation: Collection, record: Import, still_running: list[Compare]) -> str:
         """The same for an annotation that exists, in which it takes a turn. Returns the import's ID."""
-        while (await self._etcd.txn(still_running, ())).succeeded:
+        mark = turn_mark()
+
+        async def attempt() -> str | None:
+            if not (await self._etcd.txn(still_running, ())).succeeded:
+                raise Conflict("the job has ended meanwhile")
             stored = await COLLECTIONS.get(self._etcd, annotation.name)
             if stored is None or stored.record.uid != annotation.uid:
                 raise NotFound(f"collection {annotation.name!r} has been dropped")
@@ -184,11 +196,11 @@ class Imports:
             now = stored.record.in_turn(stored.record.imports + 1)
             import_id = stages.import_id_of(now.uid, own := replace(record, number=now.turn))
             own = replace(own, stage=stages.stage_name(now, import_id))
-            ops = [COLLECTIONS.put(now.name, now), IMPORTS.put(stages.key_of(now, import_id), own)]
-            ops += await self._new_stage(now, own)
-            if (await self._etcd.txn([COLLECTIONS.unchanged(stored), *still_running], ops)).succeeded:
-                return import_id
-        raise Conflict("the job has ended meanwhile")
+            key, when = stages.key_of(now, import_id), [COLLECTIONS.unchanged(stored), *still_running]
+            ops = [COLLECTIONS.put(now.name, now), IMPORTS.put(key, own), *await self._new_stage(now, own)]
+            return import_id if await self.turns.record(key, mark, when, ops) else None
+
+        return await self.turns.in_line(annotation.name, attempt)
 
     async def of_job(self, uid: str, like: Import) -> Stored[Import] | None:
         found = await IMPORTS.scan(self._etcd, uid + "/")
@@ -278,6 +290,9 @@ def _is_same(record: Import, request: BeginImport) -> bool:
     """A sender with no plan would not follow another's way of cutting parts."""
     if not request.plan:
         return record.fingerprint == request.fingerprint
-    own, asked = (plan and plan.table and plan.table.new.key for plan in (record.plan or None, request.plan))
+    plans = record.plan or None, request.plan
+    own, asked = (plan and plan.table and plan.table.new.key for plan in plans)
     are_same_files = files_in(record.fingerprint) == files_in(request.fingerprint)
-    return record.plan == request.plan or (are_same_files and own == asked)
+    # A fingerprint has only the files that are read, and those that are passed over decide which rows win.
+    is_whole = not any(plan and plan.passed for plan in plans)
+    return record.plan == request.plan or (are_same_files and is_whole and own == asked)
