@@ -19,6 +19,7 @@ from medoid.readers.recipe import name_of_rows
 from medoid.rows.batches import from_arrays
 from medoid.rows.checks import check_rows, infer_schema
 from tests.client.helpers import cli, cli_json, refusal, write_parquet
+from tests.support.importing import claim_widely
 
 pytestmark = pytest.mark.simulated
 
@@ -153,7 +154,7 @@ def test_one_prefix_is_refused_for_another_array_of_the_file(name):
 
 
 def test_very_many_files_take_their_whole_prefix(name, monkeypatch):
-    monkeypatch.setattr(source, "MAX_CLAIMS", 2)
+    claim_widely(monkeypatch, 2)
     for stem, vectors in zip("abc", np.split(FIRST[:30], 3), strict=True):
         np.save(f"{stem}.npy", vectors)
     for _ in range(2):

@@ -18,7 +18,7 @@ from medoid.errors import Conflict, NotFound
 from medoid.readers import source
 from medoid.readers.files import shown
 from tests.data.helpers import coordinator
-from tests.support.importing import abandon_all, before, left_unfinished
+from tests.support.importing import abandon_all, before, claim_widely, left_unfinished
 
 pytestmark = pytest.mark.simulated
 
@@ -68,7 +68,7 @@ def test_a_file_replaces_all_the_rows_of_its_namesake(load, holds, monkeypatch, 
                 source.Source, "made_ids", lambda *a: msgspec.structs.replace(made_ids(*a), rows={})
             )
         elif claims == "of the whole prefix":
-            patch.setattr(source, "MAX_CLAIMS", 2)
+            claim_widely(patch, 2)
         load("old", old)
     load("new", new, replace=True, on_bad_row="skip")
     assert holds(old | new)
@@ -91,7 +91,7 @@ def test_the_same_file_replaces_rows_that_0_3_0_left_or_numbered_wrongly(
 
 
 def test_an_import_of_the_whole_prefix_takes_back_a_file_that_had_displaced_one(load, holds, monkeypatch):
-    monkeypatch.setattr(source, "MAX_CLAIMS", 1)
+    claim_widely(monkeypatch, 1)
     load("all", every := {"a0": X[:90], "a1": X[90:99]})
     load("one", {"a0": -X[:9]}, replace=True)
     load("all", {}, replace=True)
@@ -154,7 +154,9 @@ def test_a_replacement_that_was_stopped_deletes_when_it_resumes(load, holds, mon
     with pytest.raises(medoid.Unavailable):
         load("new", {"a": -X[:500]}, replace=True)
     assert holds({"a": X})
-    assert load("new", {}).resumed == 500
+    with pytest.raises(Conflict, match="--replace"):
+        load("new", {})
+    assert load("new", {}, replace=True).resumed == 500
     assert holds({"a": -X[:500]})
 
 
@@ -187,7 +189,7 @@ def test_a_slow_importer_adds_no_row_past_the_end_of_a_later_file(load, holds, m
     if case == "imported before":
         load("fast", later)
     elif case == "of the whole prefix":
-        monkeypatch.setattr(source, "MAX_CLAIMS", 1)
+        claim_widely(monkeypatch, 1)
     before(monkeypatch, step, lambda: load("fast", later, replace=True))
     is_refused = step == "begin_import" or case == "of the whole prefix"  # no search finds its staged rows
     with pytest.raises(Conflict, match="a later import") if is_refused else nullcontext():
@@ -246,7 +248,9 @@ def test_an_imported_export_keeps_other_files_off_its_ids(client, name, load, ho
     before(monkeypatch, "delete_during", stop)
     with pytest.raises(medoid.Unavailable):
         load("new", {}, copy, replace=True)
-    load("new", {}, copy)
+    with pytest.raises(Conflict, match="--replace"):
+        load("new", {}, copy)
+    assert load("new", {}, copy, replace=True).resumed == 500
     assert holds({"a": -X[:500], "b": X[:9]}, copy)
 
 
@@ -259,7 +263,7 @@ def test_a_few_rows_that_came_with_their_ids_are_not_replaced_unasked(
     if case == "sealed":
         collection.snapshot()
     elif case == "of the whole prefix":
-        monkeypatch.setattr(source, "MAX_CLAIMS", 1)
+        claim_widely(monkeypatch, 1)
     with pytest.raises(Conflict, match="--replace"):
         load("new", {"a0": X, "a1": -X[:9]})
     load("new", {}, replace=True)

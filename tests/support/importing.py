@@ -6,6 +6,8 @@ from unittest import mock
 import pytest
 
 import medoid
+from medoid.coordinator.data.imports.claims import widened
+from medoid.readers.source import Source
 from tests.support.stores import write_points
 
 READERS = "client", "nodes"
@@ -41,6 +43,17 @@ def left_unfinished():
     stopping = mock.patch.object(medoid.Collection, "finish_import", side_effect=KeyboardInterrupt)
     with stopping, pytest.raises(KeyboardInterrupt):
         yield
+
+
+def claim_widely(monkeypatch, past):
+    """Clients state over so many files by one digest, as those of release 0.7.0 do past 10,000."""
+    by_name = Source.made_ids
+
+    def made_ids(*arguments):
+        made = by_name(*arguments)
+        return widened(made) if made and len(made.files) > past else made
+
+    monkeypatch.setattr(Source, "made_ids", made_ids)
 
 
 def abandon_all(collection):

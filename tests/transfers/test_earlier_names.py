@@ -11,12 +11,12 @@ import numpy as np
 import pytest
 
 import medoid
-from medoid.readers import planning, source
+from medoid.readers import planning
 from medoid.readers.earlier_names import mark_in_0_5
 from medoid.readers.files import find_files
 from medoid.readers.known import digest
 from medoid.readers.options import ReadOptions
-from tests.support.importing import by_either, column
+from tests.support.importing import by_either, claim_widely, column
 from tests.support.stores import write_points
 
 pytestmark = pytest.mark.simulated
@@ -148,7 +148,8 @@ def test_a_web_file_keeps_the_escapes_in_its_ids(client, name, web, read_by, is_
         client.import_files(name, f"{web.url}/shared/*.parquet", **options)
         return column(client.collection(name))
 
-    with as_0_5(), mock.patch.object(source, "MAX_CLAIMS", 0 if is_among_many else 9):
+    with as_0_5(), pytest.MonkeyPatch.context() as patch:
+        claim_widely(patch, 0 if is_among_many else 9)
         first = load(3, read_by="client")
     assert load(3, replace=is_among_many) == first
     with pytest.raises(medoid.Conflict, match="--replace"):

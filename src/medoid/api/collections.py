@@ -43,7 +43,6 @@ PART_WAITS = 30.0
 """Seconds for which a part of an import may wait for the sealing of earlier ones."""
 MAX_LISTS = 2_000
 MAX_DELETE = 1_000_000
-MAX_CLAIMS = 10_000
 EVERY_FILE = ""
 _SOURCE_LENGTH = 1024
 _DIGESTED = "sha256:"
@@ -219,9 +218,9 @@ class MadeIds(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """An import's IDs are PREFIX/FILE/ROW. It is refused if an earlier one made them from other content."""
 
     prefix: str
-    files: Annotated[dict[str, RequestId], msgspec.Meta(max_length=MAX_CLAIMS)]
-    """A digest of each file's content, by its name. The empty name stands for every name."""
-    rows: Annotated[dict[str, Annotated[int, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_CLAIMS)] = {}
+    files: dict[str, RequestId]
+    """A digest of each file's content, by its name. Release 0.7.0 may give the empty name, for all."""
+    rows: dict[str, Annotated[int, msgspec.Meta(ge=0)]] = {}
     """How many each file has, for the import that replaces it."""
     replace: bool = False
     """Take the IDs of other files."""

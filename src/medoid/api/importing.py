@@ -16,6 +16,8 @@ PARTS_A_FEED = 1 << 20
 NOTHING_WRITTEN = "nothing was written"
 NOT_WHOLE = "run the import again to complete it"
 """Ends the refusal to finish an import that lacks some of what was sent."""
+EMPTY_FILE = "empty"
+"""In place of a digest of its content."""
 BY_THE_NODES = " (by the nodes)"
 _IN_PARTS = " in parts of "
 

@@ -288,7 +288,7 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     tag: str = ""
     """Part of its ID, since after a restore its number may go to another."""
     replaces: bool = False
-    """It takes the IDs of other files."""
+    """A run of it was told to take the IDs of other files."""
     lost_rows: bool = False
     """It cannot be resumed: writes are lost that it may have to give way to, or its bars are full."""
     owed: int = 0

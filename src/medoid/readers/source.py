@@ -12,7 +12,8 @@ import msgspec
 import pyarrow as pa
 import xxhash
 
-from medoid.api.collections import EVERY_FILE, MAX_CLAIMS, ColumnsRead, MadeIds
+from medoid.api.collections import ColumnsRead, MadeIds
+from medoid.api.importing import EMPTY_FILE
 from medoid.api.tables import TableVersion
 from medoid.errors import BadRequest
 from medoid.pool import Pool
@@ -231,9 +232,7 @@ class Source:
         prefix, files = self.options.id_from_path, self._contents
         rows = {stem: count for stem, (_, count) in self.stems.items()}
         if replace:  # an empty file makes no IDs, but replaces one that did
-            files = dict.fromkeys(rows, "empty") | files
-        if len(files) > MAX_CLAIMS:
-            return MadeIds(prefix=prefix, files={EVERY_FILE: digest(self._contents)}, replace=replace)
+            files = dict.fromkeys(rows, EMPTY_FILE) | files
         return MadeIds(prefix=prefix, files=files, rows={name: rows[name] for name in files}, replace=replace)
 
     @cached_property

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from medoid.api.collections import MAX_DELETE, Delete
+from medoid.api.collections import MAX_DELETE, BeginImport, Delete
 from medoid.api.jobs import Submit, SubmitRefresh
 from medoid.coordinator.http.json_text import check_shape, read_ids
 from medoid.errors import BadRequest, TooLarge
@@ -18,6 +18,7 @@ T = TypeVar("T")
 _EMPTY_BODIES = (b"", b"{}", b"null")
 _LONGEST_EMPTY = 64
 MAX_JSON = 16 << 20  # bytes, less long lists of IDs; decoding more would hold up every other request
+_MOST_OF_FILES = 128 << 20  # the same, for the names and digests of an import's million files
 _LONG_LIST = 256 << 10
 _ID_LISTS: dict[type, tuple[str, ...]] = {Submit: ("ids", "refresh_ids", *ID_LISTS), Delete: ("ids",)}
 
@@ -57,8 +58,8 @@ def read_json(body: bytes | memoryview, kind: type[T]) -> T:
     lists: dict[str, memoryview] = {}
     if len(body) > _LONG_LIST and kind in _ID_LISTS:
         body, lists = _without_long_lists(body, _ID_LISTS[kind])
-    if len(body) > MAX_JSON:
-        raise TooLarge(f"a JSON body may take {MAX_JSON:,} bytes beside its lists of IDs")
+    if len(body) > (most := _MOST_OF_FILES if kind is BeginImport else MAX_JSON):
+        raise TooLarge(f"a JSON body may take {most:,} bytes beside its lists of IDs")
     message: Any = msgspec.json.decode(body, type=kind)
     _check_keys(bytes(body).lstrip())
     if kind is Submit and message.refresh and message.refresh_ids is msgspec.UNSET:

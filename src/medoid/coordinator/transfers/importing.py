@@ -208,7 +208,10 @@ class _Import:
             turn=self._request.turn,
         )
         begun = await self._data.imports.begin(
-            collection, begin, ColumnsRead(files.id_columns, files.left_out_columns)
+            collection,
+            begin,
+            ColumnsRead(files.id_columns, files.left_out_columns),
+            submitted=self._submitted,
         )
         self._info.notes += [importing.restaged_note(begun.import_id)] * begun.restaged
         part_bytes = importing.part_bytes_in(begun.fingerprint)

@@ -1,12 +1,15 @@
 """Beginning, resuming, listing and abandoning imports."""
 
+import asyncio
 import contextlib
+from functools import partial
+from itertools import starmap
 
 import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from medoid.api.collections import BeginImport, ColumnsRead, ImportInfo, MadeIds, Original
+from medoid.api.collections import EVERY_FILE, BeginImport, ColumnsRead, ImportInfo, MadeIds, Original
 from medoid.api.importing import files_in
 from medoid.catalog.answers import Concluding
 from medoid.catalog.clock import Clock
@@ -24,6 +27,7 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Compare, Op, Outdated
 from medoid.catalog.tables import Stored
+from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.imports import claims, earlier, stages
 from medoid.coordinator.data.imports.stages import NAMED, Open, id_in, info_of, stage_of
@@ -36,6 +40,7 @@ from medoid.coordinator.data.writes.sealer import Sealer
 from medoid.errors import Conflict, Error, NotFound, TooLarge
 
 MAX_UNFINISHED = 100
+_NAMES_AT_ONCE = 100_000  # that each tablet is asked for
 
 
 class Imports:
@@ -49,6 +54,7 @@ class Imports:
         search: Search,
         overtaking: Overtaking,
     ) -> None:
+        self._context = context
         self._etcd = context.etcd
         self._clock = clock
         self._layouts = layouts
@@ -63,12 +69,16 @@ class Imports:
         request: BeginImport,
         columns: ColumnsRead | None = None,
         concluding: Concluding = lambda _: [],
+        submitted: int = 0,
     ) -> ImportInfo:
         """Give the request's turn a stage, or join the unfinished import of the same files.
 
-        If that one has been finished since the turn was taken, it is the answer.
+        If that one has been finished since the turn was taken, it is the answer. A transfer gives the
+        revision at which it was `submitted`, since its turn is gone if an earlier driver has joined that one.
         """
-        name = collection.name
+        name, made = collection.name, request.made_ids
+        if made and len(made.files) > claims.PAGE and not await upgrade.is_finished(self._context, to=8):
+            request = replace(request, made_ids=claims.widened(made))
         turn = request.turn or await self._turn_for(collection, request)
         try:
             with_rows = (
@@ -77,7 +87,7 @@ class Imports:
             async with self.turns.one_by_one(name):
                 while True:
                     if info := await self._begin(
-                        collection, request, turn, with_rows, columns or ColumnsRead(), concluding
+                        collection, request, turn, with_rows, columns or ColumnsRead(), concluding, submitted
                     ):
                         return info
         except Error:
@@ -96,12 +106,21 @@ class Imports:
             raise
 
     async def _with_stray_rows(self, collection: Collection, made: MadeIds) -> set[str]:
-        """The files that were never claimed and whose IDs rows have, as those of an imported export do."""
-        held = await ID_CLAIMS.scan(self._etcd, claims.keys_for(collection.uid, made))
-        if collection.schema.id_type != "string" or not (names := claims.unclaimed(held, made)):
+        """The unclaimed files whose IDs rows have, as those of an imported export do."""
+        revision = (await self._etcd.txn((), ())).revision
+        unfinished = [each.record for each in await IMPORTS.scan(self._etcd, collection.uid + "/", revision)]
+        held = await ID_CLAIMS.scan(self._etcd, claims.keys_for(collection.uid, made), revision)
+        names = await asyncio.to_thread(claims.unclaimed, held, unfinished, made)
+        if collection.schema.id_type != "string" or not names:
             return set()
         head = (await self._sealer.seal(collection)).record
-        return await self._search.made_from(collection, head, made.prefix, names)
+        among = partial(self._search.made_from, collection, head, made.prefix)
+        if len(names) > claims.PAGE and not await among([EVERY_FILE]):
+            return set()
+        found = set[str]()
+        for start in range(0, len(names), _NAMES_AT_ONCE):
+            found |= await among(names[start : start + _NAMES_AT_ONCE])
+        return found
 
     async def _begin(
         self,
@@ -111,6 +130,7 @@ class Imports:
         with_rows: set[str],
         columns: ColumnsRead,
         concluding: Concluding,
+        submitted: int,
     ) -> ImportInfo | None:
         """None if the catalog has changed meanwhile."""
         stored = await COLLECTIONS.get(self._etcd, collection.name)
@@ -124,30 +144,45 @@ class Imports:
         known = next((each for each in begun if _is_same(each.record, request)), None)
         is_bare = own is not None and not own.record.stage
         # After that scan, so that an import which ends just now is found by one or the other.
-        if not known and (finished := await self._finished_beside(collection, request, own, turn)):
+        since = own.created if own else submitted
+        if not known and (finished := await self._finished_beside(collection, request, turn, since)):
             await self.turns.give_back(collection.name, turn)
             return info_of(collection, finished)
         number, others = stages.import_number(collection, turn), [each.record for each in unfinished]
-        taking = await claims.taken_by(self._etcd, collection.uid, number, request, with_rows, others)
+        taking, replaces = claims.Taking(resumes=True), bool(request.made_ids and request.made_ids.replace)
+        if request.made_ids:
+            held = await ID_CLAIMS.scan(
+                self._etcd, under := claims.keys_for(collection.uid, request.made_ids)
+            )
+            same = known.record if known else None
+            taking = await asyncio.to_thread(
+                claims.judge, f"{under}{number:06}", held, others, request, with_rows, same
+            )
         # Each beginning writes the collection's record again, so that of two at once, one sees the other.
         when, ops = [COLLECTIONS.unchanged(stored)], [COLLECTIONS.put(collection.name, collection)]
-        if known and (known is own or not taking.are_taken):  # else its rows would give way to other files'
+        if known and taking.resumes:
             stages.refuse_lost(collection, known)
-            running, record = known, replace(known.record, replaces=known.record.replaces or taking.replaces)
+            if known.record.replaces and not replaces:
+                await self._refuse_staged_deletes(known)
+            running, record = known, replace(known.record, replaces=known.record.replaces or replaces)
             if own and is_bare:
                 ops += stages.discarding(own, None)[1]
         elif own and is_bare:
             if len(begun) >= MAX_UNFINISHED:
                 raise TooLarge(f"{collection.name!r} has {MAX_UNFINISHED} unfinished imports: abandon some")
             stages.refuse_lost(collection, own)
+            if taking.pages and own.record.claim != taking.key:  # so that they go if it never begins
+                noted = IMPORTS.put(own.key, replace(own.record, claim=taking.key))
+                await self._etcd.txn([IMPORTS.unchanged(own)], [noted])
+                return None
             running, record = (
                 own,
                 replace(
                     own.record,
                     fingerprint=request.fingerprint,
                     source=request.source,
-                    claim=taking.key,
-                    replaces=taking.replaces,
+                    claim=taking.key or own.record.claim,
+                    replaces=replaces,
                     plan=request.plan or UNSET,
                     stage=stages.stage_name(collection, turn),
                     draft=UNSET,
@@ -155,9 +190,15 @@ class Imports:
                     left_out_columns=columns.left_out,
                 ),
             )
-            ops += taking.ops()
-            size = RECORD_BYTES + len(msgspec.json.encode([taking.new, request.plan]))
-            await self._quota.reserve(collection.owner, catalog=size)
+            ops += starmap(ID_CLAIMS.put, taking.records.items())
+            size = RECORD_BYTES + len(msgspec.json.encode([taking.records, taking.pages, request.plan]))
+            withdraw = await self._quota.reserve(collection.owner, catalog=size)
+            try:
+                pages = starmap(ID_CLAIMS.put, taking.pages.items())
+                await self._etcd.in_batches(pages, [*when, IMPORTS.unchanged(own)])
+            except Outdated:
+                withdraw()
+                return None
             if request.copy_of and not await self._copy_claims(request.copy_of, stored):
                 return None
         else:
@@ -167,10 +208,22 @@ class Imports:
         else:
             info = replace(info_of(collection, record), restaged=running is known)
             ops += await self._new_stage(collection, record)
-        info = replace(info, outdated=taking.outdated if record.replaces else {}, superseded=False)
+        info = replace(info, outdated=taking.outdated, superseded=False)
         ops.append(IMPORTS.put(running.key, replace(record, used=await self._clock.now(), superseded=False)))
         when += map(IMPORTS.unchanged, [running, *([own] if own and own is not running else [])])
         return info if (await self._etcd.txn(when, ops + concluding(info))).succeeded else None
+
+    async def _refuse_staged_deletes(self, running: Stored[Import]) -> None:
+        """Before a run without --replace, which would not have made them, joins the import."""
+        stage = await stage_of(self._etcd, running.record)
+        if (
+            stage
+            and not (await self._etcd.txn([IMPORT_DELETES.none_under(stage.record.uid + "/")], ())).succeeded
+        ):
+            raise Conflict(
+                f"import {id_in(running)} of these files was begun with --replace, and deletes other rows: "
+                "add --replace to complete it, or abandon it"
+            )
 
     async def begin_save(self, draft: Collection, record: Import, still_running: list[Compare]) -> None:
         """The import of a job's verdicts, unless it has begun. Its commit creates the annotation."""
@@ -224,13 +277,11 @@ class Imports:
         return replace(info_of(collection, open_one.running.record, parts), request_ids=named)
 
     async def _finished_beside(
-        self, collection: Collection, request: BeginImport, own: Stored[Import] | None, turn: str
+        self, collection: Collection, request: BeginImport, turn: str, since: int
     ) -> Import | None:
         """The import of the same files that another run has finished while this one was examining them."""
         for each in await FINISHED_IMPORTS.scan(self._etcd, collection.uid + "/") if request.turn else ():
-            if _is_same(each.record, request) and (
-                each.created > own.created if own else id_in(each) == turn
-            ):
+            if _is_same(each.record, request) and (id_in(each) == turn or 0 < since < each.created):
                 return each.record
         return None
 
@@ -240,10 +291,10 @@ class Imports:
         snapshot = found and await SNAPSHOTS.get(self._etcd, f"{found.record.uid}/{original.snapshot}")
         if not (found and snapshot):
             raise NotFound(f"there is no snapshot {original.collection}@{original.snapshot}")
-        unfinished = {each.record.claim for each in await IMPORTS.scan(self._etcd, found.record.uid + "/")}
+        unfinished = {each.record.number for each in await IMPORTS.scan(self._etcd, found.record.uid + "/")}
         held = await ID_CLAIMS.scan(self._etcd, found.record.uid + "/")
         await self._quota.reserve(copy.record.owner, catalog=sum(each.size for each in held))
-        ops = claims.copied([each for each in held if each.key not in unfinished], copy.record.uid, snapshot)
+        ops = claims.copied(held, unfinished, copy.record.uid, snapshot)
         try:
             await self._etcd.in_batches(ops, [COLLECTIONS.unchanged(copy)])
         except Outdated:

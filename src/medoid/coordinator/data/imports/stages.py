@@ -9,7 +9,6 @@ from medoid.api.importing import NOT_WHOLE
 from medoid.catalog.data import (
     COLLECTIONS,
     HEADS,
-    ID_CLAIMS,
     IMPORT_ENDS,
     IMPORTS,
     LEFT_IMPORTS,
@@ -25,6 +24,7 @@ from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.segment_names import OLD_SEGMENTS, stage_uid
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import KNOWN_FILES
+from medoid.coordinator.data.imports import claims
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.rows.origins import unwritten
 from medoid.storage.segment import STAGED
@@ -159,7 +159,7 @@ def discarding(running: Stored[Import], stage: Stored[Collection] | None) -> tup
     return when, [
         *ops,
         KNOWN_FILES.delete_under(running.key + "/"),
-        *([ID_CLAIMS.delete(claim)] if claim else []),
+        *(claims.forgetting(claim) if claim else []),
     ]
 
 
