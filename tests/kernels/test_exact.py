@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from medoid.jobs.request import Request, objective_of
+from medoid.jobs.score.totals import of_all
 from medoid.kernels._native import KERNELS
 from medoid.kernels.exact import add_sums, cosines, cover, gains_over, nearest_above, sums_of, values
 from tests.support import plain
@@ -236,3 +237,12 @@ def test_pairs_that_go_on_from_their_tiles_sums(kernel, monkeypatch):
     weights = 1.0 * (np.arange(len(points)) % 20 == 0)
     result = cover(objective_of(COSINE), points, picks, weights)
     np.testing.assert_allclose(result.gains, plain.gains(COSINE, points[::20], picks, None), 1e-9, 1e-12)
+
+
+@pytest.mark.parametrize("power", range(1, 34))
+def test_light_terms_count_beside_a_heavy_one(power):
+    """Two billion terms may each lose 2^-31 of 1e-9 of the sum, wherever the heavy one lies in its place."""
+    terms = np.append(2.0**power, np.full(20_000, 2.0 ** (power - 61) * 0.9))
+    ones, exact = np.ones((len(terms), 1), np.float32), math.fsum(terms)
+    for sums in cover(objective_of(COSINE), ones, ones[:1], terms).sums, of_all(sums_of(terms)):
+        assert abs(values(sums).item() / exact - 1) < 1e-15

@@ -13,7 +13,7 @@ from medoid.tree.sizes import Sizes
 from medoid.tree.tuning import TUNING
 
 _COPIES = 4  # of a row that goes to regions
-_SUM_BYTES = 40  # for each pick, in each partition's scores
+_SUM_BYTES = 48  # for each pick, in each partition's scores
 
 
 class Load(NamedTuple):

@@ -6,7 +6,7 @@ from medoid.jobs.outside import hosting, sets
 from medoid.jobs.tasks import Inputs, Job, Output, Reports, Stage, Task
 from medoid.tree.costs import TASK_MEMORY
 
-ALGORITHM_VERSION = 7
+ALGORITHM_VERSION = 8
 """Raised by any change to some task's order or output. A job's tasks go only to nodes of its version."""
 
 

@@ -11,6 +11,8 @@ from medoid.kernels.codes import spread
 from medoid.kernels.objectives import Cosine, Coverage, Objective, Rbf
 
 _AXES_SAMPLE = 4096
+DIGITS = 4
+"""Of a sum. With three, two billion light terms beside a heavy one could lose 4e-7 of it."""
 
 Groups = tuple[np.ndarray, np.ndarray]
 """A number from 0 up for each point, and for each pick. A point meets only the picks that have its number."""
@@ -36,12 +38,12 @@ class Cover:
 
 
 def sums_of(terms: np.ndarray) -> np.ndarray:
-    """Each float, which is not negative, as a place and three 32-bit digits: see `Sum` in exact.h."""
+    """Each float, which is not negative, as a place and its 32-bit digits: see `Sum` in exact.h."""
     bits = np.ascontiguousarray(terms, np.float64).view(np.uint64)
     exponent = bits >> 52 & 0x7FF
     mantissa, shift = bits & (1 << 52) - 1 | np.minimum(exponent, 1) << 52, np.maximum(exponent, 1) % 32
-    high = mantissa >> 32 - shift
-    return np.stack([exponent // 32, mantissa << shift & 0xFFFFFFFF, high & 0xFFFFFFFF, high >> 32], axis=1)
+    low, high = mantissa << shift & 0xFFFFFFFF, mantissa >> 32 - shift
+    return np.stack([exponent // 32, np.zeros_like(low), low, high & 0xFFFFFFFF, high >> 32], axis=1)
 
 
 def add_sums(parts: Sequence[np.ndarray]) -> np.ndarray:
@@ -49,15 +51,16 @@ def add_sums(parts: Sequence[np.ndarray]) -> np.ndarray:
     whole = np.zeros_like(parts[0])
     whole[:, 0] = top = np.max([part[:, 0] for part in parts], axis=0)
     for part in parts:
-        for lower in range(3):
-            whole[:, 1 : 4 - lower] += part[:, 1 + lower :] * (top - part[:, 0] == lower)[:, None]
+        for lower in range(DIGITS):
+            whole[:, 1 : 1 + DIGITS - lower] += part[:, 1 + lower :] * (top - part[:, 0] == lower)[:, None]
     return whole
 
 
 def values(sums: np.ndarray) -> np.ndarray:
-    place, low, middle, high = sums.T
+    place, lowest, low, middle, high = sums.T
+    whole = lowest * 2.0**-32 + low + middle * 2.0**32 + high * 2.0**64
     with np.errstate(over="ignore"):
-        return np.ldexp(low + middle * 2.0**32 + high * 2.0**64, 32 * place.astype(np.int32) - 1075)
+        return np.ldexp(whole, 32 * place.astype(np.int32) - 1075)
 
 
 def cover(
@@ -162,7 +165,7 @@ def _pass(
     points, picks = alike(points, picks)
     weights = np.empty(0) if weights is None else np.ascontiguousarray(weights, np.float64)
     nearest, scores = np.empty(len(points), np.int32), np.empty(len(points))
-    gains = np.empty((len(picks), 4), np.uint64)
+    gains = np.empty((len(picks), 1 + DIGITS), np.uint64)
     # No result here depends on the integers, so the "numpy" kernel has no twin of this loop to offer.
     loop = loops(_loops.portable).cover
     form, outputs = (

@@ -329,7 +329,8 @@ int64_t cover(In<Stored, 2> points, In<Stored, 2> picks, In<float, 2> axes, In<d
   require(axes.shape(0) == points.shape(1), "one row of the axes for each dimension");
   require(weights.size() == 0 || weights.size() == count, "one weight for each point");
   require(closeness.size() == count && nearest.size() == count && scores.size() == count, "wrong output shape");
-  require(gains.shape(0) == picks.shape(0) && gains.shape(1) == 4 && kind >= 0 && kind <= 2 && threads >= 1, "wrong arguments");
+  require(gains.shape(0) == picks.shape(0) && gains.shape(1) == 1 + Sum::kDigits, "wrong room for gains");
+  require(kind >= 0 && kind <= 2 && threads >= 1, "wrong arguments");
   require(!pick_group.size() || (pick_group.size() == picks.shape(0) && point_group.size() == count), "wrong groups");
   const bool unit = Score(kind) != Score::kRbf;
   Pass<Stored> pass{{points, unit}, {picks, unit, threads}, axes, Score(kind), parameter,

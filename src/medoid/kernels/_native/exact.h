@@ -174,29 +174,31 @@ MEDOID_INLINE double score_of(double close, Score kind, double parameter) {
 
 // A sum of up to 2^32 doubles, none negative, that does not depend on their order.
 //
-// It is fixed point, in three 32-bit digits whose place follows the largest term. Digits never carry, so a term
-// loses the same low digits whether the largest came before or after it. Those are under 2^-52 of the largest.
+// It is fixed point, in four 32-bit digits whose place follows the largest term. Digits never carry, so a term
+// loses the same low digits whether the largest came before or after it. Those are under 2^-84 of the largest.
 class Sum {
  public:
+  static constexpr int kDigits = 4;
+
   MEDOID_INLINE void add(double term) {
     uint64_t bits;
     std::memcpy(&bits, &term, 8);
     const int exponent = bits >> 52 & 0x7ff, shift = std::max(exponent, 1) % 32, place = exponent / 32;
     const uint64_t mantissa = (bits & ((1ull << 52) - 1)) | uint64_t(exponent > 0) << 52;
     const uint64_t high = mantissa >> (32 - shift);
-    const uint64_t digits[6] = {uint32_t(mantissa << shift), uint32_t(high), high >> 32};
+    const uint64_t digits[2 * kDigits] = {0, uint32_t(mantissa << shift), uint32_t(high), high >> 32};
     if (place > place_) {
-      for (int i = 0; i < 3; i++) digits_[i] = i + place - place_ < 3 ? digits_[i + place - place_] : 0;
+      for (int i = 0; i < kDigits; i++) digits_[i] = i + place - place_ < kDigits ? digits_[i + place - place_] : 0;
       place_ = place;
     }
-    const int lower = std::min(place_ - place, 3);
-    for (int i = 0; i < 3; i++) digits_[i] += digits[i + lower];
+    const int lower = std::min(place_ - place, kDigits);
+    for (int i = 0; i < kDigits; i++) digits_[i] += digits[i + lower];
   }
 
-  void write(uint64_t* to) const { to[0] = place_, std::copy_n(digits_, 3, to + 1); }
+  void write(uint64_t* to) const { to[0] = place_, std::copy_n(digits_, kDigits, to + 1); }
 
  private:
-  uint64_t digits_[3] = {};
+  uint64_t digits_[kDigits] = {};
   int place_ = 0;
 };
 

@@ -66,7 +66,8 @@ void replay(In<int64_t> pairs, In<double> measured, int kind, double parameter, 
             Out<double> scores, Out<uint64_t, 2> gains, Out<bool> is_record) {
   const size_t count = closeness.size();
   require(measured.size() == pairs.size() && is_record.size() == pairs.size(), "wrong shape");
-  require(nearest.size() == count && scores.size() == count && gains.shape(1) == 4 && kind >= 0 && kind <= 2, "wrong arguments");
+  require(nearest.size() == count && scores.size() == count && kind >= 0 && kind <= 2, "wrong arguments");
+  require(gains.shape(1) == 1 + Sum::kDigits, "wrong room for gains");
   require_pairs(pairs, count, gains.shape(0));
   std::vector<Sum> sums(gains.shape(0));
   for (size_t point = 0, i = 0; point < count; point++) {
