@@ -1,5 +1,8 @@
 """A refresh finds the rows' records on any holder, and gives the same bits without. A purge ends them."""
 
+import os
+import re
+
 import numpy as np
 import pytest
 
@@ -133,3 +136,40 @@ def test_a_node_that_was_removed_may_have_missed_a_purge_and_brings_no_memo_back
     cluster.start(away)
     eventually(lambda: nodes(cluster).get(away), 60, "the node to join")
     assert corpus.memos() == others
+
+
+def test_rows_that_go_bad_during_the_pass_leave_no_records(growing, world, monkeypatch):
+    cluster, corpus = growing()
+    recorded, damaged = exact.recorded, []
+
+    def damaging(objective, points, *rest):
+        """Some rows get their neighbours' bytes, in the file that this task has mapped."""
+        sound = points[100:300].tobytes()
+        for path in () if damaged else copies(cluster):
+            if (place := path.read_bytes().find(sound)) >= 0 and not damaged:
+                with path.open("r+b", buffering=0) as file:
+                    os.pwrite(file.fileno(), points[300:500].tobytes(), place)
+                    if points[100:300].tobytes() != sound:
+                        damaged.append(path)
+                    else:
+                        os.pwrite(file.fileno(), sound, place)
+        return recorded(objective, points, *rest)
+
+    with world.everywhere():
+        monkeypatch.setattr(exact, "recorded", damaging)
+    for path in corpus.memos():
+        path.unlink()
+    result = corpus.points.select(K, refresh=corpus.result.job)
+    plain = corpus.points.score(result.ids)
+    assert damaged and (result.value, result.table) == (plain.value, plain.table)
+    assert corpus.refresh() < 0.5
+
+
+def test_records_of_earlier_releases_are_not_read(growing):
+    """Those may have been made from damaged rows."""
+    cluster, corpus = growing()
+    cluster.down()
+    for path in corpus.memos():
+        path.rename(path.with_name(re.sub(r"\.r\d+-", ".r1-", path.name)))
+    cluster.up()
+    assert corpus.refresh() > 0.9 and corpus.refresh() < 0.5

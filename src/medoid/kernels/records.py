@@ -64,6 +64,9 @@ class Side(NamedTuple):
     def of(objective: Objective, vectors: np.ndarray, threads: int = 1) -> "Side":
         return Side(vectors, fingerprints(objective, vectors, threads))
 
+    def is_unchanged(self, objective: Objective, threads: int) -> bool:
+        return np.array_equal(fingerprints(objective, self.vectors, threads), self.prints)
+
 
 class _Gaps(NamedTuple):
     """Those of one point are in rank order."""
@@ -90,7 +93,7 @@ def cover(
     earlier: Records | None,
     threads: int = 1,
 ) -> tuple[Cover, Records | None]:
-    """The bits of `exact.cover`, and the records for next time, unless they are far more than usual."""
+    """The bits of `exact.cover`, and the records for next time, if sound and not far more than usual."""
     search = _Search(objective, points.vectors, picks.vectors, threads)
     if earlier and (found := search.after(earlier, keys, points.prints, picks.prints)):
         whole, pairs, closeness = search.replayed(*found)
@@ -99,6 +102,9 @@ def cover(
         if whole.records is None:
             return whole, None
         (pairs := whole.records).sort()
+    # The vectors may lie in a mapped file that goes bad, and records must be true of their fingerprints.
+    if not all(side.is_unchanged(objective, threads) for side in (points, picks)):
+        return replace(whole, records=None), None
     counts = np.bincount(pairs >> 32, minlength=len(keys))
     counts = counts.astype(np.min_scalar_type(counts.max(initial=0)))
     ranks = pairs.astype(np.uint16 if len(picks.prints) <= 1 << 16 else np.uint32)

@@ -31,7 +31,8 @@ _MUCH_WORK = 3_000_000  # picks times dimensions. From here on, leaving them add
 _SAMPLED = 20  # picks in a label
 _LEAST_LIKENESS = 0.5
 _LEAST_KIN = 0.95  # of the picks. Two lists that have parted further each keep their own memos
-_LABEL = re.compile(r"r1-([0-9a-f]{8})-([1-9][0-9]*)-([0-9a-f]{16})-((?:[0-9a-f]{8})+)")
+# Memos that are labelled r1 may have been made from damaged rows.
+_LABEL = re.compile(r"r2-([0-9a-f]{8})-([1-9][0-9]*)-([0-9a-f]{16})-((?:[0-9a-f]{8})+)")
 _TYPES = re.compile(rb"(<u8 ){3}[<|]u[124] <u[24]( <f8)?")
 
 
@@ -50,7 +51,7 @@ class _List(NamedTuple):
 
     def label(self, line: str) -> str:
         """The memos of one *line* descend from each other."""
-        return f"r1-{line}-{self.length}-{self.digest}-{self.sample}"
+        return f"r2-{line}-{self.length}-{self.digest}-{self.sample}"
 
     def likeness(self, prints: np.ndarray) -> float:
         """About the share of those picks that it has too, in the same order."""
