@@ -397,3 +397,18 @@ def test_a_purge_during_an_update_leaves_nothing(
     assert {row: each[1] for row, each in told.items()} == dict.fromkeys(ring[1:], ring[1])
     steward.run_until(lambda: not scan(cluster, IMPORTS))
     assert_nothing_left(cluster)
+
+
+def test_a_new_row_meets_the_kept_copy_that_outranks_it_among_any_number(client, name):
+    """Each week's copy was better than the last, so all were kept."""
+    pages, weeks = np.random.default_rng(0).normal(size=(100, DIM)).astype("f4"), 7
+    rows, saved = client.create_collection(name, DIM, partitions=2), f"{name}-saved"
+    for week in range(weeks + 1):
+        scores = np.full(100, 2 * week) if week < weeks else np.arange(100) % (2 * weeks)
+        rows.insert(1000 * week + np.arange(100), pages, score=scores)
+        rows.dedup(update=saved) if week else rows.dedup(0.99, prefer="score", save_as=saved)
+    annotation = client.collection(saved)
+    found = pa.concat_tables(annotation.read_rows(annotation.snapshot().name)).sort_by("$id")[100 * weeks :]
+    assert found["kept"].to_pylist() == (scores > 2 * (weeks - 1)).tolist()
+    named = found["representative"].to_numpy()
+    assert (named % 1000 == np.arange(100)).all() and (2 * (named // 1000) >= scores).all()

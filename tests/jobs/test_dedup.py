@@ -7,7 +7,9 @@ import pytest
 
 import medoid
 from medoid.jobs.dedup import borders, plan
+from medoid.jobs.dedup.copies import Finder, Rows
 from medoid.jobs.regions import atlas, numbering
+from medoid.kernels.codes import Space
 from tests.support.copies import assert_covers, greedy_cover_size, unit, with_copies
 
 ROWS = 4_000
@@ -180,3 +182,23 @@ def test_only_the_rows_that_pass_the_filter_count(count):
 def test_a_bad_request_is_refused(options, cause):
     with pytest.raises(medoid.BadRequest, match=cause):
         medoid.dedup(np.eye(3), attributes={"word": "a"}, **{"threshold": 0.9} | options)
+
+
+def test_a_copy_is_found_behind_rows_that_only_seem_nearer():
+    """Rounding is coarser than the threshold, so the codes cannot tell the one copy from its rivals."""
+    random, count, rivals = np.random.default_rng(0), 200, 20
+    points = unit(random.normal(size=(count, 64)))
+    apart = np.tile([0.9e-3, *[1.1e-3] * rivals], count)[:, None]
+    sites = points.repeat(rivals + 1, axis=0) + apart * unit(random.normal(size=(len(apart), 64)))
+    space = Space(True, np.zeros(64, np.float32))
+    rows = (Rows.of(each.astype(np.float32), space, 1) for each in (points, sites))
+    point, site, _ = Finder(1 - 1e-6 / 2, 1).nearest(*rows, 1)
+    assert dict(zip(point, site, strict=True)) == {each: each * (rivals + 1) for each in range(count)}
+
+
+def test_each_point_finds_a_copy_among_the_sites_that_it_may_have():
+    vectors, random = pile(0.01), np.random.default_rng(0)
+    rows, ends = Rows.of(vectors, Space.around(vectors[:64], True), 1), random.integers(3001, size=1000)
+    point, site, _ = Finder(0.95, 1).nearest_among(rows[3000:], rows[:3000], ends)
+    is_copy = (unit(vectors[3000:]) @ unit(vectors[:3000]).T >= 0.95) & (np.arange(3000) < ends[:, None])
+    assert is_copy[point, site].all() and set(point) == set(np.flatnonzero(is_copy.any(axis=1)))

@@ -8,9 +8,10 @@ import numpy as np
 
 from medoid.kernels import search
 from medoid.kernels.codes import Codes, Space
-from medoid.kernels.exact import cosines
+from medoid.kernels.exact import cosines, nearest_above
 
 _SLACK = 1e-5  # of a squared length: float32's rounding
+_FEW_PAIRS = 1 << 16
 
 
 @dataclass(frozen=True)
@@ -57,15 +58,48 @@ class Finder:
         return cosines(points.vectors, points.places[point], sites.vectors, sites.places[site], self.threads)
 
     def nearest(self, points: Rows, sites: Rows, count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        """The point, site and exact cosine of the copies among each point's nearest sites, nearest first."""
+        """The point, site and exact cosine of the copies among each point's nearest sites, nearest first.
+
+        A point that has any copy gets one, even if the codes put other sites before it.
+        """
         if not (len(points) and len(sites)):
             return np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0)
         index, distance = search.top(points.codes, sites.codes, count, self.threads)
-        point, rank = np.nonzero(distance < (self.reach**2 + self._error(points.codes))[:, None])
-        site = index[point, rank]
+        is_near = distance < (self.reach**2 + self._error(points.codes))[:, None]
+        point, site = is_near.nonzero()[0], index[is_near]
         cosine = self.cosines(points, point, sites, site)
-        passes = cosine >= self.threshold
+        if len(unsure := np.setdiff1d(np.flatnonzero(is_near[:, -1]), point[cosine >= self.threshold])):
+            floor = np.full(len(unsure), np.nextafter(self.threshold, -np.inf))
+            vectors = points.vectors[points.places[unsure]], sites.vectors[sites.places]
+            found = nearest_above(*vectors, floor, self.threads)
+            more = unsure, found.nearest, found.closeness
+            point, site, cosine = map(np.append, (point, site, cosine), more)
+        passes = np.flatnonzero(cosine >= self.threshold)
+        passes = passes[np.argsort(point[passes], kind="stable")]
         return point[passes], site[passes], cosine[passes]
+
+    def nearest_among(self, points: Rows, sites: Rows, ends: np.ndarray) -> tuple[np.ndarray, ...]:
+        """As `nearest`, in no order, if each point may have only the sites before its end.
+
+        Those are cut into a few runs, of which each may give it a copy. Other points share the runs.
+        """
+        is_whole = ends >= len(sites)
+        whole, rest = np.flatnonzero(is_whole), np.flatnonzero(~is_whole & (ends > 0))
+        point, site, cosine = self.nearest(points if is_whole.all() else points[whole], sites, 1)
+        found = [(whole[point], site, cosine)]
+        if 0 < len(rest) * len(sites) <= _FEW_PAIRS:
+            marks = self.marks(points[rest], sites) & (np.arange(len(sites)) < ends[rest, None])
+            point, site = marks.nonzero()
+            cosine = self.cosines(points, point := rest[point], sites, site)
+            best = np.lexsort((-cosine, point))
+            best = best[(np.diff(point[best], prepend=-1) != 0) & (cosine[best] >= self.threshold)]
+            found.append((point[best], site[best], cosine[best]))
+        elif len(rest):
+            some, middle = points[rest], int(np.sort(ends[rest])[len(rest) // 2])
+            for run in slice(0, middle), slice(middle, None):
+                point, site, cosine = self.nearest_among(some, sites[run], ends[rest] - run.start)
+                found.append((rest[point], site + run.start, cosine))
+        return tuple(map(np.concatenate, zip(*found, strict=True)))
 
     def pairs(self, points: Rows, sites: Rows, room: int) -> tuple[np.ndarray, np.ndarray] | None:
         """The point and site of every pair of copies, by site, or None if they are too many.

@@ -55,7 +55,6 @@ _SAMPLED = 48  # rows for a region
 _LARGEST_REGION = 100_000
 _MOST_VISITS = 8
 _CENTRED_ON = 64  # rows of a region, whose order is random
-_OFFERS = 4  # for a row from a region, if some may have too low a value
 _CLAIM_BYTES = 64 << 20  # of vectors
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.decode
 
@@ -206,12 +205,14 @@ def _meet(job: Job, task: Task, inputs: Inputs) -> Output:
     found = [(nobody, nobody, np.empty(0))]
     for own, visitors in atlas.arrivals(rows):
         if len(visitors):
-            space = Space.around((at_home := vectors.take(own, axis=0))[:_CENTRED_ON], True)
-            guests, hosts = (Rows.of(each, space, inputs.threads) for each in (vectors[visitors], at_home))
-            guest, host, cosine = finder.nearest(guests, hosts, _OFFERS if prefers(job) else 1)
+            space = Space.around(vectors[own[:_CENTRED_ON]], True)
+            own = own[np.argsort(~rank[own], kind="stable")]
+            guests, hosts = (Rows.of(vectors[each], space, inputs.threads) for each in (visitors, own))
+            # A row may be dropped only for one that ranks no lower.
+            ends = (~rank[own]).searchsorted(~rank[visitors], "right")
+            guest, host, cosine = finder.nearest_among(guests, hosts, ends)
             found.append((visitors[guest], own[host], cosine))
     guest, host, cosine = map(np.concatenate, zip(*found, strict=True))
-    guest, host, cosine = (each[rank[host] >= rank[guest]] for each in (guest, host, cosine))
     numbers, ranges = rows[ROW].to_numpy()[guest], _decode(task.params)
     offers = pa.table({ROW: numbers, "representative": inputs.repeat(rows[ID], host), "similarity": cosine})
     return numbering.in_buckets(offers, numbering.range_of(job, numbers, ranges), ranges)
