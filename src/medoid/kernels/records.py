@@ -246,7 +246,8 @@ class _Search:
     def replayed(self, pairs: np.ndarray, measured: np.ndarray) -> tuple[Cover, np.ndarray, np.ndarray]:
         """The cover, and those of the pairs that are records, with their closeness."""
         (closeness, scores), nearest = np.empty((2, len(self.points))), np.empty(len(self.points), np.int32)
-        gains, is_record = np.empty((len(self.picks), 1 + exact.DIGITS), np.uint64), np.empty(len(pairs), bool)
+        gains = np.empty((len(self.picks), 1 + exact.DIGITS), np.uint64)
+        is_record = np.empty(len(pairs), bool)
         form = exact.native_form(self.objective)
         loops(_loops.portable).replay(pairs, measured, *form, closeness, nearest, scores, gains, is_record)
         whole = Cover(gains, nearest, closeness if self.objective.unit else scores, closeness)
