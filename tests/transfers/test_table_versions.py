@@ -88,7 +88,7 @@ def test_the_rows_of_other_tables_stay_unless_they_are_to_be_replaced(shared, lo
     for each, replace in (3, False), (4, True):
         shutil.rmtree(shared / "b")
         load(kind(shared / "b", points([each])).path, replace=replace)
-    assert sorted(rows()) == [1, 2, 4]
+    assert sorted(rows()) == [1, 4]
     with pytest.raises(BadRequest, match="takes one table"):
         load([shared / "a", shared / "b"])
 

@@ -10,7 +10,7 @@ import msgspec
 from medoid.errors import without_credentials
 
 TableKind = Literal["Lance", "Delta", "Iceberg"]
-MOST_TURNS = 2_000
+MOST_TURNS = 2_000  # that a record lists
 _Word = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{0,64}\Z")]
 
 
@@ -32,18 +32,31 @@ class TableInfo(msgspec.Struct, frozen=True, kw_only=True):
     """As it was last imported."""
     key: _Word
     signs: Annotated[list[_Word], msgspec.Meta(max_length=4)]
-    """By which its later versions are known."""
+    """By which this version is known in the table's history."""
     pieces: _Word
     """A digest of its files, and of how they were read."""
-    turns: Annotated[list[int], msgspec.Meta(max_length=2 * MOST_TURNS)] = []
-    """Those of its imports. A row is the table's for as long as one of them was the last to write it."""
+    turns: list[int] = []
+    """Those of its last imports. A row is the table's for as long as one of them last wrote it."""
+    id_column: str = ""
+    """Empty if release 0.7.0 has left that open."""
+
+    def is_beside(self, other: "TableInfo") -> bool:
+        return (self.table.kind, self.table.location) == (other.table.kind, other.table.location)
+
+    def may_precede(self, other: "TableInfo") -> bool:
+        """Whether that may be a later version, as far as their places and columns tell."""
+        return self.is_beside(other) and self.id_column in ("", other.id_column)
 
 
 class TableImport(msgspec.Struct, frozen=True):
     """Its commit deletes the rows of the table with this key that it has not written again."""
 
     new: TableInfo
-    joins: Annotated[list[_Word], msgspec.Meta(max_length=16)] = []
-    """The keys of other records that have turned out to be of the same table."""
+    joins: list[_Word] = []
+    """The keys of other records, which are of the same table or of those that it replaces."""
     adds_to: _Word = ""
     """If it only adds rows, and deletes none: the `pieces` that the collection must still have."""
+    after: _Word | None = None
+    """The key of the last table from its place, if any, as it was planned. It has not seen a later one."""
+    is_doubted: bool = False
+    """Nothing else tells, so it is the table with its key only if it still has most of that one's rows."""

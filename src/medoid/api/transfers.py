@@ -46,6 +46,8 @@ class ImportFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     types: dict[_Text, AttributeType] | None = None
     id_from_path: _Text | None = None
     table_version: int | _Text | None = None
+    table_sign: _Text | None = None
+    """Python's client sends it for a table's object. The import is refused if the path has another table."""
     on_bad_row: Literal["refuse", "skip"] = "refuse"
     as_given: bool = False
     replace: bool = False

@@ -324,7 +324,12 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class ImportedTable(TableInfo, frozen=True, kw_only=True):
-    least_format: ClassVar[int] = 7
+    earlier_turns: bytes = b""
+    """A compressed bit for each of its turns that are too many to list."""
+
+    @property
+    def least_format(self) -> int:
+        return 8 if self.earlier_turns else 7
 
 
 class Reserved(msgspec.Struct, frozen=True):

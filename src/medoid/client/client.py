@@ -268,6 +268,8 @@ class Client:
         for each in paths:
             if isinstance(each, InPython) and (version := each.version_with(asked.get("table_version"))):
                 asked["table_version"] = version
+            if isinstance(each, InPython) and each.sign:
+                asked["table_sign"] = each.sign
         asked |= {key: list(map(for_nodes, asked[key])) for key in ("paths", "metadata") if key in asked}
         return self._submit(name, "import", asked, [*asked["paths"], *asked.get("metadata", ())])
 

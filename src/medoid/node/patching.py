@@ -15,8 +15,8 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH
 from medoid.storage.recounting import fingerprints
-from medoid.storage.rivals import Rivals, find_ended, find_rivals, patch_of, tombstones_of
-from medoid.storage.segment import CHECKSUM, WIDTH, join, merge
+from medoid.storage.rivals import Rivals, are_from, find_ended, find_rivals, patch_of, tombstones_of
+from medoid.storage.segment import CHECKSUM, ORIGIN, WIDTH, join, merge
 
 
 class Patching:
@@ -28,7 +28,7 @@ class Patching:
         self._ended: list[pa.Table] = []
         self._hidden: list[bytes] | None = [b""] * (len(order.staged) + 1)
         self._change = Tally((0,) * order.span.width, (0,) * order.span.width)
-        self._died_bytes = self._replacing = self._gave_way = 0
+        self._died_bytes = self._replacing = self._gave_way = self._kept = 0
         self.size = 0
         """About the bytes of the patch."""
 
@@ -48,6 +48,7 @@ class Patching:
         if found:
             self._lose(found.replaced, found.gave_way)
             self._replacing += found.replacing
+            self._kept += int(are_from(found.replaced[ORIGIN].to_numpy(), order.ends).sum())
             self._gave_way += len(found.gave_way)
             self._later.append(found.later)
             self.size += int(found.later[WIDTH].to_numpy().sum())
@@ -91,5 +92,6 @@ class Patching:
             replacing=self._replacing,
             gave_way=self._gave_way,
             ended=sum(map(len, self._ended)),
+            kept=self._kept,
             hidden=self._hidden,
         )

@@ -393,6 +393,8 @@ class Patched(Built, frozen=True, kw_only=True):
     """The staged rows that take the place of a live one."""
     gave_way: int = 0
     ended: int = 0
+    kept: int = 0
+    """The rows of the turns `ends` that the stage writes again."""
     hidden: list[bytes] | None = None
     """Fingerprints of the older IDs in each staged segment, and last in the patch. None if too many."""
 

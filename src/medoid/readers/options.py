@@ -25,6 +25,7 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True):
     is_share: bool = False  # other importers bring the other shards
     types: Mapping[str, AttributeType] = {}  # of columns, in place of those that their values suggest
     table_version: str | None = None  # by default the newest
+    table_sign: str | None = None  # of the object that was given, which its path may no longer hold
 
 
 def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOptions:
@@ -33,7 +34,7 @@ def read_options(given: Mapping[str, Any], row_numbers: bool = False) -> ReadOpt
         raise BadRequest(f"on_bad_row is 'refuse' or 'skip', not {on_bad_row!r}")
     if given.get("partitions") is not None and given.get("expected_rows") is not None:
         raise BadRequest("--expected-rows only sets the number of partitions: give it or --partitions")
-    same = "id_column", "vector_column", "metadata", "attributes", "id_from_path"
+    same = "id_column", "vector_column", "metadata", "attributes", "id_from_path", "table_sign"
     return ReadOptions(
         **{name: given.get(name) for name in same},
         row_numbers=row_numbers,

@@ -38,6 +38,7 @@ class Examine(msgspec.Struct, frozen=True, kw_only=True):
     plans: list[ImportPlan] = []
     claimed: set[str] = set()
     tables: list[TableInfo] = []
+    is_upgraded: bool = False
 
 
 class Input(msgspec.Struct, frozen=True, kw_only=True):

@@ -13,16 +13,18 @@ import numpy as np
 
 from medoid.api.collections import ImportPlan, MadeIds
 from medoid.api.tables import TableInfo
-from medoid.errors import BadRequest
+from medoid.errors import BadRequest, Forbidden
+from medoid.readers.common_schema import common_id_column
 from medoid.readers.earlier_names import adopted_marks, keep_spelling
 from medoid.readers.files import PathLike, UrlToFs
 from medoid.readers.guessed_types import refuse_types_of_bad_rows
 from medoid.readers.known import SPOILED, Known, digest, marks_of, version_known
+from medoid.readers.layout import Layout
 from medoid.readers.options import ReadOptions
 from medoid.readers.overlaps import Overlaps
 from medoid.readers.shard import LeftOut
 from medoid.readers.source import Source, checked_source, lay_out
-from medoid.readers.tables.succession import as_addition, import_of
+from medoid.readers.tables.succession import Following, as_addition, digest_of_pieces, import_of
 from medoid.rows.schema import Schema
 
 
@@ -37,6 +39,8 @@ class Earlier(msgspec.Struct, frozen=True):
     claimed: Collection[str] = ()
     """Digests of the names that have made IDs with this prefix."""
     tables: Sequence[TableInfo] = ()
+    is_upgraded: bool = True
+    """No coordinator of release 0.7.0 can be left to carry the import out."""
 
 
 class Planned(NamedTuple):
@@ -69,18 +73,11 @@ def plan_import(
         keep_spelling(shards, options.id_from_path, earlier.claimed, earlier.known)
     found = pool.map(lambda shard: marks_of(shard.files, options, shard.stem), shards)
     marks = dict(zip(shards, found, strict=True))
-    if layout.tables[1:]:
-        raise BadRequest(
-            "an import takes one table, so that it can follow its versions; give each its own command"
-        )
-    table, notes = None, list[str]()
-    for own in layout.tables:
-        unfinished = [each.table.new for each in earlier.plans if each.table]
-        table, notes = import_of(
-            own, list(marks.values()), earlier.tables, unfinished, replace, options.as_given
-        )
-    # The key says whose rows it deletes, which a run that was given other options must not inherit.
-    name = digest([*marks.values(), *([table.new.table, table.new.key] if table else [])])
+    following = _following(layout, list(marks.values()), options, replace, earlier)
+    table, notes, replaces = following or (None, [], False)
+    # These say whose rows it deletes, which a run that was given other options must not inherit.
+    whose = [table.new.table, table.new.key, *["replace"] * replaces] if table else []
+    name = digest([*marks.values(), *whose])
     may_pass = earlier.skip_known and not options.row_numbers
     begun = [each for each in earlier.plans if each.input == name and (may_pass or not each.passed)]
     plan = begun[-1] if begun else None
@@ -122,6 +119,28 @@ def plan_import(
     noted = {key: version for shard in done for key, version in marks[shard].items()}
     noted |= {key: version for key, version in adopted.items() if key not in known}
     return Planned(source, plan, made_ids, noted, len(passed))
+
+
+def _following(
+    layout: Layout, marks: Sequence[Known], options: ReadOptions, replace: bool, earlier: Earlier
+) -> Following | None:
+    if not layout.tables or (layout.tables[1:] and options.row_numbers):  # a one-off has no later import
+        return None
+    if layout.tables[1:]:
+        raise BadRequest(
+            "an import takes one table, so that it can follow its versions; give each its own command"
+        )
+    (table,), first = layout.tables, layout.shards[0]
+    if options.table_sign not in (None, table.signs[-1]):
+        raise Forbidden(f"{table.at.location} now holds another table than the one that was given")
+    column = common_id_column([first], options.id_column) or ""
+    own = TableInfo(
+        table=table.at, key="", signs=table.signs, pieces=digest_of_pieces(marks), id_column=column
+    )
+    unfinished = [each.table.new for each in earlier.plans if each.table]
+    return import_of(
+        table, own, first.columns, earlier.tables, unfinished, replace, options.as_given, earlier.is_upgraded
+    )
 
 
 def _known(versions: list[tuple[str, str | None]], overlaps: Overlaps | None) -> np.ndarray:

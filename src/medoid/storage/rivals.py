@@ -73,8 +73,13 @@ def find_ended(
     order, followed = group_by_id(both := join(keys))
     newest = order[~followed]
     newest = newest[newest < sum(map(len, keys[: len(own)]))]
-    is_theirs = np.isin(import_in(as_part(both[ORIGIN].to_numpy()[newest])), turns)
+    is_theirs = are_from(both[ORIGIN].to_numpy()[newest], turns)
     return both.take(newest[is_theirs & ~both[DELETED].to_numpy()[newest]])
+
+
+def are_from(origins: np.ndarray, turns: Sequence[int]) -> np.ndarray:
+    """Whether the imports of those turns wrote them."""
+    return np.isin(import_in(as_part(origins)), turns)
 
 
 def tombstones_of(ended: pa.Table, epoch: int) -> Ragged:

@@ -10,7 +10,7 @@ from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
 from medoid.api.tables import TableInfo
 from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, TRANSFERS, Transfer
 from medoid.coordinator.data.imports.claims import claimed_names
-from medoid.coordinator.data.imports.tables import tables_of
+from medoid.coordinator.data.imports.followed import tables_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.http.collections import own_uid_if_any, owned, seen_by
 from medoid.coordinator.http.downloads import chosen

@@ -23,10 +23,11 @@ from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import RUNNING, TRANSFERS, Transfer
 from medoid.coordinator.data.export import export_rows
 from medoid.coordinator.data.imports import claims
-from medoid.coordinator.data.imports.tables import tables_of
+from medoid.coordinator.data.imports.followed import tables_of
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.transfers.feeds import Feeds, part_bytes_for
 from medoid.coordinator.transfers.run import Run
+from medoid.coordinator.upgrade import is_finished
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, TooLarge
 from medoid.net.peers import patiently
 from medoid.protocol.grid import WIDE
@@ -144,6 +145,7 @@ class _Import:
             known = await self._data.known_files.of(collection)
 
         tables = await tables_of(self._etcd, collection) if collection else []
+        is_upgraded = await is_finished(self._data.context, to=8)
 
         async def examine_on(url: str) -> Examined:
             order = Examine(
@@ -158,6 +160,7 @@ class _Import:
                 plans=[each.record.plan for each in unfinished if each.record.plan],
                 claimed=claimed,
                 tables=tables,
+                is_upgraded=is_upgraded,
             )
             with patiently(len(order.helpers) >= WIDE):
                 return await self._data.context.peers.call(url, EXAMINE, order, timeout=None)

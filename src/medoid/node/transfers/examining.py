@@ -91,7 +91,9 @@ def _answer(asked: Ask, confined: Callable[[], Confinement], _: object) -> list[
 
 def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[[Any], Any]) -> Examined:
     pool = _Helpers(ask, confinement := confined())
-    earlier = Earlier(order.into, order.known, order.skip_known, order.plans, order.claimed, order.tables)
+    earlier = Earlier(
+        order.into, order.known, order.skip_known, order.plans, order.claimed, order.tables, order.is_upgraded
+    )
     try:
         planned = plan_import(order.paths, order.options, order.replace, earlier, pool, confinement)
     except AllKnown as known:

@@ -7,8 +7,9 @@ import re
 import shutil
 import tempfile
 import uuid
-from collections.abc import Sequence
-from functools import partial
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -24,7 +25,7 @@ from medoid.readers.files import name_of, turn_at
 from medoid.readers.known import digest
 from medoid.readers.tables.parquet_rows import FIELD_ID, STORED_AS, ParquetRows
 from medoid.readers.tables.places import Places
-from medoid.readers.tables.table import Piece, Table, is_confined, library, location_of, number_of
+from medoid.readers.tables.table import Piece, Table, by_library, is_confined, library, location_of, number_of
 
 LOG = "_delta_log"
 _NUMBERED = re.compile(r"[0-9]{20}\..*(json|parquet)")
@@ -34,6 +35,8 @@ _FEATURES = {
     *("typeWidening", "typeWidening-preview", "variantType", "variantType-preview"),
 }
 _ABSOLUTE = re.compile("/|[A-Za-z][A-Za-z0-9+.-]*:/")
+IdAt = Callable[[int], str | None]
+"""Gives a table's ID at a version, or None if its log no longer has that."""
 _FROM_Z85 = str.maketrans(
     "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#",
     "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz!#$%&()*+-;<=>?@^_`{|}~",
@@ -48,9 +51,12 @@ def log_of(filesystem: Any, root: str) -> list[str]:
 
 
 class Delta(Table):
-    def __init__(self, table: Any, places: Places, root: str, location: str, files: Any = None) -> None:
+    def __init__(
+        self, table: Any, places: Places, root: str, location: str, id_at: IdAt, files: Any = None
+    ) -> None:
         """`files` is Arrow's filesystem of the table's folder, if that has credentials of its own."""
         _check_protocol(table.protocol())
+        self._id_at = cache(id_at)
         self.at, self.signs = (
             TableVersion("Delta", location, str(table.version())),
             [digest(table.metadata().id)],
@@ -85,7 +91,17 @@ class Delta(Table):
             self.pieces = [Piece.at(places.filesystem, root, location, "", ParquetRows.none(schema))]
 
     def continues(self, version: str, signs: Sequence[str]) -> bool:
-        return self.signs == list(signs)
+        """CREATE OR REPLACE gives the table a new ID, and keeps its history."""
+        with by_library("Delta", self.at.location):
+            return self.signs == list(signs) or [digest(self._id_at(int(version)))] == list(signs)
+
+
+def id_in_log(url: str, version: int, storage_options: Any = None) -> str | None:
+    deltalake = library("Delta")
+    try:
+        return deltalake.DeltaTable(url, version, storage_options).metadata().id
+    except deltalake.exceptions.DeltaError:  # a store's failure is an OSError
+        return None
 
 
 def open_delta(places: Places, root: str, version: str | None) -> Delta:
@@ -93,16 +109,28 @@ def open_delta(places: Places, root: str, version: str | None) -> Delta:
     filesystem = places.filesystem
     deltalake = library("Delta", is_for_nodes=is_confined(filesystem))
     number = None if version is None else number_of(version, "Delta")
-    with tempfile.TemporaryDirectory(prefix="medoid-") as folder:
-        copy = partial(_copy, filesystem, root, Path(folder))
-        names = _needed(filesystem, root, number)
-        copies = copy([f"{LOG}/{name}" for name in names])
-        sidecars = [name for each in copies if ".checkpoint." in each.name for name in _sidecars(each)]
-        copy([f"{LOG}/_sidecars/{_inside(filesystem, name)}" for name in sidecars])
+
+    def id_at(version: int) -> str | None:
+        if not any(int(name[:20]) == version for name in log_of(filesystem, root)):
+            return None
+        with _copy_of_log(filesystem, root, version) as folder:
+            return id_in_log(folder, version)
+
+    with _copy_of_log(filesystem, root, number) as folder:
         table = deltalake.DeltaTable(folder, version=number)
         _check_protocol(table.protocol())
-        copy(_deletion_files(filesystem, pa.table(table.get_add_actions())))
-        return Delta(table, places, root, location_of(filesystem, root))
+        _copy(filesystem, root, Path(folder), _deletion_files(filesystem, pa.table(table.get_add_actions())))
+        return Delta(table, places, root, location_of(filesystem, root), id_at)
+
+
+@contextmanager
+def _copy_of_log(filesystem: Any, root: str, version: int | None) -> Iterator[str]:
+    with tempfile.TemporaryDirectory(prefix="medoid-") as folder:
+        copy = partial(_copy, filesystem, root, Path(folder))
+        copies = copy([f"{LOG}/{name}" for name in _needed(filesystem, root, version)])
+        sidecars = [name for each in copies if ".checkpoint." in each.name for name in _sidecars(each)]
+        copy([f"{LOG}/_sidecars/{_inside(filesystem, name)}" for name in sidecars])
+        yield folder
 
 
 def _check_protocol(protocol: Any) -> None:

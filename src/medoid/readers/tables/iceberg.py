@@ -72,7 +72,9 @@ class Iceberg(Table):
             ]
 
     def continues(self, version: str, signs: Sequence[str]) -> bool:
-        return self.signs == list(signs)
+        return self.signs == list(signs) or any(
+            str(each.snapshot_id) == version for each in self._metadata.snapshots
+        )
 
     def _ages(self, snapshot: Any) -> dict[str, tuple[int, int, str]]:
         """Format 1 has no sequence numbers."""

@@ -11,7 +11,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from medoid.api.tables import TableVersion
+from medoid.api.tables import TableInfo, TableVersion
 from medoid.errors import BadRequest, Forbidden
 from medoid.readers import listing
 from medoid.readers.files import name_of
@@ -114,21 +114,25 @@ class Lance(Table):
             path, name = f"{root}/{number}", posixpath.join(location, *files[:1])
             self.pieces.append(Piece.at(filesystem, path, name, _facts(dataset, fragment), rows, held))
             self._files += map(digest, files[:1])
-        self.signs = [self._files[0] if self._files else "", _stamp(dataset)]
+        self.signs = [self._files[0] if self._files else "", stamp_of(dataset)]
 
     def continues(self, version: str, signs: Sequence[str]) -> bool | None:
-        """It has no name of its own. But its files' names are random, and each version has its time."""
-        if signs[0] in self._files:
-            return True
+        """It has no ID, but each version has its time. A file's name can only raise a doubt."""
+        if version == self.at.version:
+            return self.signs[1] == signs[1]
         with by_library("Lance", self.at.location):
             number, filesystem = int(version), self._place[0]
             known = self._manifests or {each["version"]: "" for each in self._dataset.version_refs()}
             if number not in known:
-                return None if number < max(known) else False
+                return None if number < max(known) or signs[0] in self._files else False
             if not is_confined(filesystem):
-                return _stamp(self._dataset.checkout_version(number)) == signs[1]
+                return stamp_of(self._dataset.checkout_version(number)) == signs[1]
             with _opened(*self._place, known[number]) as earlier:
-                return _stamp(earlier) == signs[1]
+                return stamp_of(earlier) == signs[1]
+
+    def may_be_copy_of(self, other: TableInfo) -> bool:
+        continues = self.continues(other.table.version, other.signs)
+        return other.signs[0] in self._files if continues is None else continues
 
 
 def open_lance(filesystem: Any, root: str, names: Sequence[str], version: str | None) -> Lance:
@@ -157,7 +161,7 @@ def branch_of(dataset: Any) -> str:
 
     def is_on(branch: str | None) -> bool:
         try:
-            return _stamp(dataset.checkout_version((branch, dataset.version))) == _stamp(dataset)
+            return stamp_of(dataset.checkout_version((branch, dataset.version))) == stamp_of(dataset)
         except (OSError, ValueError):
             return False
 
@@ -255,7 +259,7 @@ def _facts(dataset: Any, fragment: Any) -> object:
     return fields, schema, own and [own[key] for key in ("id", "files", "overlays", "deletion_file")]
 
 
-def _stamp(dataset: Any) -> str:
+def stamp_of(dataset: Any) -> str:
     return digest(dataset.get_version()["timestamp"].timestamp())
 
 

@@ -6,6 +6,7 @@ import posixpath
 import re
 import tempfile
 from collections.abc import Iterator
+from functools import partial
 from typing import Any, Self
 from urllib.parse import unquote
 
@@ -14,10 +15,11 @@ import pyarrow as pa
 from medoid.errors import BadRequest
 from medoid.pool import Pool
 from medoid.readers.files import reading, shown
+from medoid.readers.known import digest
 from medoid.readers.reader import Reader
-from medoid.readers.tables.delta import Delta
+from medoid.readers.tables.delta import Delta, id_in_log
 from medoid.readers.tables.iceberg import Iceberg
-from medoid.readers.tables.lance import Lance, branch_of
+from medoid.readers.tables.lance import Lance, branch_of, stamp_of
 from medoid.readers.tables.places import Places
 from medoid.readers.tables.table import Piece, Rows, Table, by_library, library, plain_schema, top_level
 from medoid.readers.typed_tables import TypedReader
@@ -29,19 +31,23 @@ class InPython(str):
 
     value: Any
     version: str | None
+    sign: str | None
+    """The last of its table's `signs`."""
 
     def __new__(cls, value: Any) -> Self:
-        url, version = f"python://{type(value).__name__}", None
+        url, version, sign = f"python://{type(value).__name__}", None, None
         match table_kind(value):
             case "Lance":
                 with by_library("Lance", shown(value.uri)):
                     url, version = value.uri.rstrip("/") + branch_of(value), str(value.version)
+                    sign = stamp_of(value)
             case "Delta":
-                url, version = value.table_uri, str(value.version())
+                url, version, sign = value.table_uri, str(value.version()), digest(value.metadata().id)
             case "Iceberg":
-                url = value.metadata_location  # which has its current version
+                # That file has its current version.
+                url, sign = value.metadata_location, str(value.metadata.table_uuid)
         self = super().__new__(cls, _path_of(url, is_quoted=table_kind(value) != "Iceberg"))
-        self.value, self.version = value, version
+        self.value, self.version, self.sign = value, version, sign
         return self
 
     def version_with(self, asked: str | None) -> str | None:
@@ -70,12 +76,15 @@ def table_of(given: InPython, version: str | None) -> Table | None:
             return Lance(value, places.filesystem, root, location, {})
         if kind == "Iceberg":
             return Iceberg(value.metadata, version, places, location, None if is_local else value.io)
+        id_at = partial(id_in_log, value.table_uri, storage_options=value._storage_options)
+        if id_at(value.version()) not in (None, value.metadata().id):  # the object reads its log only now
+            raise BadRequest(f"{location} now holds another table than the one that was given")
         if is_local:
-            return Delta(value, places, root, location)
+            return Delta(value, places, root, location, id_at)
         import pyarrow.fs
 
         handler = library("Delta", "fs").DeltaStorageHandler(value.table_uri, value._storage_options)
-        return Delta(value, places, root, location, pyarrow.fs.PyFileSystem(handler))
+        return Delta(value, places, root, location, id_at, pyarrow.fs.PyFileSystem(handler))
 
 
 def rows_of(table: Table) -> pa.Table:

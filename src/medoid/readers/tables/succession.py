@@ -1,59 +1,76 @@
-"""Whether a table is one that the collection has rows of, so that its import deletes those that it lacks."""
+"""Whether a table is one that the collection has rows of, so that its import deletes those that it lacks.
 
-from collections.abc import Mapping, Sequence
+A followed table is a place and a column of IDs. Its history says whether it is still the same table.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from medoid.api.tables import MOST_TURNS, TableImport, TableInfo
+from medoid.api.tables import TableImport, TableInfo
 from medoid.errors import BadRequest
 from medoid.readers.known import digest
 from medoid.readers.tables.table import Table
 
 
+class Following(NamedTuple):
+    planned: TableImport
+    notes: list[str]
+    replaces: bool
+    """Without `--replace` it would delete other rows, or be refused."""
+
+
 def import_of(
     table: Table,
-    marks: Sequence[Mapping[str, str]],
+    own: TableInfo,
+    columns: Collection[str],
     earlier: Sequence[TableInfo],
     unfinished: Sequence[TableInfo],
-    is_same: bool,
+    may_replace: bool,
     as_given: bool,
-) -> tuple[TableImport, list[str]]:
-    """With notes. `marks` are those of its pieces. `is_same` or `as_given` settle a doubt, one each way."""
-    at, same, doubted, others = table.at, list[TableInfo](), list[TableInfo](), list[TableInfo]()
-    for each in (each for each in earlier if each.table.kind == at.kind):
-        continues, is_here = (
-            table.continues(each.table.version, each.signs),
-            each.table.location == at.location,
-        )
-        if continues and is_here:
-            same.append(each)
-        elif continues or (is_here and continues is None):
-            doubted.append(each)
-        elif is_here:
-            others.append(each)
-    notes = []
-    if not same and is_same:
-        same = (doubted or others)[-1:]
-    elif not same and doubted and not as_given:
+    may_doubt: bool,
+) -> Following:
+    """`own` has no key yet. Unless it `may_doubt`, a coordinator of release 0.7.0 may commit the import."""
+    # A column that the table no longer has may have been renamed.
+    alike = [each for each in earlier if each.id_column == own.id_column or each.id_column not in columns]
+    here = [each for each in alike if each.is_beside(own)]
+    continues = {each.key: table.continues(each.table.version, each.signs) for each in here}
+    followed = [each for each in here if continues[each.key] is not False]
+    same = [each for each in followed if continues[each.key] and each.id_column == own.id_column]
+    doubted = [] if same else [each for each in here[-1:] if continues[each.key] is None] or followed[-1:]
+    if doubted and not may_doubt and (continues[doubted[0].key] or table.may_be_copy_of(doubted[0])):
+        same, doubted = doubted, []
+    elsewhere = (each for each in alike if each.table.kind == own.table.kind and not each.is_beside(own))
+    moved = [] if same or doubted else list(filter(table.may_be_copy_of, elsewhere))[-1:]
+    notes, replaces = [], may_replace and moved + here != same
+    if replaces:
+        same, doubted = moved + here, []
+    elif (moved and not as_given) or (doubted and not may_doubt):
         raise BadRequest(
-            f"{at.location} may or may not be the table of which the collection has {doubted[-1].table}. "
-            "If it is, add --replace, which deletes the rows of that one that it lacks. "
-            "If not, add --as-given"
+            f"{own.table.location} may or may not be the table of which the collection has "
+            f"{(moved or doubted)[0].table}. If it is, add --replace, which deletes the rows of that one "
+            "that it lacks" + ". If not, add --as-given" * bool(moved)
         )
-    elif not same and others:
-        notes.append(f"the rows of another table that was at {at.location} stay; --replace would delete them")
-    key = same[-1].key if same else _new_key(table, {each.key for each in earlier}, unfinished)
-    own = TableInfo(table=at, key=key, signs=table.signs, pieces=digest_of_pieces(marks))
-    return TableImport(own, [each.key for each in same[:-1]]), notes
+    elif here and not (same or doubted):
+        notes.append(
+            f"the rows of another table that was at {own.table.location} stay; --replace would delete them"
+        )
+    *joins, key = [each.key for each in same or doubted] or [_first_key(table, own, earlier, unfinished)]
+    last = next((each.key for each in reversed(earlier) if each.may_precede(own)), "")
+    return Following(TableImport(replace(own, key=key), joins, "", last, bool(doubted)), notes, replaces)
 
 
-def _new_key(table: Table, taken: set[str], unfinished: Sequence[TableInfo]) -> str:
-    """A Lance table's signs change, and a first import that is still running must yield to this one."""
-    for each in (each for each in unfinished if each.key not in taken):
-        is_here = (each.table.kind, each.table.location) == (table.at.kind, table.at.location)
-        if is_here and table.continues(each.table.version, each.signs):
+def _first_key(
+    table: Table, own: TableInfo, earlier: Sequence[TableInfo], unfinished: Sequence[TableInfo]
+) -> str:
+    """That of a first import which is still open, so that this one resumes or outdates it."""
+    taken = {each.key for each in earlier}
+    for each in unfinished:
+        is_rival = each.key not in taken and each.may_precede(own)
+        if is_rival and table.continues(each.table.version, each.signs):
             return each.key
-    key = digest([table.at.location, table.signs[0]])
+    key = digest([own.table.location, own.id_column, own.signs[-1]])
     while key in taken:
         key = digest(key)
     return key
@@ -64,11 +81,8 @@ def as_addition(
 ) -> TableImport | None:
     """If the `known` pieces are all that the collection has of the table, only the others need be read."""
     pieces = digest_of_pieces(known)
-    is_whole = any(
-        (each.key, each.pieces) == (planned.new.key, pieces) and len(each.turns) < MOST_TURNS
-        for each in earlier
-    )
-    return replace(planned, adds_to=pieces) if is_whole and not planned.joins else None
+    is_whole = any((each.key, each.pieces) == (planned.new.key, pieces) for each in earlier)
+    return replace(planned, adds_to=pieces, is_doubted=False) if is_whole and not planned.joins else None
 
 
 def digest_of_pieces(marks: Sequence[Mapping[str, str]]) -> str:

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
-from medoid.api.tables import TableKind, TableVersion
+from medoid.api.tables import TableInfo, TableKind, TableVersion
 from medoid.errors import BadRequest, Error, Forbidden, Unavailable
 from medoid.readers import listing
 from medoid.readers.files import File, cause_of, name_of
@@ -72,12 +72,16 @@ class Table(ABC):
     at: TableVersion
     pieces: list[Piece]
     signs: list[str]
-    """By which a later version is known to be of this table. The first lasts longest."""
+    """The last tells this version from any other table's with the same number."""
     notes: Sequence[str] = ()
 
     @abstractmethod
     def continues(self, version: str, signs: Sequence[str]) -> bool | None:
-        """Whether it has a past in common with the table that had these then. None if nothing tells."""
+        """Whether it is the table that was in its place, and had these then. None if nothing tells."""
+
+    def may_be_copy_of(self, other: TableInfo) -> bool:
+        """Of a table in another place. It may also have been moved."""
+        return self.signs == other.signs
 
 
 def library(kind: TableKind, module: str = "", is_for_nodes: bool = False) -> Any:

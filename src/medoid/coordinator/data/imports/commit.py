@@ -42,6 +42,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.writes.sealer import Sealer
+from medoid.coordinator.upgrade import is_known_finished
 from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
 from medoid.rows.attributes import merge_attributes
 from medoid.rows.ipc import decode_table
@@ -66,6 +67,7 @@ class Commits:
         quota: Quota,
         eraser: StageEraser,
     ) -> None:
+        self._context = context
         self._etcd = context.etcd
         self._window = context.config.request_ttl
         self._clock = clock
@@ -125,7 +127,8 @@ class Commits:
         async with self._sealer.holding_off(collection), self._clock.stamp() as stamp:
             await self._erase_purged(collection, open_one, erased)
             own, staged = await self._sealed(collection, running), await self._sealed(stage)
-            graft, follows = None, await succession_of(self._etcd, collection, running)
+            is_upgraded = is_known_finished(self._context, to=8)
+            graft, follows = None, await succession_of(self._etcd, collection, running, is_upgraded)
             if follows.is_baseless:
                 await self._etcd.txn(*stages.discarding(open_one.running, open_one.stage))
                 raise Conflict(f"another import has changed this table's rows meanwhile: {NOT_WHOLE}")
@@ -135,6 +138,9 @@ class Commits:
                     collection, running.number, own, staged, stamp, follows.ends
                 )
             patches, lease = graft.patches if graft else [], await self._lease()
+            if refusal := follows.refusal(sum(it.kept for it in patches), sum(it.ended for it in patches)):
+                await self._etcd.txn(*stages.discarding(open_one.running, open_one.stage))
+                raise refusal
             repeated = staged.head.replaced.get(running.number, 0) + sum(
                 each.record.repeated for each in parts
             )

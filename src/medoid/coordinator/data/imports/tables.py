@@ -4,11 +4,14 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
-from medoid.api.tables import MOST_TURNS, TableInfo, TableVersion
+from medoid.api.tables import MOST_TURNS, TableVersion
 from medoid.catalog.data import IMPORTED_TABLES, Collection, Import, ImportedTable
 from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.coordinator.data.imports.followed import followed_by, turns_of, with_turns
+from medoid.errors import BadRequest
 
 _IN_A_SNAPSHOT = 8
+_MOST_DROPPED = 16  # records in one commit. Any others stay, and have no rows
 
 
 class Succession(NamedTuple):
@@ -19,11 +22,22 @@ class Succession(NamedTuple):
     is_outdated: bool = False
     """A later import of the table has been finished, so all its rows give way."""
     is_baseless: bool = False
-    """It has read only what was new, and another import has since changed the rest."""
+    """Another import has since changed the rows that it did not read, or brought a table in its place."""
+    is_doubted: bool = False
     when: tuple[Compare, ...] = ()
     ops: tuple[Op, ...] = ()
     old: tuple[TableVersion, ...] = ()
     new: TableVersion | None = None
+
+    def refusal(self, kept: int, ended: int) -> BadRequest | None:
+        """From the numbers of the earlier rows that it has, and that it lacks."""
+        if not (self.is_doubted and self.new and ended > kept):
+            return None
+        return BadRequest(
+            f"{self.new.location} may or may not be the table of which the collection has {self.old[0]}: it "
+            f"lacks {ended:,} of that one's {kept + ended:,} rows. Nothing was written. If it is, add "
+            "--replace, which deletes those rows. If not, import it from another path"
+        )
 
     def versions_after(self, versions: tuple[TableVersion, ...]) -> tuple[TableVersion, ...]:
         """For the head, from which snapshots take them: those of the tables that were imported last."""
@@ -34,27 +48,34 @@ class Succession(NamedTuple):
         return (*reversed(kept), self.new)[-_IN_A_SNAPSHOT:] if self.new else versions
 
 
-async def tables_of(store: Etcd, collection: Collection) -> list[TableInfo]:
-    found = (each.record for each in await IMPORTED_TABLES.scan(store, collection.uid + "/"))
-    return [TableInfo(**asdict(each)) for each in sorted(found, key=lambda each: each.turns[-1])]
-
-
-async def succession_of(store: Etcd, collection: Collection, running: Import) -> Succession:
+async def succession_of(store: Etcd, collection: Collection, running: Import, may_pack: bool) -> Succession:
     if not (planned := running.plan and running.plan.table):
         return Succession()
-    keys = [f"{collection.uid}/{key}" for key in dict.fromkeys([planned.new.key, *planned.joins])]
-    found = {each.key: each for each in await IMPORTED_TABLES.get_many(store, keys)}
-    when = tuple(
-        IMPORTED_TABLES.unchanged(found[key]) if key in found else IMPORTED_TABLES.absent(key) for key in keys
+    # A client of release 0.7.0 names the column only beside its plan.
+    new = replace(planned.new, id_column=planned.new.id_column or "".join(running.id_columns or ()))
+    followed, under, keys = (
+        await followed_by(store, collection),
+        collection.uid + "/",
+        {new.key, *planned.joins},
     )
-    turns = sorted(turn for each in found.values() for turn in each.record.turns)
+    when = (IMPORTED_TABLES.none_under(under, max((each.revision for each in followed), default=0)),)
+    found = [each.record for each in followed if each.record.key in keys]
+    turns = sorted({turn for each in found for turn in turns_of(each)})
     if turns and turns[-1] > running.number:
         return Succession(is_outdated=True, when=when)
-    if planned.adds_to and [each.record.pieces for each in found.values()] != [planned.adds_to]:
+    last = [each.record.key for each in followed if each.record.may_precede(new)][-1:]
+    is_unseen = planned.after is not None and not {*last} <= {*keys, planned.after}
+    if is_unseen or (planned.adds_to and [each.pieces for each in found] != [planned.adds_to]):
         return Succession(is_baseless=True)
     # Turns that have ended are kept for a while, since a loss can bring their rows back.
     kept = turns if planned.adds_to else turns[-MOST_TURNS // 2 :]
-    record = ImportedTable(**asdict(replace(planned.new, turns=[*kept, running.number])))
-    ops = IMPORTED_TABLES.put(keys[0], record), *map(IMPORTED_TABLES.delete, keys[1:])
-    old = tuple(each.record.table for each in found.values())
-    return Succession(() if planned.adds_to else tuple(turns), when=when, ops=ops, old=old, new=record.table)
+    record = with_turns(ImportedTable(**asdict(new)), [*kept, running.number], may_pack)
+    dropped = (IMPORTED_TABLES.delete(under + key) for key in planned.joins[-_MOST_DROPPED:])
+    return Succession(
+        () if planned.adds_to else tuple(turns),
+        is_doubted=planned.is_doubted,
+        when=when,
+        ops=(IMPORTED_TABLES.put(under + new.key, record), *dropped),
+        old=tuple(each.table for each in found),
+        new=record.table,
+    )
