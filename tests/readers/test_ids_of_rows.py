@@ -61,7 +61,7 @@ def test_the_shards_of_spark_and_hive_are_one_path_when_a_shell_names_them(form)
 
 def test_corrections_and_copies_are_read():
     parquet("d/0.parquet", id=NUMBERS, emb=ROWS)
-    parquet("d/1.parquet", id=NUMBERS[:2], emb=ROWS[2:4])
+    parquet("d/1.parquet", id=NUMBERS[1:3], emb=ROWS[3:5])
     assert len(read()[ID]) == 14
     parquet("d/1.parquet", id=NUMBERS, emb=ROWS)
     assert len(read()[ID]) == 24

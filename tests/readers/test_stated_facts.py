@@ -62,23 +62,28 @@ def test_small_files_that_restart_their_ids_do_not_hide_beside_a_large_one(monke
         read(["large.parquet", "books.parquet", "web.parquet"])
 
 
-def test_a_named_file_may_correct_the_first_few_rows():
+def test_a_file_may_correct_scattered_rows_and_the_first_among_them():
     parquet("d/0.parquet", id=range(2000), emb=ROWS[:1] * 2000)
-    parquet("d/fixes.parquet", id=NUMBERS, emb=(-X).tolist())
-    assert read(["d/0.parquet", "d/fixes.parquet"])[VECTOR][2000:] == (-X).tolist()
-    with pytest.raises(BadRequest, match="would lose some of its rows"):
-        read("d/*")
+    parquet("d/fixes.parquet", id=range(0, 120, 10), emb=(-X).tolist())
+    for paths in ["d/0.parquet", "d/fixes.parquet"], "d/*":
+        assert read(paths)[VECTOR][2000:] == (-X).tolist()
 
 
-@pytest.mark.parametrize("rows", [4, 7, 12])
-@pytest.mark.parametrize("names", [("part-0", "part-1"), ("train", "test"), ("run1/emb", "run2/emb")])
-def test_a_short_last_shard_that_restarts_its_ids_is_refused_however_it_is_given(names, rows):
+@pytest.mark.parametrize("sample", [100, 10_000])
+@pytest.mark.parametrize("rows", [1, 3, 4, 7, 12])
+@pytest.mark.parametrize("names", [("part-0", "part-1"), ("train", "test"), ("web", "books")])
+def test_a_short_last_shard_that_restarts_its_ids_is_refused_however_it_is_given(
+    names, rows, sample, monkeypatch
+):
+    monkeypatch.setattr(repeats, "_SAMPLE", sample)
     first, last = (f"d/{name}.parquet" for name in names)
     parquet(first, id=range(2000), emb=ROWS[:1] * 2000)
     parquet(last, id=NUMBERS[:rows], emb=(-X[:rows]).tolist())
     for paths in [first, last], [first + "*", last + "*"]:
-        with pytest.raises(BadRequest, match="would lose some of its rows"):
+        with pytest.raises(BadRequest, match=r"would lose (some|\d%) of its rows"):
             read(paths)
+    with pytest.raises(BadRequest, match="would lose"):
+        read([last, first])
     parquet(last, id=range(1, rows + 1), emb=(-X[:rows]).tolist())
     assert len(read([first, last])[ID]) == 2000 + rows
 

@@ -274,8 +274,8 @@ def test_saved_picks_erase_no_attribute_of_their_rows():
     medoid.Points.read("d").select(2, columns=["vector"]).write("d/picks.parquet")
     with pytest.raises(BadRequest, match=r"picks\.parquet has IDs .* lacks 'lang'"):
         read()
-    parquet("d/picks.parquet", id=IDS[:1], vector=ROWS[1:2])
-    assert read()[ID] == [*IDS, IDS[0]]
+    parquet("d/picks.parquet", id=IDS[2:3], vector=ROWS[1:2])
+    assert read()[ID] == [*IDS, IDS[2]]
 
 
 def test_a_text_about_one_row_of_a_batch_stays_out_of_the_others():

@@ -77,7 +77,7 @@ def checked_source(layout: Layout, options: ReadOptions, into: Schema | None, po
     source.notes = layout.notes + source.notes
     if source.id_column is not None and not options.as_given:
         erasing.refuse_erasing(layout.shards, source.recipe)
-        repeats.refuse_repeats(layout.shards, layout.one_by_one, source.recipe, pool, not layout.tables)
+        repeats.refuse_repeats(layout.shards, source.recipe, pool, not layout.tables)
     return source
 
 
