@@ -13,7 +13,7 @@ from lance.fragment import DataFile, FragmentMetadata
 from medoid.coordinator.data.imports import followed
 from medoid.errors import BadRequest, Error, Forbidden, Unavailable
 from medoid.readers.options import one_off_name
-from tests.support.importing import before, by_either, column
+from tests.support.importing import before, by_either, column, left_unfinished
 from tests.support.lake import Delta, Iceberg, Lance, each_kind, points
 
 pytestmark = pytest.mark.simulated
@@ -154,17 +154,27 @@ def test_the_nodes_read_no_other_table_than_the_object(client, name, shared, loa
     assert name not in [each.name for each in client.collections()]
 
 
-def test_any_number_of_additions_undo_nothing(start_cluster, tmp_path, monkeypatch):
-    monkeypatch.setattr(followed, "MOST_TURNS", 3)
-    client, table = start_cluster(nodes=3, coordinators=1).client(), Delta(tmp_path / "t", points([0, 1]))
-    client.import_files("c", table.path)
-    (collection := client.collection("c")).delete([0])
+def test_any_number_of_additions_undo_nothing(client, name, world, shared, load, ids, monkeypatch):
+    with world.everywhere():
+        monkeypatch.setattr(followed, "MOST_TURNS", 3)
+    load((table := Delta(shared / "t", points([0, 1]))).path)
+    client.collection(name).delete([0])
     for hour in range(2, 10):
         table.append(points([hour]))
-        assert client.import_files("c", table.path, skip_known=True).rows == 1
-    assert sorted(column(collection)) == list(range(1, 10)) and len(collection.tables()[0].turns) < 3
+        assert load(table.path, skip_known=True).rows == 1
+    assert ids() == list(range(1, 10)) and len(client.collection(name).tables()[0].turns) < 3
     table.overwrite(points([5]))
-    assert (client.import_files("c", table.path).deleted, column(collection)) == (8, {5: 0})
+    assert (load(table.path).deleted, ids()) == (8, [5])
+
+
+@pytest.mark.parametrize("is_first_replacing", [False, True])
+def test_each_run_says_itself_whether_it_replaces(shared, load, ids, is_first_replacing):
+    load(Delta(shared / "t", points([1])).path)
+    load(anew(Delta, shared / "t", points([2])).path)
+    with left_unfinished():
+        load(shared / "t", replace=is_first_replacing)
+    load(shared / "t", replace=not is_first_replacing)
+    assert ids() == ([1, 2] if is_first_replacing else [2])
 
 
 @by_either
