@@ -258,6 +258,8 @@ class TakeTurn(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
 
 class Turn(msgspec.Struct, frozen=True):
     import_id: str
+    is_upgraded: bool = False
+    """Whether no coordinator of release 0.7.0 can be left to carry the import out."""
 
 
 class Sent(msgspec.Struct, frozen=True):

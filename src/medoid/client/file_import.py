@@ -39,6 +39,7 @@ class FileImport:
     replace: bool = False
     skip_known: bool = False
     turn: str | None = None
+    is_upgraded: bool = False
     is_turn_used: bool = False
     """An import has begun in it, or a transfer may yet do so."""
 
@@ -50,9 +51,8 @@ class FileImport:
         with contextlib.suppress(
             NotFound
         ):  # release 0.6.0 has no turns, and a later call tells of any other cause
-            self.turn = self.transport.call(
-                "POST", path, Turn, TakeTurn(annotates), headers=headers
-            ).import_id
+            taken = self.transport.call("POST", path, Turn, TakeTurn(annotates), headers=headers)
+            self.turn, self.is_upgraded = taken.import_id, taken.is_upgraded
         try:
             yield
         finally:
@@ -117,7 +117,8 @@ class FileImport:
         # In this order, so that an import which ends just now is seen in one or the other.
         plans = [each.plan for each in self.found.imports() if each.plan]
         known = self.found.known_files() if self.skip_known or claimed else {}
-        return Earlier(into, known, self.skip_known, plans, claimed, self.found.tables() if self.turn else [])
+        tables = self.found.tables() if self.turn else []
+        return Earlier(into, known, self.skip_known, plans, claimed, tables, self.is_upgraded)
 
 
 def _feed(source: Source, places: list[int], part_bytes: int) -> Iterator[Part]:

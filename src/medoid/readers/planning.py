@@ -39,7 +39,7 @@ class Earlier(msgspec.Struct, frozen=True):
     claimed: Collection[str] = ()
     """Digests of the names that have made IDs with this prefix."""
     tables: Sequence[TableInfo] = ()
-    is_upgraded: bool = True
+    is_upgraded: bool = False
     """No coordinator of release 0.7.0 can be left to carry the import out."""
 
 

@@ -342,7 +342,7 @@ def _is_same(record: Import, request: BeginImport) -> bool:
     if not request.plan:
         return record.fingerprint == request.fingerprint
     plans = record.plan or None, request.plan
-    own, asked = (plan and plan.table and plan.table.new.key for plan in plans)
+    own, asked = (plan and plan.table and plan.input for plan in plans)  # which says whose rows it deletes
     are_same_files = files_in(record.fingerprint) == files_in(request.fingerprint)
     # A fingerprint has only the files that are read, and those that are passed over decide which rows win.
     is_whole = not any(plan and plan.passed for plan in plans)

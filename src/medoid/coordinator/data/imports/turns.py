@@ -26,6 +26,7 @@ from medoid.coordinator.data.imports.stages import discarding, id_in, import_id_
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.writes.overtaking import Hindered, Overtaking
 from medoid.coordinator.data.writes.write_leader import UNSAID, Mark
+from medoid.coordinator.upgrade import is_finished
 from medoid.errors import NotFound, Stale, TooLarge
 
 T = TypeVar("T")
@@ -84,7 +85,7 @@ class Turns:
         `annotation` is a draft of that one, by which purges of its parent reach the import.
         """
         await self._quota.reserve(team, catalog=RECORD_BYTES)
-        mark = turn_mark(submitted)
+        mark, is_upgraded = turn_mark(submitted), await is_finished(self._context, to=8)
         source = f"transfer {submitted.transfer}" if submitted else ""
 
         async def attempt() -> Turn | None:
@@ -113,7 +114,7 @@ class Turns:
             await self._check_room(name, next_one)
             new = _new_import(next_one.turn, await self._clock.now())
             new = replace(new, source=source, draft=draft or UNSET)
-            turn = Turn(import_id_of(next_one.uid, new))
+            turn = Turn(import_id_of(next_one.uid, new), is_upgraded)
             key = f"{next_one.uid}/{turn.import_id}"
             ops = [count, IMPORTS.put(key, new), *concluding(turn)]
             return turn if await self.record(key, mark if stored else None, when, ops) else None
