@@ -74,7 +74,7 @@ async def cut_and_repeat(data, monkeypatch):
     async def cut(*_):
         raise Unavailable("cut")
 
-    router = Router(app := web.Application(), admit, Once(data.context, data.clock), nothing)
+    router = Router(app := web.Application(), admit, Once(data.context, data.clock))
     router.add(
         *NodeRoutes(data.context, nothing).routes(),
         *collection_routes(data, nothing, nothing, Steward(data).acceptor.accept),

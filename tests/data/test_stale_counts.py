@@ -1,4 +1,4 @@
-"""A refusal for a quota never rests on a count from before a delete."""
+"""A refusal for a quota never rests on a count from before the request."""
 
 import asyncio
 
@@ -7,7 +7,7 @@ import pytest
 from medoid.catalog.usage import LEDGER, Ledger
 from medoid.coordinator.data import quota
 from medoid.errors import Busy, TooLarge
-from tests.data.helpers import Tracked, coordinator
+from tests.data.helpers import coordinator
 
 pytestmark = pytest.mark.simulated
 
@@ -19,26 +19,21 @@ async def count(data, held):
     store = data.context.etcd
     revision = (await store.txn((), ())).revision
     await store.txn((), [LEDGER.put("", Ledger(revision=revision, held={"catalog": {"team": held}}))])
-    await data.quota.refresh()
 
 
-@pytest.mark.parametrize("what", ["", "/snapshots/v1"], ids=["collection", "snapshot"])
-async def test_a_call_after_a_delete_waits_for_the_next_count(cluster, steward, monkeypatch, what):
-    points = Tracked(cluster)
-    points.insert(range(10))
-    points.snapshot("v1")
-    async with coordinator(cluster, catalog_room=ROOM) as data:
+async def test_a_refusal_waits_for_the_next_count_whatever_has_freed_room(cluster, steward, monkeypatch):
+    async def counted_meanwhile(held):
         await count(data, ROOM)
-        with pytest.raises(TooLarge):
-            await data.quota.reserve("team", catalog=1)
-        points.call("DELETE", what)
-        with monkeypatch.context() as patch, pytest.raises(Busy, match="is being counted"):
-            patch.setattr(quota, "_LONGEST_DOUBT", 0)
-            await data.quota.reserve("team", catalog=1)
-
+        await data.quota.refresh()
         asking = asyncio.create_task(data.quota.reserve("team", catalog=1))
-        await count(data, 0)
+        await asyncio.sleep(5)
+        await count(data, held)
         await asking
-        await count(data, ROOM)
-        with pytest.raises(TooLarge):
+
+    async with coordinator(cluster, catalog_room=ROOM) as data:
+        await counted_meanwhile(0)
+        with pytest.raises(TooLarge, match="would pass its quota"):
+            await counted_meanwhile(ROOM)
+        monkeypatch.setattr(quota, "_LONGEST_DOUBT", 0)
+        with pytest.raises(Busy, match=r"is being counted.*By the last count"):
             await data.quota.reserve("team", catalog=1)

@@ -32,9 +32,7 @@ async def served(cluster):
     async with coordinator(cluster) as data:
         await data.clock.refresh()
         app = make_app(cluster.security)
-        router = Router(
-            app, Access(data.context).authorize, Once(data.context, data.clock), data.quota.note_freed
-        )
+        router = Router(app, Access(data.context).authorize, Once(data.context, data.clock))
         router.add(*collection_routes(data, None, None, None))
         async with TestClient(TestServer(app)) as http:
             yield data.context.etcd, http

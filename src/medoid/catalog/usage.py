@@ -26,7 +26,6 @@ class Ledger(msgspec.Struct, frozen=True, kw_only=True):
 TEAMS = Table("team-settings/", TeamInfo, InBackup.SAVED)
 LEDGER = Table("ledger", Ledger, InBackup.REBUILT)
 # process, under its lease: what it has let in since that count
-FREED = Table("freed", bool, InBackup.DROPPED)  # written after each delete: an earlier count may be too high
 ADMITTED = Table("admitted/", Held, InBackup.DROPPED)
 # the same, but it outlives the process until the next count
 LAST_ADMITTED = Table("last-admitted/", Held, InBackup.DROPPED)

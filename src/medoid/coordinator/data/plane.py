@@ -24,6 +24,7 @@ from medoid.coordinator.data.usage import RECORD_EVERY, Usage
 from medoid.coordinator.data.writes.backlog import Backlog
 from medoid.coordinator.data.writes.intake import Intake
 from medoid.coordinator.data.writes.sealer import Sealer
+from medoid.coordinator.data.writes.tombstones import Tombstones
 from medoid.net.loops import every
 
 
@@ -38,8 +39,9 @@ class Data:
         self.layouts = Layouts(context, replicas)
         self.sealer = Sealer(context, clock, backlog, replicas, self.layouts)
         self.collections = Collections(context.etcd, clock, quota)
-        self.intake = Intake(context, clock, replicas, backlog, self.collections, quota)
         self.search = Search(context.peers, replicas, self.layouts)
+        tombstones = Tombstones(context.etcd, quota, self.sealer, self.search)
+        self.intake = Intake(context, clock, replicas, backlog, self.collections, quota, tombstones)
         self.imports = Imports(
             context, clock, self.layouts, self.sealer, quota, self.search, self.intake.overtaking
         )

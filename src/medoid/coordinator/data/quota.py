@@ -7,7 +7,6 @@ The steward counts what is stored, and the coordinators tell each other what the
 """
 
 import asyncio
-import contextlib
 import math
 import secrets
 import time
@@ -23,9 +22,9 @@ from medoid.catalog import coordinators
 from medoid.catalog.clock import Clock, sortable
 from medoid.catalog.etcd import MAX_OPS
 from medoid.catalog.turns import Turns
-from medoid.catalog.usage import ADMITTED, FREED, LAST_ADMITTED, LEDGER, TALLIES, TEAMS, Held, Kind, Ledger
+from medoid.catalog.usage import ADMITTED, LAST_ADMITTED, LEDGER, TALLIES, TEAMS, Held, Kind, Ledger
 from medoid.coordinator.context import Context
-from medoid.errors import Busy, Error, TooLarge
+from medoid.errors import Busy, TooLarge
 from medoid.protocol.copies import COPIES
 from medoid.rows.schema import Schema
 
@@ -77,8 +76,8 @@ def collection_bytes(schema: Schema) -> int:
 class _InDoubt(Busy):
     """The steward's next count may show that there is room."""
 
-    def __init__(self, team: str) -> None:
-        super().__init__(f"team {team!r} may be at its quota, and is being counted: try again shortly")
+    def __init__(self, team: str, more: str = "") -> None:
+        super().__init__(f"team {team!r} may be at its quota, and is being counted: try again shortly{more}")
 
 
 class Quota:
@@ -114,19 +113,23 @@ class Quota:
         Of two coordinators that want one room, the later sees the earlier. The caller commits before its task
         ends, so only a count that begins after that takes the place of this. Calling what is returned
         withdraws the claim, if nothing has been committed under it.
+
+        Only a count that began after the call can refuse it, since room is freed in too many ways to note.
         """
-        give_up, freed = time.monotonic() + _LONGEST_DOUBT, None
+        give_up, asked_at = time.monotonic() + _LONGEST_DOUBT, 0
         while True:
             try:
                 return await self._reserve(team, sizes)
-            except TooLarge:
+            except TooLarge as refusal:
                 counted = self._counted_at
-                freed = freed or await FREED.get(self._etcd, "")
-                if not freed or counted >= freed.revision:
+                now = await self._etcd.txn((), [LEDGER.read("")])
+                if counted >= (asked_at := asked_at or now.revision):
                     raise
                 if time.monotonic() > give_up:
-                    raise _InDoubt(team) from None
-                await asyncio.create_task(self.refresh())  # outside the request's fence
+                    raise _InDoubt(team, f". By the last count, {refusal}") from None
+                if (ledger := LEDGER.one(now.reads[0])) and ledger.record.revision >= asked_at:
+                    await asyncio.create_task(self.refresh())  # outside the request's fence
+                    continue
             except _InDoubt:
                 if time.monotonic() > give_up:
                     raise
@@ -168,10 +171,9 @@ class Quota:
             task.add_done_callback(ended)
         return withdraw
 
-    async def note_freed(self) -> None:
-        """Something has been deleted, so no refusal may rest on a count from before now."""
-        with contextlib.suppress(Error):  # a full catalog takes deletes, but no put
-            await self._etcd.txn((), [FREED.put("", True)])
+    def has_room(self, team: str, rows: int) -> bool:
+        """As far as is known just now."""
+        return self._held["rows", team] + COPIES * rows <= self._bound("rows", team)
 
     def tally(self, team: str, size: int, ticket: int | None = None) -> None:
         """Note a record that lasts a request window from `ticket`, or now. The steward reads none."""

@@ -58,9 +58,7 @@ class PublicApi:
         self._quiet_checks = [last_copies, *checks]
         self._prober, self._machines = Prober(context), machines
         access = Access(context, data.rolls)
-        self._router = Router(
-            app, access.authorize, Once(context, data.clock), data.quota.note_freed, data.usage.add
-        )
+        self._router = Router(app, access.authorize, Once(context, data.clock), data.usage.add)
         self._usage = data.usage
         serve(app, RECORD_USAGE, data.usage.record)
         serve(app, DECIDE, data.intake.overtaking.decide)

@@ -115,10 +115,6 @@ class Route:
     def fenced(self) -> bool:
         return self.method != "GET"
 
-    @property
-    def deletes(self) -> bool:
-        return self.method == "DELETE" or self.path.endswith("/delete")
-
 
 Authorize = Callable[[web.Request, Role], Awaitable[Caller]]
 
@@ -131,14 +127,12 @@ class Router:
         app: web.Application,
         authorize: Authorize,
         once: Once,
-        deleted: Callable[[], Awaitable[None]],
         charge: Callable[..., None] = lambda *_, **__: None,
     ) -> None:
         self.routes: list[Route] = []
         self._app = app
         self._authorize = authorize
         self._once = once
-        self._deleted = deleted
         self._charge = charge
         self._added: set[web.AbstractRoute] = set()
         self._bodies = Bodies()
@@ -165,8 +159,6 @@ class Router:
             # A team's writes have a line of their own, so that they do not hold up its jobs.
             async with self._admission.place((caller.team, route.own_receipt), lingers):
                 response = await self._serve(route, request, caller)
-            if route.deletes:
-                await self._deleted()
             status = response.status
             if request.content_length:
                 self._charge(caller.team, bytes_received=request.content_length)

@@ -41,6 +41,7 @@ from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.writes.backlog import Backlog
 from medoid.coordinator.data.writes.group_commit import MOST_BYTES, GroupCommit, Joiner, listing
 from medoid.coordinator.data.writes.overtaking import Hindered, Overtaking
+from medoid.coordinator.data.writes.tombstones import Tombstones
 from medoid.coordinator.data.writes.write_leader import UNSAID, Mark
 from medoid.coordinator.data.writes.yielding import CheckOutdated
 from medoid.errors import BadRequest, Conflict, NotFound, TooLarge, Unavailable
@@ -105,6 +106,8 @@ class _Once(NamedTuple):
     is_admitted: bool = False
     claimed: int = 0
     """The bytes of rows that it counts as."""
+    tombstones: int = 0
+    """Those that a delete adds."""
     withdraw: Callable[[], None] = lambda: None
 
     @property
@@ -162,8 +165,10 @@ class Intake:
         backlog: Backlog,
         collections: Collections,
         quota: Quota,
+        tombstones: Tombstones,
     ) -> None:
         self._quota = quota
+        self._tombstones = tombstones
         self._collections = collections
         self._context = context
         self._etcd = context.etcd
@@ -209,6 +214,9 @@ class Intake:
         if not import_id:
             once = (await self._once(stored.record, write, by_name))._replace(seen=seen)
         once = once._replace(along=along, size=size, upload=upload, request_id=write.request_id, purge=purge)
+        if isinstance(check, IdsToDelete) and write.part is None and not along[1]:
+            own = once.staging.collection if once.staging else stored.record
+            once = once._replace(tombstones=await self._tombstones.bytes_added(own, check.ids))
         body = "" if during else body  # a later run may find fewer of the IDs
         alone = partial(self._write_alone, stored, write, check, size, body, unfolded)
         if once.staging or any(along) or size > _SMALL or unfolded > 4 * MOST_BYTES:
@@ -416,6 +424,7 @@ class Intake:
 
     async def _admit(self, collection: Collection, write: Write, once: _Once, added: int) -> _Once:
         """Count the write against its owner's quota. Returns `once`, with a lease if it needs one."""
+        added = max(added, once.tombstones)
         if once.is_admitted and added <= once.claimed:
             return once
         once.withdraw()  # an estimate, which must not stand in the way of the real size
@@ -424,11 +433,16 @@ class Intake:
             sizes["rows"] = added
         try:
             withdraw = await self._quota.reserve(collection.owner, **sizes)
-        except TooLarge:
+        except TooLarge as refusal:
             if once.along[1] and write == Write():  # another team's purge, which reaches this annotation
                 return once
             if await once.table.get(self._etcd, once.key):  # a retry, which stores nothing more
                 return once
+            if once.tombstones:
+                raise TooLarge(
+                    f"{refusal}. While an import is unfinished, deleted IDs are kept even if no row had "
+                    "them: delete only rows that exist, or finish or abandon the import"
+                ) from None
             raise
         once = once._replace(claimed=added, withdraw=withdraw)
         if once.is_admitted:
