@@ -57,8 +57,9 @@ def test_it_comes_back_and_loses_what_was_purged(cluster, crowd, tmp_path, fault
     state = crowd.purge(purged)
     eventually(lambda: state()["waits_for_nodes"] == [dead], 65, "the purge to wait")
     await_removal(cluster, dead)
-    eventually(lambda: state()["state"] == "done", 60, "the purge")
+    eventually(lambda: "purges are unfinished" not in str(cluster.status()["notes"]), 60, "the purge")
     assert crowd.left_of(purged) == {dead}
+    assert (state()["state"], state()["waits_for_nodes"]) == ("waiting", [dead])
     if is_restored:
         others = "coordinator", *nodes(cluster)
         cluster.kill(*others)

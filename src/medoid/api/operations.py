@@ -85,7 +85,7 @@ class Status(msgspec.Struct, kw_only=True):
     losses: list[Loss] = []
     """The collections with files of which no node has just shown a copy."""
     removed: list[Process] = []
-    """The dead nodes that the cluster has removed by itself in the last week, and that have not come back."""
+    """The disks that have left by themselves, and may hold purged rows. NODE@DISK if another has the name."""
 
     def is_well(self, safe: bool) -> bool:
         """Whether it is healthy or, if that will do, `safe`."""

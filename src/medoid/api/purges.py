@@ -43,7 +43,7 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     waits_for_work: list[str] = []
     """Each "job ID" or "export ID" that may yet write the IDs. It searches again once they have ended."""
     waits_for_nodes: list[str] = []
-    """They do not answer or cannot delete, and will erase their copies when they can."""
+    """They do not answer, cannot delete or were removed as dead. They erase their copies when they can."""
     waits_for_space: list[str] = []
     """These nodes hold a file with the rows that could not be rewritten, as a disk had no room."""
     waits_for_backups: list[str] = []
@@ -56,7 +56,8 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
             return "no row had any of these IDs, so check how they are spelled"
         catalogs = [each for each in self.waits_for_backups if each.startswith(LOST_CATALOG)]
         waits = {
-            "these nodes will erase their copies once they answer and can delete": self.waits_for_nodes,
+            "these nodes will erase their copies once they answer and can delete (wipe any that is gone for "
+            "good, and run `medoid nodes remove NAME`)": self.waits_for_nodes,
             "it waits for disk space, up to twice a file's size, to rewrite files of": self.waits_for_space,
             "these backups may hold the rows until `medoid catalog release`": [
                 each for each in self.waits_for_backups if each not in catalogs

@@ -32,6 +32,7 @@ from medoid.catalog.data import (
     SnapshotRecord,
     name_bucket,
 )
+from medoid.catalog.departures import DEPARTED
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, Identity, Label, Since, begun_at
@@ -117,6 +118,7 @@ class Backup(msgspec.Struct, kw_only=True):
     """The most later backups that this one, or any before it, was to outlast."""
     nodes: list[NodeInfo] = []
     """For a restore that finds no roll."""
+    departed: list[NodeInfo] = []
     stand_ins: list[str] = []
     """Likewise."""
     recovery: str | None = None
@@ -228,6 +230,7 @@ async def read_into(store: Etcd, backup: Backup) -> None:
     """Fill a new backup with the records as they are at one moment."""
     revision = (await store.txn((), ())).revision
     backup.collections = await read_collections(store, revision)
+    backup.departed = [each.record.node for each in await DEPARTED.scan(store, revision=revision)]
     backup.used_names = {each.key: each.record for each in await USED_NAMES.scan(store, revision=revision)}
     for table in _saved_tables(by_uid=False):
         for stored in await _in_order(store, table, revision):

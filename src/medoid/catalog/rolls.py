@@ -46,6 +46,8 @@ class Roll(msgspec.Struct, frozen=True, kw_only=True):
     erased_by: dict[str, int] = {}
     """A released backup from before its collection's mark has not been mended."""
     nodes: list[NodeInfo] = []
+    departed: list[NodeInfo] = []
+    """Release 0.7.0 did not say."""
     stand_ins: list[str] = []
     """The catalogs that this one has abandoned. Their files are its own, and some may be in use."""
     gaps: list[Gap] = []

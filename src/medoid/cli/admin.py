@@ -128,6 +128,7 @@ def undrain(names: tuple[str, ...]) -> None:
 def remove(names: tuple[str, ...], not_restored: bool) -> None:
     """Forget nodes that are drained or dead, and dead coordinators.
 
+    It also clears a removed node's disk, which purges then stop naming, so wipe that disk first.
     Stop a removed node, or it joins again at its next start. In a local cluster this command does that, and
     also removes etcd processes that have no seat.
     """
@@ -144,7 +145,8 @@ def remove(names: tuple[str, ...], not_restored: bool) -> None:
     message = {"names": names, **({"not_restored": True} if not_restored else {})}
     removed = cluster.call("POST", "/v1/nodes/remove", list[str], message)
     # If it had to be asked anew, the first try may have removed some.
-    still = {each.name for each in cluster.call("GET", "/v1/status", Status, query={"brief": True}).processes}
+    found = cluster.call("GET", "/v1/status", Status, query={"brief": True})
+    still = {each.name for each in found.processes + found.removed}
     meant = [each.name for each in removable if {each.name, each.machine} & set(names) and not each.spare]
     removed += [name for name in meant if name not in still and name not in removed]
     coordinators = {each.name for each in processes if each.role == "coordinator"}

@@ -11,8 +11,9 @@ import msgspec
 from msgspec.structs import replace
 
 from medoid.api.operations import some_of
-from medoid.catalog import etcd
+from medoid.catalog import departures, etcd
 from medoid.catalog.clock import TIME
+from medoid.catalog.departures import DEPARTED, departing
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.least_release import LEAST_RELEASE
 from medoid.catalog.placement import ABSENCES, TRIPLES, Absences, Triples
@@ -51,22 +52,16 @@ _WARMED_AT_ONCE = 8
 _RUSH, _RUSH_LASTS = 64, 3.0  # new nodes, with no pause of so many seconds
 
 
-class Departure(msgspec.Struct, frozen=True):
-    """Of a node that the cluster has removed by itself. It lasts until that name joins again."""
-
-    node: NodeInfo
-    at: int
-    """The cluster's clock."""
-
-
-DEPARTED = Table("departed-nodes/", Departure, InBackup.DROPPED)
-DISMISSED = Table("dismissed-nodes/", bool, InBackup.DROPPED)
-"""Those that a person has removed, and may be about to wipe. They join again only when they are started."""
-REMEMBERED_FOR = 7 * 86_400  # seconds, for both kinds
-
-
 def _twin_key(node: NodeInfo) -> str:
     return f"{node.name}/{node.origin}"
+
+
+def _if_gone(node: NodeInfo) -> str:
+    return f"is gone for good, run `medoid nodes remove {node.name}`"
+
+
+def _departed(reads: Iterable[list[etcd.Entry]]) -> list[NodeInfo]:
+    return [DEPARTED.decode(entry).record.node for entries in reads for entry in entries]
 
 
 def _latest(*versions: Stored[T]) -> Stored[T]:
@@ -209,9 +204,10 @@ class Members:
         A join that is older than the node's record, or than a removal, may be from a process that is gone.
         """
         node = msgspec.convert(msgspec.structs.asdict(join), NodeInfo)
-        reads = NODES.read(node.name), LEAST_RELEASE.read(""), DEPARTED.read(node.name)
+        reads = NODES.read(node.name), LEAST_RELEASE.read(""), *departures.reading(node.name)
         found = (await self._etcd.txn((), reads)).reads
-        stored, least, departed = NODES.one(found[0]), LEAST_RELEASE.one(found[1]), DEPARTED.one(found[2])
+        stored, least = NODES.one(found[0]), LEAST_RELEASE.one(found[1])
+        departed = _departed(found[2:])
         known = stored.record if stored else None
         if stored and stored.revision > join.as_of:
             return self._etcd.revision
@@ -229,13 +225,17 @@ class Members:
         if known:
             await self._refuse_twin(join, known)
             node = replace(node, draining=known.draining, draining_since=known.draining_since)
-        elif departed and departed.record.node.disk == join.disk:
-            node = replace(node, draining=departed.record.node.draining)
+        else:
+            for earlier in departed:
+                await self._refuse_unmounted(join, earlier)
+            node = replace(node, draining=any(it.draining for it in departed if it.disk == join.disk))
         if join.has_memos and not (known and known.disk == join.disk):
             return FORGET_FIRST
         # Written even if it is the same, so that the join of an earlier process cannot follow it.
         writes = [NODES.put(node.name, node), *[etcd.put(CHANGED, b"")] * (node != known)]
-        writes += REFUSED.delete(_twin_key(join)), DEPARTED.delete(node.name), DISMISSED.delete(node.name)
+        writes.append(REFUSED.delete(_twin_key(join)))
+        if known and not node.succeeds(known):
+            writes.append(departing(known))
         same = NODES.unchanged(stored) if stored else NODES.absent(node.name)
         when = [same, etcd.none_written_after(_REMOVED, join.as_of)]
         when.append(LEAST_RELEASE.unchanged(least) if least else LEAST_RELEASE.absent(""))
@@ -252,28 +252,33 @@ class Members:
         return (first.name if first.name in names else min(names, default="")).removesuffix("-0")
 
     async def is_displaced(self, node: Join, _: object = None) -> bool:
-        def seems_so() -> bool:
-            known = self.nodes.get(node.name)
-            return bool(known and known.url and not known.has_address_of(node))
+        """A node that a person has removed is on no record, so it stays out until it is started again."""
 
-        if seems_so() or node.was_away:  # every node asks, so only a yes is worth a read
+        def seems_so() -> bool:
+            if (known := self.nodes.get(node.name)) and not known.url:  # a restore expects it
+                return known.disk == node.disk and node.release >= self.least_release
+            return bool(known and not known.has_address_of(node))
+
+        if seems_so():  # every node asks, so only a yes is worth a read
             await self.refresh()
         if node.name in self.nodes:
             return seems_so()
-        if node.was_away:
-            return await DISMISSED.get(self._etcd, node.name) is None
-        return await DEPARTED.get(self._etcd, node.name) is not None
+        found = await self._etcd.txn((), departures.reading(node.name))
+        return any(map(node.succeeds, _departed(found.reads)))
+
+    async def _refuse_unmounted(self, join: Join, known: NodeInfo) -> None:
+        if join.lies_under_mount_of(known):  # what it stored would be hidden by the next mount
+            raise await self._refusal(
+                join,
+                f"its disk is not mounted at {known.mount}. Mount it and restart. If it {_if_gone(known)}.",
+            )
 
     async def _refuse_twin(self, join: Join, known: NodeInfo) -> None:
         """A node may get a new disk or a new address. With both, or beside the old one, it is another."""
         if not known.url:
             return
-        if_gone = f"is gone for good, run `medoid nodes remove {known.name}`"
-        if join.lies_under_mount_of(known):  # what it stored would be hidden by the next mount
-            raise await self._refusal(
-                join,
-                f"its disk is not mounted at {known.mount}. Mount it and restart. If it {if_gone}.",
-            )
+        await self._refuse_unmounted(join, known)
+        if_gone = _if_gone(known)
         if known.has_address_of(join):
             return
         if known.disk not in ("", join.disk):
@@ -373,11 +378,18 @@ class Members:
         await self.refresh()
         return outcome.succeeded
 
-    async def expect(self, nodes: Iterable[NodeInfo], guard: etcd.Compare) -> None:
+    async def expect(self, nodes: Iterable[NodeInfo], departed: list[NodeInfo], guard: etcd.Compare) -> None:
         """Enter a lost catalog's nodes as members that are down. Their addresses may be others' by now."""
+        await self._etcd.in_batches(map(departing, departed), [guard])
         for node in nodes:
             writes = [
                 NODES.put(node.name, replace(node, url="", draining_since=None)),
                 etcd.put(CHANGED, b""),
             ]
-            await self._etcd.txn([guard, NODES.absent(node.name)], writes)
+            outcome = await self._etcd.txn([guard, NODES.absent(node.name)], writes, [NODES.read(node.name)])
+            if (
+                not outcome.succeeded
+                and (now := NODES.one(outcome.reads[0]))
+                and not now.record.succeeds(node)
+            ):
+                await self._etcd.txn([guard], [departing(node)])

@@ -11,12 +11,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from medoid.api.operations import Gauge, Health, Process, Status, some_of
-from medoid.catalog import coordinators
+from medoid.catalog import coordinators, departures
 from medoid.catalog.member import roster
 from medoid.catalog.member.config import MEMBERS, client_url, name_of
 from medoid.coordinator.context import Context
 from medoid.coordinator.looks import Check, Looks
-from medoid.coordinator.members import DEPARTED
 from medoid.coordinator.safety import margins
 from medoid.errors import Error
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -95,11 +94,17 @@ class Prober:
                 _, self._coordinators, departed = await asyncio.gather(
                     context.members.refresh(),
                     coordinators.list_all(context.etcd),
-                    DEPARTED.scan(context.etcd),
+                    departures.latest_first(context.etcd),
                 )
+            heirs = departures.Heirs(context.members.nodes.values())
+            away = {
+                heirs.name_for(it.record.node): it.record.node
+                for it in departed
+                if not heirs.of(it.record.node)
+            }
             self._removed = [
-                Process(name=node.name, role="node", machine=node.machine, url=node.origin, up=False)
-                for node in (each.record.node for each in sorted(departed, key=lambda each: -each.revision))
+                Process(name=name, role="node", machine=node.machine, url=node.origin, up=False)
+                for name, node in away.items()
             ]
         except (Error, TimeoutError):
             health.problems.append(NO_CATALOG)
@@ -136,9 +141,8 @@ class Prober:
             "if gone for good, forget with `medoid nodes remove NAME`": silent,
             "the only coordinator that is running": [each.name for each in named if len(named) == 1],
             "slow to answer": slow,
-            "removed as dead, so no purge reaches their disks until they are started again": [
-                each.name for each in self._removed
-            ],
+            "removed as dead or replaced, so no purge reaches their disks. Start them again, or wipe them "
+            "and run `medoid nodes remove NAME`": [each.name for each in self._removed],
             f"running another algorithm than version {ALGORITHM_VERSION}, so left out of jobs": other,
         }
         health.notes += [f"{remark}: {some_of(names)}" for remark, names in remarks.items() if names]

@@ -35,9 +35,10 @@ from medoid.coordinator.upkeep.health import check_health, publish_blob_count, p
 from medoid.coordinator.upkeep.held import HeldFiles
 from medoid.coordinator.upkeep.identities import Identities
 from medoid.coordinator.upkeep.ledger import Accountant
-from medoid.coordinator.upkeep.removals import forget_departures, remove_dead
+from medoid.coordinator.upkeep.removals import remove_dead
 from medoid.coordinator.upkeep.repair import Repair
 from medoid.coordinator.upkeep.report import Reporter, basis_of
+from medoid.coordinator.upkeep.returns import Returns
 from medoid.coordinator.upkeep.stock import Stocktaker
 from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.errors import Unavailable
@@ -82,6 +83,7 @@ class Steward:
         self._missed = MissedPurges(data, self._survey)
         self._fallbacks = FallbackKeeper(context.etcd, replicas, self._survey, self._repair.copying)
         self._garbage = Garbage(context, clock, held, self._survey, data.rolls)
+        self._returns = Returns(context, self._survey, held)
         self._compaction = Compaction(context, clock, replicas, layouts, snapshots, self._survey)
         self._expiry = Expiry(context, clock)
         self._accountant = Accountant(context.etcd, clock, layouts)
@@ -233,7 +235,8 @@ class Steward:
             await remove_dead(self._context, self._survey, listing, await self._clock.now())
 
         self._identities.choose(listing)
-        await each_by_itself([partial(self._losses.tend, listing), repair, collect, count, remove])
+        losses, returns = partial(self._losses.tend, listing), partial(self._returns.watch, listing)
+        await each_by_itself([losses, repair, collect, count, remove, returns])
         return busy
 
     async def _resign(self) -> None:
@@ -290,8 +293,6 @@ class Steward:
         overtaking.forget(written - uids)
         self._layouts.forget_all_but(uids)
         self._data.collections.forget_all_but(uids)
-        if self.elected:
-            await forget_departures(self._context, await self._clock.now())
 
 
 def _rest_after(survey: Survey, start: float) -> float:

@@ -11,8 +11,10 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
+from urllib.parse import urlsplit
 
 from msgspec.structs import replace
+from xxhash import xxh3_64_hexdigest
 
 from medoid.errors import Conflict, Error
 from medoid.jobs.plan import ALGORITHM_VERSION
@@ -30,7 +32,6 @@ T = TypeVar("T")
 _ASK_AGAIN = 2.0  # seconds
 _CHECK_EVERY = 10.0
 _DOUBT_FOR = FORGOTTEN_AFTER - 3 * _CHECK_EVERY
-_AWAY_AFTER = 50.0
 _SLOW = 1.0
 _SKIPPED = 30  # checks in a row, while surveys show that it is on record. Its rack may not be
 
@@ -42,21 +43,17 @@ async def stay_joined(
     await _join(config, process)
     joined.set()
     message, allowed = _introduction(config, process), 1.5 * _CHECK_EVERY
-    answered = time.monotonic()
     while True:
         for _ in range(_SKIPPED):
             await asyncio.sleep(_CHECK_EVERY * random.uniform(0.5, 1.5))
             if unasked_for() > allowed:
                 break
         began = time.monotonic()
-        # One that was removed while it was in touch has had an answer, and stays out after a restore too.
-        was_away = _AWAY_AFTER < unasked_for() <= began - answered
-        if (is_displaced := await _is_displaced(config, peers, replace(message, was_away=was_away))) is None:
+        if (is_displaced := await _is_displaced(config, peers, message)) is None:
             allowed = (
                 unasked_for() + 1.5 * _CHECK_EVERY
             )  # it may be cut off, and must not miss the end of that
             continue
-        answered = time.monotonic()
         if is_displaced:
             await _join(config, process)
             allowed = 1.5 * _CHECK_EVERY
@@ -146,7 +143,7 @@ def _coordinators(config: NodeConfig) -> list[str]:
 
 
 def _introduction(config: NodeConfig, process: str) -> Join:
-    folder = Path(os.path.realpath(config.data_dir))
+    folder, disk = Path(os.path.realpath(config.data_dir)), disk_id(config)
     return Join(
         name=config.name,
         machine=config.machine,
@@ -157,13 +154,22 @@ def _introduction(config: NodeConfig, process: str) -> Join:
         url=config.url,
         algorithm=ALGORITHM_VERSION,
         release=RELEASE,
-        disk=disk_id(config),
+        disk=disk,
         mount=next(str(each) for each in (folder, *folder.parents) if os.path.ismount(each)),
+        place=_place_of(config, folder),
         folder=str(folder),
         process=process,
         as_of=0,
         has_memos=memo_folder.has_any(config.data_dir),
     )
+
+
+def _place_of(config: NodeConfig, folder: Path) -> str:
+    try:
+        place = f"{urlsplit(config.url).hostname} {os.statvfs(folder).f_fsid} {folder}"
+    except OSError:
+        return ""
+    return xxh3_64_hexdigest(os.fsencode(place))
 
 
 def disk_id(config: NodeConfig) -> str:

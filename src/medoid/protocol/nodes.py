@@ -40,6 +40,8 @@ class NodeInfo(StatesRelease, frozen=True, kw_only=True, dict=True):
     """Tells its folder from an empty one that takes its place. Empty in a record from before release 0.3."""
     mount: str = ""
     """Where the file system of its folder is mounted."""
+    place: str = ""
+    """A digest of its host, that file system's ID and its folder's path. Release 0.7.0 did not say."""
     draining: bool = False
     """Set by an operator: the node gets no new files, and its copies move away."""
     draining_since: int | None = None
@@ -52,6 +54,14 @@ class NodeInfo(StatesRelease, frozen=True, kw_only=True, dict=True):
 
     def has_address_of(self, other: "NodeInfo") -> bool:
         return urlsplit(self.url).netloc == urlsplit(other.url).netloc
+
+    def succeeds(self, earlier: "NodeInfo") -> bool:
+        """Whether its folder is the one that an earlier node of its name had, even if emptied since."""
+        if self.disk == earlier.disk or not earlier.disk:
+            return True
+        if self.place and earlier.place:
+            return self.place == earlier.place
+        return self.mount == earlier.mount and self.has_address_of(earlier)
 
     @cached_property
     def crew(self) -> int:
@@ -66,8 +76,6 @@ class Join(NodeInfo, frozen=True, kw_only=True):
     has_other_name: bool = False
     """So a refusal needs no operator."""
     folder: str = ""
-    was_away: bool = False
-    """It has long been out of touch, so it may have been removed, and a restore may have forgotten that."""
     has_memos: bool = False
 
     def lies_under_mount_of(self, known: NodeInfo) -> bool:
@@ -84,7 +92,7 @@ FORGET_FIRST = -1
 FORMER_NAME = Rpc("former-name", NodeInfo, str)
 """How the names start that a machine's nodes had at this address, before its disk was emptied; or ""."""
 IS_DISPLACED = Rpc("is-displaced", Join, bool, is_rare=True)
-"""Whether its name is on record with another address, or was removed for its silence. It then joins again."""
+"""Whether its name is on record with another address, or its disk as departed. It then joins again."""
 WHO = Rpc("who", type(None), str)
 """Tells a node's process from another with the same name and disk ID, such as one on a copy of its folder."""
 DISK = Rpc("disk", type(None), str)

@@ -2,18 +2,20 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from functools import partial
 
 from medoid.api.operations import NodeNames, NodeState, Removal
 from medoid.catalog import coordinators, etcd
+from medoid.catalog.departures import DEPARTED, Heirs
 from medoid.coordinator import members
 from medoid.coordinator.compute_nodes import ComputeNodes
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.generations import unseat
+from medoid.coordinator.data.fencing.roll import Rolls
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.looks import Check
-from medoid.coordinator.members import DEPARTED, DISMISSED, REMEMBERED_FOR
-from medoid.errors import Conflict, NotFound, Unavailable
+from medoid.errors import Conflict, Error, NotFound, Unavailable
 from medoid.protocol.coordinators import is_running
 from medoid.protocol.crews import roll_call
 from medoid.protocol.nodes import NodeInfo
@@ -28,7 +30,8 @@ def _carry_through(call: Call) -> None:
 
 
 class NodeRoutes:
-    def __init__(self, context: Context, data_health: Check) -> None:
+    def __init__(self, context: Context, rolls: Rolls, data_health: Check) -> None:
+        self._rolls = rolls
         self._context = context
         self._members = context.members
         self._data_health = data_health
@@ -104,17 +107,17 @@ class NodeRoutes:
             await unseat(self._context, {node.name for node in nodes})
         elif nodes:
             await call.confirm()
-        departed = [
-            each
-            for each in await DEPARTED.scan(self._context.etcd)
-            if names & {each.key, each.record.node.machine}
-        ]
+        heirs, cleared, forgetting = Heirs(self._members.nodes.values()), {}, defaultdict(list)
+        for each in await DEPARTED.scan(self._context.etcd):
+            name, deleting = heirs.name_for(old := each.record.node), DEPARTED.delete(each.key)
+            if heir := heirs.of(old):  # the record would let it join again
+                forgetting[heir.name].append(deleting)
+            elif name in names or (name == old.name and old.machine in names):
+                cleared[each.key] = name, etcd.only_if([DEPARTED.unchanged(each)], [deleting])
         gone = [node.name for node in nodes] + [node.name for node in compute]
-        gone += [each.key for each in departed] + dead
-        lease = await self._context.etcd.call("lease/grant", {"TTL": REMEMBERED_FOR}) if gone else {}
-        dismiss = partial(DISMISSED.put, record=True, lease=lease.get("ID", 0))
+        gone += [*dict.fromkeys(name for name, _ in cleared.values()), *dead]
         for node in nodes:
-            also = [dismiss(node.name), *call.concluding(gone) * (node is nodes[-1])]
+            also = [*forgetting[node.name], *call.concluding(gone) * (node is nodes[-1])]
             if not await self._members.remove(node.name, as_of, also):
                 raise Conflict(f"{node.name} has just been started or undrained, and is not yet drained")
             _carry_through(call)
@@ -122,10 +125,14 @@ class NodeRoutes:
             with contextlib.suppress(Unavailable, TimeoutError):
                 await asyncio.wait_for(asyncio.ensure_future(self._data_health()), _LOOK_FOR)
         await ComputeNodes(self._context).forget(compute)
-        await self._context.etcd.in_batches(
-            etcd.only_if([DEPARTED.unchanged(each)], [DEPARTED.delete(each.key), dismiss(each.key)])
-            for each in departed
-        )
+        if cleared:
+            await self._context.etcd.in_batches(
+                [*(op for _, op in cleared.values()), etcd.put(members.CHANGED, b"")]
+            )
+        with contextlib.suppress(
+            Error, TimeoutError
+        ):  # or a restore would let them in. The steward tries too
+            await asyncio.wait_for(asyncio.ensure_future(self._rolls.publish_changes()), _LOOK_FOR)
         for name in dead:
             await coordinators.forget(self._context.etcd, name)
         return gone

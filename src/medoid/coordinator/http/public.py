@@ -69,7 +69,7 @@ class PublicApi:
         self._router.add(
             *routes,
             *access.routes,
-            *NodeRoutes(context, copies).routes(),
+            *NodeRoutes(context, data.rolls, copies).routes(),
             *TeamRoutes(data).routes(),
             *BackupRoutes(data).routes(),
             Route("GET", "/v1/status", self._status, "read", query=StatusQuery, reply=Status),

@@ -156,16 +156,16 @@ class Remnants:
             ops = [BLOBS.delete(ids.key), *map(ERASED_BY.put, new, new.values())]
         elif ids:
             left.discard(ids_file)
-        computing = await self._clear_memory(self._watches[key], away, is_early=bool(left or ops))
+        uncleaned = await self._clear_memory(self._watches[key], away, is_early=bool(left or ops))
         kept_by = [LOST_CATALOG + name for name in others] + sorted(backups)
         unread = {collection for name in left for collection in listing.may_have_missed(name)}
-        must_wait = kept_by or away or computing or is_needed
+        must_wait = kept_by or away or uncleaned or is_needed
         info = replace(
             purge.info,
             state="collecting" if left or ops else "waiting" if must_wait else "done",
             waits_for_backups=kept_by[:MOST_NAMED],
             waits_for_collections=sorted(unread)[:MOST_NAMED],
-            waits_for_nodes=sorted(away + computing)[:MOST_NAMED],
+            waits_for_nodes=sorted({*away, *uncleaned})[:MOST_NAMED],
         )
         if info.state == "done" and await self._may_be_undone(stored):
             silent = sorted(name for name, held in self._survey.holdings.items() if not held.answers)
@@ -192,14 +192,14 @@ class Remnants:
         return {node.name for node in left} - done
 
     async def _clear_memory(self, watch: _Watch, away: list[str], is_early: bool) -> list[str]:
-        """Returns the compute-only nodes to wait for. It is early while a task could fetch the old files."""
+        """Returns the nodes to wait for. It is early while a task could fetch the old files."""
         back, watch.away = watch.away.intersection(self._survey.holdings).difference(away), set(away)
         if is_early or back:
             watch.in_memory = None
         if is_early or not self._memories:
             return []
         watch.in_memory = await self._memories.clear(self._listed[0], watch.in_memory)
-        return [each.name for each in watch.in_memory if each.joined]
+        return [each.name for each in watch.in_memory]
 
     async def _dropped(self, stored: Stored[Purge]) -> list[str]:
         """The uids of the dropped namesakes and annotations that it reaches. Their segments go as garbage."""

@@ -39,6 +39,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.quota import RECORD_BYTES
 from medoid.coordinator.data.writes.yielding import STARTING, CheckOutdated
 from medoid.coordinator.purge.reports import erase_reports
+from medoid.coordinator.purge.unreached import with_unreached
 from medoid.errors import Busy, NotFound, Unavailable
 from medoid.net.loops import every
 from medoid.rows.ids import spelled_alike
@@ -278,7 +279,8 @@ class Purges:
             parts = await PURGES.get_many(self._etcd, keys) if keys else []
             if stored.record.info.annotations:
                 parts = [each for each in await PURGES.scan(self._etcd) if each.record.part_of == key]
-            return _joined([each.record.info for each in (stored, *parts)])
+            info = _joined([each.record.info for each in (stored, *parts)])
+            return await with_unreached(self._context, info, math.inf if unfinished else stored.created)
         raise _unknown(purge)
 
 

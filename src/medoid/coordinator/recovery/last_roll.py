@@ -50,7 +50,9 @@ class LastRoll:
         """The lost catalog's, oldest first."""
         self._has_stray_list = False
         self._damage = ""
-        self.roll = Roll(catalog=backup.time.catalog, at=backup.begun, nodes=backup.nodes)
+        self.roll = Roll(
+            catalog=backup.time.catalog, at=backup.begun, nodes=backup.nodes, departed=backup.departed
+        )
         self.is_found = False
         """There is one that is no older than the backup. Otherwise `roll` names no backup and no purge."""
         self.location: Location | None = None

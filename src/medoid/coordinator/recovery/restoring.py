@@ -149,7 +149,7 @@ class _Restore:
             return
         guard = RESTORE.unchanged(progress)
         await self._announce()
-        await self._data.context.members.expect(missing, guard)
+        await self._data.context.members.expect(missing, roll.departed, guard)
         # An earlier restore may have put the clock further than this backup knows.
         now = max(int(last.latest_clock), self._places.latest_stamp) + LEAP
         leap = now - int(backup.time.now)

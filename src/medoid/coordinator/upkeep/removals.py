@@ -5,12 +5,12 @@ This deletes no file, and such a node joins again when it is back. So a mistake 
 
 import logging
 
+from medoid.catalog.departures import departing
 from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.placement import ABSENCES
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.generations import confirm
 from medoid.coordinator.data.fencing.location import own_folder
-from medoid.coordinator.members import DEPARTED, REMEMBERED_FOR, Departure
 from medoid.coordinator.safety import Domains
 from medoid.coordinator.upgrade import is_known_finished
 from medoid.coordinator.upkeep.absences import silent_since
@@ -21,8 +21,6 @@ from medoid.protocol.copies import COPIES
 from medoid.protocol.release import RELEASE
 
 log = logging.getLogger(__name__)
-
-_MOST_REMEMBERED = 2_000
 
 
 async def remove_dead(context: Context, survey: Survey, listing: Listing, now: int) -> None:
@@ -45,8 +43,8 @@ async def remove_dead(context: Context, survey: Survey, listing: Listing, now: i
     await confirm(context, listing.catalog)
     for name in sorted(dead):
         if (node := members.nodes.get(name)) and _leaves_enough(context, survey, name):
-            when, noted = [members.as_read(), ABSENCES.unchanged(absences)], Departure(node, now)
-            if await members.remove(name, listing.revision, [DEPARTED.put(name, noted)], when):
+            when = [members.as_read(), ABSENCES.unchanged(absences)]
+            if await members.remove(name, listing.revision, [departing(node)], when):
                 log.warning("%s is removed, after %d s of silence", name, now - absences.record.since[name])
 
 
@@ -75,10 +73,3 @@ def _leaves_enough(context: Context, survey: Survey, name: str) -> bool:
     heard = {other for other, held in survey.holdings.items() if held.answers}
     domains, serving = Domains(left), (other for other in heard & left.keys() if not left[other].draining)
     return domains.safety(serving) >= COPIES and domains.has_racks == members.domains.has_racks
-
-
-async def forget_departures(context: Context, now: int) -> None:
-    latest_first = sorted(await DEPARTED.scan(context.etcd), key=lambda each: -each.revision)
-    for number, each in enumerate(latest_first):
-        if number >= _MOST_REMEMBERED or now - each.record.at > REMEMBERED_FOR:
-            await context.etcd.txn([DEPARTED.unchanged(each)], [DEPARTED.delete(each.key)])

@@ -12,6 +12,7 @@ from medoid.catalog import etcd, records
 from medoid.catalog.backups import RESTORE
 from medoid.catalog.clock import TIME, Clock, floor_allows
 from medoid.catalog.data import BLOBS, COLLECTIONS, File
+from medoid.catalog.departures import DEPARTED
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, LEDGER
 from medoid.catalog.layout import digest_of
@@ -300,6 +301,7 @@ class Rolls:
         return replace(
             roll,
             nodes=[each.record for each in nodes],
+            departed=[each.record.node for each in await DEPARTED.scan(self._etcd, revision=roll.at[1])],
             purged_lists=[each.key for each in lists],
             rights=await Rights.at(self._etcd, roll.at[1]),
         )
