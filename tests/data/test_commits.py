@@ -76,7 +76,7 @@ async def cut_and_repeat(data, monkeypatch):
 
     router = Router(app := web.Application(), admit, Once(data.context, data.clock))
     router.add(
-        *NodeRoutes(data.context, nothing).routes(),
+        *NodeRoutes(data.context, data.rolls, nothing).routes(),
         *collection_routes(data, nothing, nothing, Steward(data).acceptor.accept),
         *JobRoutes(
             data, executor := Executor(data.context, data), Jobs(data.context, data, executor)

@@ -228,5 +228,8 @@ async def test_a_node_that_starts_between_a_requests_writes_does_not_cut_it_shor
             mock.patch.object(etcd, "MAX_OPS", 1),
             fence,
         ):
-            assert await getattr(NodeRoutes(data.context, mock.AsyncMock()), f"_{verb}")(call) == leaving
+            assert (
+                await getattr(NodeRoutes(data.context, data.rolls, mock.AsyncMock()), f"_{verb}")(call)
+                == leaving
+            )
         assert not [name for name in leaving if name in members.nodes and not members.nodes[name].draining]

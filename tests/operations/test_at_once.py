@@ -170,7 +170,7 @@ async def test_a_node_that_is_undrained_as_it_is_removed_stays(cluster):
         await data.context.members.set_draining([node], True)
         call = SimpleNamespace(means=lambda _: None, body=NodeNames(names=[node]))
         with pytest.raises(Conflict, match="not yet drained"):
-            await NodeRoutes(data.context, drained_and_then_not)._remove(call)
+            await NodeRoutes(data.context, data.rolls, drained_and_then_not)._remove(call)
         await data.context.members.refresh()
         assert node in data.context.members.nodes
 

@@ -23,6 +23,7 @@ from medoid.coordinator.losses.precautions import Precautions
 from medoid.coordinator.losses.watch import LossWatch
 from medoid.coordinator.migration import migrate
 from medoid.coordinator.purge.purger import Purger
+from medoid.coordinator.purge.returns import Returns
 from medoid.coordinator.recovery.lost_catalogs import lost_catalogs
 from medoid.coordinator.recovery.missed_purges import MissedPurges
 from medoid.coordinator.recovery.unseen_disks import keep_unseen
@@ -38,7 +39,6 @@ from medoid.coordinator.upkeep.ledger import Accountant
 from medoid.coordinator.upkeep.removals import remove_dead
 from medoid.coordinator.upkeep.repair import Repair
 from medoid.coordinator.upkeep.report import Reporter, basis_of
-from medoid.coordinator.upkeep.returns import Returns
 from medoid.coordinator.upkeep.stock import Stocktaker
 from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.errors import Unavailable
