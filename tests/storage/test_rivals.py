@@ -68,3 +68,11 @@ def test_every_epoch_reads_as_the_changes_in_the_order_of_their_starts(steps):
         if draw == 0:
             snapshots[epoch] = due
         assert all(live(own, at) == rows for at, rows in (*snapshots.items(), (epoch, due)))
+        for at, rows in snapshots.items():  # no two writes have the same value
+            now, then = Live(own, Span(), epoch), Live(own, Span(), at)
+            assert set(now.without(then).table(SCHEMA)[ID].to_pylist()) == set(
+                dict(due.items() - rows.items())
+            )
+            assert set(then.without(now).table(SCHEMA)[ID].to_pylist()) == set(
+                dict(rows.items() - due.items())
+            )

@@ -262,10 +262,17 @@ class Turn(msgspec.Struct, frozen=True):
     """Whether no coordinator of release 0.7.0 can be left to carry the import out."""
 
 
-class Sent(msgspec.Struct, frozen=True):
+class Sent(msgspec.Struct, frozen=True, omit_defaults=True):
     """What an import must have in order to be finished."""
 
     rows: int
+    distinct: bool = False
+    """No two different rows with one ID, since its rows have no order."""
+
+
+class Skipped(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    ids: list[int | str]
+    """Of the bad rows that a table's import has left out. The collection keeps its rows of these."""
 
 
 class BeginImport(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):

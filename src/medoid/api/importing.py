@@ -8,7 +8,7 @@ from typing import Any
 from xxhash import xxh3_64_hexdigest
 
 from medoid.api.export import Stamp
-from medoid.errors import HIDDEN, Conflict
+from medoid.errors import HIDDEN, BadRequest, Conflict
 from medoid.rows.placement import SPLIT_AT, default_partitions
 
 PARTS_A_FEED = 1 << 20
@@ -52,6 +52,13 @@ def lacks_rows(counted: int, sent: int) -> Conflict:
     return Conflict(
         f"the cluster counts only {counted:,} of the {sent:,} rows that were sent, as after a restore of its "
         f"catalog or a loss: {NOT_WHOLE}"
+    )
+
+
+def no_order(loss: str) -> BadRequest:
+    return BadRequest(
+        f"{loss} to others with the same IDs and other values, and a table's rows have no order. "
+        "Remove the repeats, or add --as-given to let the file that was written last win"
     )
 
 

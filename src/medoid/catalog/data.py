@@ -182,6 +182,8 @@ class Head(_Splittable, frozen=True, kw_only=True):
     layout: File | None = None
     replaced: dict[int, int] = {}
     """For each unfinished import, its sealed rows whose ID was in these segments already."""
+    differing: int | UnsetType = UNSET
+    """In a stage, how often a seal has met different rows of one ID."""
     range_checksums: bytes = b""
     """Those of its layout. If that is lost, they tell which partitions have been found again."""
     grown_from: dict[int, int] = {}
@@ -220,6 +222,8 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     """The digest of what was sent, or `BEFORE_A_LOSS`."""
     purge: str | UnsetType = UNSET
     """The ID of the purge that it began."""
+    differing: int | UnsetType = UNSET
+    """The IDs that it has different rows of."""
 
 
 class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
@@ -330,6 +334,9 @@ class ImportedTable(TableInfo, frozen=True, kw_only=True):
     @property
     def least_format(self) -> int:
         return 8 if self.earlier_turns else 7
+
+    whole: int = 0
+    """The last of its turns that is known to have written every row of its version."""
 
 
 class Reserved(msgspec.Struct, frozen=True):

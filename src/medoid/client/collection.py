@@ -31,6 +31,7 @@ from medoid.api.collections import (
     ImportInfo,
     Link,
     Sent,
+    Skipped,
     SnapshotInfo,
     Written,
 )
@@ -435,9 +436,14 @@ class Collection:
     def note_files(self, import_id: str, marks: dict[str, str]) -> None:
         self._call("POST", "imports", import_id, "files", message=KnownFiles(marks))
 
-    def finish_import(self, import_id: str, sent: Sent | None = None) -> ImportInfo:
+    def finish_import(
+        self, import_id: str, sent: Sent | None = None, skipped: Sequence[int | str] = ()
+    ) -> ImportInfo:
         headers = {SENT: msgspec.json.encode(sent).decode()} if sent else {}
-        return self._call("POST", "imports", import_id, "finish", reply=ImportInfo, headers=headers)
+        route, body = ("finish-skipping", Skipped(list(skipped))) if skipped else ("finish", None)
+        return self._call(
+            "POST", "imports", import_id, route, reply=ImportInfo, message=body, headers=headers
+        )
 
     def abandon_import(self, import_id: str) -> None:
         """Discard an unfinished import, with all that it has staged."""

@@ -42,7 +42,7 @@ from medoid.readers.files import File
 from medoid.readers.outdated import Outdated
 from medoid.readers.recipe import name_of_rows
 from medoid.readers.source import Source
-from medoid.rows.checks import BadRow
+from medoid.rows.checks import BadRow, ids_of_bad
 from medoid.rows.schema import ID
 
 Part = tuple[pa.Table, Sequence[BadRow]]
@@ -153,17 +153,18 @@ class Import:
             self._delete_outdated(source)
         if self._failures:
             raise self._explained(self._failures[0])
-        done = self._finish()
+        done = self._finish(source if source and source.tables else None)
         self._state.replaced, self._state.gave_way = done.replaced or 0, done.gave_way
         self._state.deleted = done.deleted
         self._state.skipped.sort(key=lambda bad: (bad.file or "", bad.row))
         self._state.note_others(self._collection)
         return self._state
 
-    def _finish(self) -> ImportInfo:
-        sent = Sent(self._state.rows)
+    def _finish(self, table: Source | None) -> ImportInfo:
+        sent = Sent(self._state.rows, distinct=table is not None and table.needs_distinct_ids)
+        skipped = ids_of_bad(self._state.skipped, table.schema.id_type).to_pylist() if table else []
         try:
-            done = self._collection.finish_import(self._info.import_id, sent)
+            done = self._collection.finish_import(self._info.import_id, sent, skipped)
             if done.rows < sent.rows:  # another importer has finished it
                 raise lacks_rows(done.rows, sent.rows)
         except Conflict as refusal:

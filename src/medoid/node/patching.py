@@ -2,6 +2,7 @@
 
 from functools import partial
 
+import numpy as np
 import pyarrow as pa
 
 from medoid.node.computing import compute
@@ -15,8 +16,16 @@ from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH
 from medoid.storage.recounting import fingerprints
-from medoid.storage.rivals import Rivals, are_from, find_ended, find_rivals, patch_of, tombstones_of
-from medoid.storage.segment import CHECKSUM, ORIGIN, WIDTH, join, merge
+from medoid.storage.rivals import (
+    Rivals,
+    are_from,
+    find_ended,
+    find_rivals,
+    find_standing,
+    patch_of,
+    tombstones_of,
+)
+from medoid.storage.segment import CHECKSUM, ORIGIN, WIDTH, WRITTEN, join, merge
 
 
 class Patching:
@@ -41,8 +50,11 @@ class Patching:
             if order.columns:
                 return None, Named.find(keys, own, order.columns, decode_table(self._bulk)).live
             old, new = keys.segments(own), keys.segments(staged)
-            rivals = find_rivals(old, new, span, order.turn) if new else None
-            return rivals, find_ended(old, new, span, order.ends) if order.ends else None
+            rivals = find_rivals(old, new, span, order.turn, order.ahead) if old and new else None
+            if order.ahead or not order.ends:
+                return rivals, find_standing(new, span, rivals) if order.ahead else None
+            ended, spared = find_ended(old, new, span, order.ends), np.frombuffer(self._bulk, np.uint64)
+            return rivals, ended.filter(~np.isin(ended[HASH].to_numpy(), spared))
 
         found, ended = await keys.run([own, staged], find)
         if found:
@@ -77,7 +89,10 @@ class Patching:
         if self._later and len(later := span.cut(join(self._later))):
             rows, own = Reading(self._shelf), Piece(tuple(self._order.segments), span)
             copy = partial(patch_of, span=span, later=later, epoch=self._order.epoch)
-            parts.append(await rows.run([own], lambda: copy(rows.segments(own))))
+            copies = await rows.run([own], lambda: copy(rows.segments(own)))
+            parts.append(
+                copies.select([it for it in copies.names if it != WRITTEN or self._order.notes_epochs])
+            )
         if self._ended and len(ended := span.cut(join(self._ended))):
             parts.append(await compute(tombstones_of, ended, self._order.epoch))
         return await compute(merge, parts) if parts[1:] else next(iter(parts), None)

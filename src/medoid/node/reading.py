@@ -17,7 +17,7 @@ from medoid.rows.placement import TOPS, Span
 from medoid.rows.ragged import Ragged
 from medoid.storage.container import Damaged
 from medoid.storage.live import Live
-from medoid.storage.segment import ALL_KEYS
+from medoid.storage.segment import ALL_KEYS, WRITTEN
 from medoid.storage.sorted_rows import Names, ShiftedRows, SortedRows
 
 log = logging.getLogger(__name__)
@@ -35,7 +35,7 @@ class Reading:
     def __init__(self, shelf: Shelf, columns: Names = None) -> None:
         """Beside the keys, only `columns` may be asked for."""
         self._shelf = shelf
-        self._columns = None if columns is None else list(dict.fromkeys([*ALL_KEYS, *columns]))
+        self._columns = None if columns is None else list(dict.fromkeys([*ALL_KEYS, WRITTEN, *columns]))
         self._own: dict[str, SortedRows] = {}
         self._fetched: dict[str, SortedRows] = {}
 

@@ -19,7 +19,7 @@ from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH
 from medoid.storage import batch, segment, writes
 
-_SUMMED = "gained", "died", "born_bytes", "died_bytes", "tombstone_bytes"
+_SUMMED = "gained", "died", "born_bytes", "died_bytes", "tombstone_bytes", "differing"
 
 
 class Sealing:

@@ -302,7 +302,11 @@ class Patch(msgspec.Struct, frozen=True, kw_only=True):
     stamp: int
     targets: list[Target]
     ends: list[int] = []
-    """The turns whose rows are deleted, unless the stage has their IDs."""
+    """The turns whose rows are deleted, unless the stage has their IDs or the bulk their hashes."""
+    ahead: list[int] = []
+    """If given, a later import of the table has finished. Its turns' rows stay, and no staged one does."""
+    notes_epochs: bool = False
+    """Whether copies note their first epochs. Release 0.7.0 would take those for an attribute."""
     columns: list[str] = []
     """If given, nothing is staged, and the rows go that have one of the bulk's IDs in these columns."""
 
@@ -369,6 +373,7 @@ class Built(msgspec.Struct, frozen=True, kw_only=True):
     died: int = 0
     checksum: int = 0
     replaced: dict[int, int] = {}
+    differing: int = 0
     born_bytes: int = 0
     died_bytes: int = 0
     tombstone_bytes: int = 0

@@ -124,6 +124,8 @@ class Part(msgspec.Struct, frozen=True, kw_only=True):
     edition: str = ""
     """The file's, if it can be entered in the middle and has had no other since its reader opened it."""
     taken: Taken | None = None
+    skipped_ids: list[int | str] = []
+    """All that are usable, unless they are made from paths."""
 
 
 EXAMINE = Rpc("examine-files", Examine, Examined)

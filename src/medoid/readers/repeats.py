@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import xxhash
 
+from medoid.api.importing import no_order
 from medoid.errors import BadRequest
 from medoid.readers.questions import Question
 from medoid.readers.recipe import Recipe
@@ -46,10 +47,7 @@ def refuse_repeats(shards: Sequence[Shard], recipe: Recipe, pool: Executor, has_
         if loss := _loss(shards, step, recipe, pool, has_order):
             what, other_way = ("vectors", " or --id-from-path") if recipe.schema.dim else ("values", "")
             if not has_order:
-                raise BadRequest(
-                    f"{loss} to others with the same IDs and other values, and a table's rows have no order. "
-                    "Remove the repeats, or add --as-given to let the file that was written last win"
-                )
+                raise no_order(loss)
             raise BadRequest(
                 f"{loss} to later ones with the same IDs and other {what}, as when each shard counts from 0. "
                 f"Choose other IDs with --id-column{other_way}. "

@@ -13,7 +13,7 @@ import pyarrow as pa
 import xxhash
 
 from medoid.api.collections import ColumnsRead, MadeIds
-from medoid.api.importing import EMPTY_FILE
+from medoid.api.importing import EMPTY_FILE, no_order
 from medoid.api.tables import TableVersion
 from medoid.errors import BadRequest
 from medoid.pool import Pool
@@ -31,6 +31,7 @@ from medoid.readers.shard import Shard
 from medoid.rows.attributes import merge_attributes
 from medoid.rows.checks import BadRow
 from medoid.rows.columns import MATCHES, is_frame_index, listed
+from medoid.rows.digest import count_differing_rows
 from medoid.rows.origins import joined
 from medoid.rows.schema import AttributeType, IdType, Schema
 
@@ -256,12 +257,19 @@ class Source:
         for check in self._checks(file_index):
             yield check()
 
+    @property
+    def needs_distinct_ids(self) -> bool:
+        """Of a large table, only a sample has been checked for that so far."""
+        return bool(self.tables) and self.id_column is not None and not self.options.as_given
+
     def read_all(self) -> tuple[pa.Table, list[BadRow]]:
         """Every sound row, in order, and the rows skipped."""
         with Pool(THREADS) as pool:
             by_file = pool.map(self._read_file, range(len(self.files)))
             batches = [batch for batches in by_file for batch in batches]
         rows = joined(batch.rows for batch in batches) if batches else pa.table({})
+        if self.needs_distinct_ids and len(rows) and count_differing_rows(rows):
+            raise no_order("the table would lose some of its rows")
         return rows, [row for b in batches for row in b.skipped]
 
     def _checks(self, file_index: int) -> Iterator[Callable[[], Batch]]:

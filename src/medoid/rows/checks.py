@@ -1,6 +1,6 @@
 """From a user's batch to checked rows: ID, VECTOR and attributes, in the types that are stored."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +12,7 @@ from medoid.rows.columns import check_distinct
 from medoid.rows.ids import id_fault, id_type_of, show_id, usable_ids
 from medoid.rows.origins import labelled, origin_of, origins_in
 from medoid.rows.placement import Map
-from medoid.rows.schema import ARROW_TYPES, HAVE_ORIGINS, ID, VECTOR, Schema, from_matrix
+from medoid.rows.schema import ARROW_TYPES, HAVE_ORIGINS, ID, VECTOR, IdType, Schema, from_matrix
 from medoid.rows.vectors import (
     Fault,
     check_dim,
@@ -32,6 +32,12 @@ class BadRow(NamedTuple):
     def __str__(self) -> str:
         place = f"row {self.row}" if self.file is None else f"{self.file}, row {self.row}"
         return f"{place}{'' if self.id is None else f', ID {show_id(self.id)}'}: {self.reason}"
+
+
+def ids_of_bad(rows: Sequence[BadRow], id_type: IdType) -> pa.Array:
+    """Those of their IDs that are usable."""
+    texts = pa.array([str(bad.id) for bad in rows if bad.id is not None], pa.large_string())
+    return usable_ids(texts, id_type).drop_null()
 
 
 def check_schema(schema: Schema) -> Schema:

@@ -13,7 +13,7 @@ from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
 
 from medoid.rows.placement import Span, hash_ids, mix, partition_of, unmix
 from medoid.rows.ragged import Ragged
-from medoid.rows.schema import HASH, VECTOR, Schema, to_matrix
+from medoid.rows.schema import HASH, ID, VECTOR, Schema, to_matrix
 
 MODULUS = 1 << 64
 _SAMPLE = 1024  # texts, which tell whether a column has few different ones
@@ -46,6 +46,19 @@ def checksums(rows: pa.Table | Ragged) -> np.ndarray:
     """A uint64 for each row, of its HASH, VECTOR and attributes. A null counts as a missing attribute."""
     rows = rows if isinstance(rows, Ragged) else Ragged(rows)
     return mix(mix(_sums(rows), 1) ^ rows.full[HASH].to_numpy(), 2)
+
+
+def count_differing(hashes: np.ndarray, sums: np.ndarray) -> int:
+    """How many of the hashes come with more than one checksum."""
+    hashes, sums = hashes[order := np.argsort(hashes, kind="stable")], sums[order]
+    return len(np.unique(hashes[1:][(hashes[1:] == hashes[:-1]) & (sums[1:] != sums[:-1])]))
+
+
+def count_differing_rows(rows: pa.Table) -> int:
+    """How many IDs have different rows among these checked ones."""
+    hashes = hash_ids(rows[ID])
+    _, which, counts = np.unique(hashes, return_inverse=True, return_counts=True)
+    return count_differing(hashes[twice := counts[which] > 1], _sums(Ragged(rows.filter(twice))))
 
 
 def vector_hashes_in(sums: np.ndarray, rows: Ragged) -> np.ndarray:

@@ -18,8 +18,8 @@ from xxhash import xxh3_128, xxh3_128_digest
 
 from medoid.errors import Error, Unavailable
 
-FORMAT = 3
-"""The latest that this release reads. A segment with ragged values has 2, a batch that states its kind 3."""
+FORMAT = 4
+"""The latest that this release reads. docs/formats.md says what each has added."""
 _MAGIC = b"medoid"
 _LEAD = struct.Struct("<6sHQ")
 _ENTRY = struct.Struct("<QQ16s")

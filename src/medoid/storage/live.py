@@ -35,7 +35,7 @@ class Live:
     def __init__(
         self, segments: Sequence[SortedRows], span: Span, epoch: int, gathered: Gathered | None = None
     ) -> None:
-        cuts = [(each, each.rows_of(span)) for each in segments]
+        cuts, self._epoch = [(each, each.rows_of(span)) for each in segments], epoch
         self._counts = [rows.stop - rows.start for _, rows in cuts]
         self._matrix = gathered.vectors if gathered else np.empty((0, 0))
         self._in_matrix = _end_to_end(gathered.places, self._counts) if gathered else None
@@ -76,10 +76,26 @@ class Live:
         return Gathered(vectors, np.split(numbers, np.cumsum(self._counts[:-1], dtype=int)))
 
     def without(self, other: "Live") -> "Live":
-        """The versions that the same segments and span do not have live at another epoch."""
-        kept = copy.copy(self)
+        """The versions that the same segments and span do not have live at another epoch.
+
+        A copy that an import's commit has made is the same version as its original.
+        """
+        kept, (earlier, later) = copy.copy(self), sorted([self, other], key=lambda each: each._epoch)
         kept._is_live = self._is_live & ~other._is_live
+        if len(copies := later._copies_from(earlier._epoch)) and len(kept):
+            places = np.flatnonzero(kept._is_live)
+            own, copied = (self._gathered([ID], each).full[ID] for each in (places, copies))
+            kept._is_live[places[pc.is_in(own, copied.combine_chunks()).to_numpy()]] = False
         return kept
+
+    def _copies_from(self, epoch: int) -> np.ndarray:
+        """The places of the live copies of versions that were written up to that epoch."""
+        found = np.zeros(len(self._is_live), bool)
+        for (each, rows), start in zip(self._cuts, self._ends, strict=False):
+            if segment.WRITTEN in (keys := each.lent(rows, [HASH, segment.WRITTEN])).names:
+                places, epochs = keys.cells(segment.WRITTEN)
+                found[start + places] = epochs.to_numpy() <= epoch
+        return np.flatnonzero(found & self._is_live)
 
     def where(self, schema: Schema, columns: Names, passes: Callable[[pa.Table], np.ndarray]) -> "Live":
         """Those that pass a test on some columns. It sees every live row, in any order, and rows of nulls."""

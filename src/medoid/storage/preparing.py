@@ -11,6 +11,7 @@ from medoid.errors import Error
 from medoid.rows.attributes import attributes_of, merge_attributes
 from medoid.rows.batches import from_ipc, from_table
 from medoid.rows.checks import check_rows
+from medoid.rows.digest import count_differing_rows
 from medoid.rows.origins import origins_in
 from medoid.rows.placement import arrange
 from medoid.rows.schema import HASH, ID, VECTOR, AttributeType, Origin, Schema
@@ -75,6 +76,8 @@ class Shape(msgspec.Struct, frozen=True):
 class Prepared(msgspec.Struct, frozen=True, kw_only=True):
     rows: int = 0
     repeated: int = 0
+    differing: int = 0
+    """The IDs that it has different rows of."""
     attributes: dict[str, AttributeType] = {}
     origins: dict[str, Origin] = {}
     bulk: bool = False
@@ -114,13 +117,14 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
     rows = without_barred_values(rows, shape.placement_key, shape.barred_values)
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
     partitions = shape.partitions << shape.splits
-    arranged, _ = arrange(rows.drop_columns(untyped), partitions, shape.placement_key)
+    arranged, _ = arrange(typed := rows.drop_columns(untyped), partitions, shape.placement_key)
     bulk = is_bulk(arranged, partitions)
     tells_ids = not (bulk and shape.leaves_ids)
     with_prints = tells_ids and (shape.all_fingerprints or len(arranged) <= _MOST_PRINTS[kind])
     prepared = Prepared(
         rows=sent,
         repeated=rows.num_rows - arranged.num_rows,
+        differing=count_differing_rows(typed) if len(arranged) < len(rows) else 0,
         attributes=attributes,
         origins=origins_in(rows),
         id_set=id_set_of(arranged[HASH].to_numpy()) if tells_ids and shape.with_id_set else b"",

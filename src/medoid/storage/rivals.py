@@ -18,9 +18,12 @@ from medoid.storage.segment import (
     DELETED,
     EPOCH,
     ORIGIN,
+    WRITTEN,
     as_tombstones,
+    first_epochs,
     group_by_id,
     join,
+    live_at,
     outlasts,
 )
 from medoid.storage.sorted_rows import SortedRows
@@ -42,9 +45,9 @@ class Rivals(NamedTuple):
 
 
 def find_rivals(
-    own: Sequence[SortedRows], staged: Sequence[SortedRows], span: Span, turn: int
+    own: Sequence[SortedRows], staged: Sequence[SortedRows], span: Span, turn: int, ahead: Sequence[int] = ()
 ) -> Rivals | None:
-    """Each list has a tablet's segments, oldest first. Only keys are read."""
+    """Each list has a tablet's segments, oldest first. The rows of the turns `ahead` win in any case."""
     hashes = np.sort(np.concatenate([_hashes(each, each.rows_of(span)) for each in staged]))
     if not len(old := join([each.keys_with(hashes) for each in own])):
         return None
@@ -55,7 +58,8 @@ def find_rivals(
     last_old = np.flatnonzero((order < len(old)) & followed & np.roll(order >= len(old), -1))
     ends = np.flatnonzero(~followed)
     olds, news = order[last_old], order[ends[ends.searchsorted(last_old)]]
-    is_later, is_row = outlasts(both[ORIGIN].to_numpy()[olds], turn), ~both[DELETED].to_numpy()
+    origins, is_row = both[ORIGIN].to_numpy()[olds], ~both[DELETED].to_numpy()
+    is_later = outlasts(origins, turn) | are_from(origins, ahead)
     return Rivals(
         both.take(olds[~is_later & is_row[olds]]),
         int(np.count_nonzero(~is_later & is_row[olds] & is_row[news])),
@@ -69,7 +73,7 @@ def find_ended(
     own: Sequence[SortedRows], staged: Sequence[SortedRows], span: Span, turns: Sequence[int]
 ) -> pa.Table:
     """The keys of the live rows that the imports of those turns wrote, and whose IDs the stage lacks."""
-    keys = [each.lent(each.rows_of(span), ALL_KEYS).full.select(ALL_KEYS) for each in (*own, *staged)]
+    keys = [_keys(each, span) for each in (*own, *staged)]
     order, followed = group_by_id(both := join(keys))
     newest = order[~followed]
     newest = newest[newest < sum(map(len, keys[: len(own)]))]
@@ -82,6 +86,15 @@ def are_from(origins: np.ndarray, turns: Sequence[int]) -> np.ndarray:
     return np.isin(import_in(as_part(origins)), turns)
 
 
+def find_standing(staged: Sequence[SortedRows], span: Span, rivals: Rivals | None) -> pa.Table:
+    """The keys of the stage's live rows that do not give way."""
+    keys = join([_keys(each, span) for each in staged])
+    rows = keys.take(live_at(keys, np.iinfo(np.uint32).max))
+    return (
+        rows.filter(pc.invert(pc.is_in(rows[ID], rivals.gave_way[ID].combine_chunks()))) if rivals else rows
+    )
+
+
 def tombstones_of(ended: pa.Table, epoch: int) -> Ragged:
     """They keep their rows' origins, and so keep out just the imports that those rows did."""
     tombstones = as_tombstones(Ragged(ended), np.ones(len(ended), bool))
@@ -89,7 +102,7 @@ def tombstones_of(ended: pa.Table, epoch: int) -> Ragged:
 
 
 def patch_of(own: Sequence[SortedRows], span: Span, later: pa.Table, epoch: int) -> Ragged:
-    """A copy of the `later` versions, in that epoch. They keep their origins, and so their turns."""
+    """A copy of the `later` versions, in that epoch. They keep their origins, and note their first epochs."""
     found = []
     for each in own:
         rows = each.rows_of(span)
@@ -99,7 +112,12 @@ def patch_of(own: Sequence[SortedRows], span: Span, later: pa.Table, epoch: int)
     order, followed = group_by_id(versions.full)
     is_wanted = pc.is_in(versions.full[ID], later[ID].combine_chunks()).to_numpy()
     newest = versions.gather(order[~followed & is_wanted[order]])
-    return newest.with_column(EPOCH, np.full(len(newest), epoch, np.uint32))
+    written, newest = first_epochs(newest), newest.select([name for name in newest.names if name != WRITTEN])
+    return newest.with_column(EPOCH, np.full(len(newest), epoch, np.uint32)).with_column(WRITTEN, written)
+
+
+def _keys(segment: SortedRows, span: Span) -> pa.Table:
+    return segment.lent(segment.rows_of(span), ALL_KEYS).full.select(ALL_KEYS)
 
 
 def _hashes(segment: SortedRows, rows: slice) -> np.ndarray:

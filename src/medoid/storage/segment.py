@@ -35,6 +35,8 @@ KEYS = [ID, HASH, EPOCH, ORIGIN, DELETED, CHECKSUM]
 WIDTH = "$width"
 """About the bytes that the version takes, for quotas. It follows the keys, since release 0.4.0."""
 ALL_KEYS = [*KEYS, WIDTH]
+WRITTEN = "$written"
+"""In a copy that a commit has made of a version, the original's epoch. Only segments with copies have it."""
 _THROUGH = "$through"
 KEYS_SECTION = 0
 _KEY_BYTES = 32  # of all keys but the ID, with the width
@@ -48,15 +50,27 @@ def pack_segment(versions: Ragged) -> Packed:
 
 
 def as_stored(versions: Ragged) -> Ragged:
-    versions = versions.select([name for name in versions.names if name != WIDTH])
-    versions = _without_padding(versions).tidy()
-    return versions.with_column(WIDTH, widths(versions))
+    stored = versions.select([name for name in versions.names if name not in (WIDTH, WRITTEN)])
+    stored = _without_padding(stored).tidy()
+    stored = stored.with_column(WIDTH, widths(stored))
+    if WRITTEN in versions.names and len((copies := versions.cells(WRITTEN)).places):
+        return Ragged(stored.full.append_column(WRITTEN, copies.spread(len(stored))), stored.sparse)
+    return stored
+
+
+def first_epochs(versions: Ragged) -> np.ndarray:
+    """Those in which users wrote them."""
+    epochs = versions.full[EPOCH].to_numpy().copy()
+    if WRITTEN in versions.names:
+        places, values = versions.cells(WRITTEN)
+        epochs[places] = values.to_numpy()
+    return epochs
 
 
 def widths(versions: Ragged) -> np.ndarray:
     """They depend on a version's cells alone, so that it takes away what it added, however it is stored."""
     total = np.full(len(versions), _KEY_BYTES, np.uint32)
-    for name in set(versions.names).difference(KEYS[1:], [WIDTH]):
+    for name in set(versions.names).difference(KEYS[1:], [WIDTH, WRITTEN]):
         places, values = versions.sparse.get(name) or (slice(None), versions.full[name])
         kind, size = values.type, _PLACE_BYTES * (name != ID)
         if pa.types.is_fixed_size_list(kind):
@@ -86,12 +100,12 @@ def _keys_in(table: pa.Table) -> list[str]:
 
 
 def sections_of(stored: Ragged) -> list[pa.Table]:
-    keys = _keys_in(stored.full)
+    keys = _keys_in(stored.full) + [WRITTEN] * (WRITTEN in stored.names)
     return [stored.full.select(keys), Ragged(stored.full.drop_columns(keys), stored.sparse).folded()]
 
 
 def format_of(stored: Ragged) -> int:
-    return 2 if is_ragged(stored) else 1
+    return 4 if WRITTEN in stored.names else 2 if is_ragged(stored) else 1
 
 
 def is_ragged(versions: Ragged) -> bool:

@@ -19,7 +19,7 @@ from medoid.rows.schema import HASH, ID, VECTOR, from_matrix, to_matrix
 from medoid.storage.container import Container, Damaged
 from medoid.storage.mapped import Mapped
 from medoid.storage.pages import PAGE, Pages, Rows
-from medoid.storage.segment import ALL_KEYS, CHECKSUM, EPOCH, places_with, read_segment, with_widths
+from medoid.storage.segment import ALL_KEYS, CHECKSUM, EPOCH, WRITTEN, places_with, read_segment, with_widths
 
 Names = Collection[str] | None
 """Some columns, or None for all."""
@@ -323,7 +323,7 @@ class MappedRows(SortedRows):
 
     def _some(self, names: Names) -> Ragged:
         with self._opening:
-            if not self._has_all and (names is None or not set(ALL_KEYS).issuperset(names)):
+            if not self._has_all and (names is None or not {*ALL_KEYS, WRITTEN}.issuperset(names)):
                 with self._watched():
                     values, keys = Ragged.unfolded(decode_table(self._stream(1))), self._rows.full
                     columns = keys.columns + values.full.columns, keys.column_names + values.full.column_names

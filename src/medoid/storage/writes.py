@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from medoid.errors import Error
 from medoid.rows import ragged
-from medoid.rows.digest import MODULUS, Tally, checksums, total
+from medoid.rows.digest import MODULUS, Tally, checksums, count_differing, total
 from medoid.rows.placement import Span
 from medoid.rows.ragged import Ragged
 from medoid.rows.schema import HASH, ID, VECTOR
@@ -61,6 +61,8 @@ class Applied(NamedTuple):
     """`gained` and `checksum` for each partition of the span."""
     outdated: bytes
     """The fingerprints of the rows that died."""
+    differing: int
+    """The IDs of which parts have different rows."""
 
 
 def label(pieces: Sequence[tuple[pa.Table, int, int]], has_vectors: bool = True) -> list[Ragged]:
@@ -132,6 +134,7 @@ def apply(
     superseded = order[previous[firsts[was_live]]]
     died_hashes, died_sums = _joined(old, HASH)[superseded], _joined(old, CHECKSUM)[superseded]
     hashes = np.append(versions.full[HASH].to_numpy(), died_hashes)
+    again = (origins > 0) & ~deleted & (followed | np.roll(followed, 1))
     return Applied(
         versions.with_column(EPOCH, np.full(len(versions), epoch, np.uint32)).with_column(CHECKSUM, sums),
         int(np.count_nonzero(~deleted[winners])) - len(superseded),
@@ -143,7 +146,16 @@ def apply(
         int(sizes[~is_row].sum()),
         Tally.of(span, hashes, np.append(sums, died_sums), np.append(is_row, np.full(len(superseded), -1))),
         fingerprints(died_hashes),
+        _differing(written, old, by_commit[place[again & is_new]], order[again & ~is_new]),
     )
+
+
+def _differing(written: Ragged, old: Sequence[pa.Table], new_rows: np.ndarray, old_rows: np.ndarray) -> int:
+    if not len(new_rows):
+        return 0
+    rows = written.gather(new_rows)
+    hashes = np.append(rows.full[HASH].to_numpy(), _joined(old, HASH)[old_rows])
+    return count_differing(hashes, np.append(checksums(rows), _joined(old, CHECKSUM)[old_rows]))
 
 
 def _joined(tables: Sequence[pa.Table], name: str) -> np.ndarray:

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 from msgspec import UNSET, UnsetType
 from xxhash import xxh3_64_hexdigest
@@ -52,6 +53,7 @@ from medoid.rows.batches import from_json_rows
 from medoid.rows.checks import check_rows
 from medoid.rows.ids import cast_ids
 from medoid.rows.ipc_limits import MAX_UNFOLDED_BYTES, unfolded_size
+from medoid.rows.placement import hash_ids
 from medoid.rows.schema import Schema
 from medoid.storage.preparing import ArrowRows, Check, IdsToDelete
 
@@ -118,6 +120,14 @@ def collection_routes(data: Data, prepare: Prepare, dry_run: DryRun, accept: Acc
         Route("POST", imports, on.begin_import, "write", body=api.BeginImport, reply=api.ImportInfo),
         Route("GET", imports, on.list_imports, "read", reply=list[api.ImportInfo]),
         Route("POST", imports + "/{import_id}/finish", on.finish_import, "write", reply=api.ImportInfo),
+        Route(
+            "POST",
+            imports + "/{import_id}/finish-skipping",
+            on.finish_skipping,
+            "write",
+            body=api.Skipped,
+            reply=api.ImportInfo,
+        ),
         Route("DELETE", imports + "/{import_id}", on.abandon_import, "write"),
     ]
 
@@ -400,7 +410,14 @@ class _Handlers:
             (await self._find_own(call)).record,
             _header(call, SENT, api.Sent, "object with rows"),
         )
-        return await self._data.commits.finish(collection, call.path["import_id"], sent, call.concluding)
+        skipped = [await asyncio.to_thread(_hashes_of, call.body.ids, collection)] if call.body else []
+        return await self._data.commits.finish(
+            collection, call.path["import_id"], sent, call.concluding, skipped
+        )
+
+    async def finish_skipping(self, call: Call) -> api.ImportInfo:
+        """Finish a table's import that has left out bad rows. The collection keeps its rows of those IDs."""
+        return await self.finish_import(call)
 
     async def abandon_import(self, call: Call) -> None:
         """Give up an import, and discard what it has staged."""
@@ -495,6 +512,10 @@ def _unfolded_json(body: memoryview) -> int:
     text = bytes(body)
     cells = text.count(b"{") * min(text.count(b":"), MAX_ATTRIBUTES + 2)
     return 8 * len(text) + min(8 * cells, MAX_UNFOLDED_BYTES)
+
+
+def _hashes_of(ids: list[int | str] | pa.Array, collection: Collection) -> np.ndarray:
+    return hash_ids(cast_ids(ids, collection.schema.id_type), collection.placement_key)
 
 
 def _ids_to_delete(ids: Any, schema: Schema) -> tuple[pa.Array, bytes]:

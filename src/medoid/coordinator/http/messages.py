@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from medoid.api.collections import MAX_DELETE, BeginImport, Delete
+from medoid.api.collections import MAX_DELETE, BeginImport, Delete, Skipped
 from medoid.api.jobs import Submit, SubmitRefresh
 from medoid.coordinator.http.json_text import check_shape, read_ids
 from medoid.errors import BadRequest, TooLarge
@@ -20,7 +20,11 @@ _LONGEST_EMPTY = 64
 MAX_JSON = 16 << 20  # bytes, less long lists of IDs; decoding more would hold up every other request
 _MOST_OF_FILES = 128 << 20  # the same, for the names and digests of an import's million files
 _LONG_LIST = 256 << 10
-_ID_LISTS: dict[type, tuple[str, ...]] = {Submit: ("ids", "refresh_ids", *ID_LISTS), Delete: ("ids",)}
+_ID_LISTS: dict[type, tuple[str, ...]] = {
+    Submit: ("ids", "refresh_ids", *ID_LISTS),
+    Delete: ("ids",),
+    Skipped: ("ids",),
+}
 
 
 class _Key:

@@ -8,6 +8,8 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.api.collections import Write
@@ -30,6 +32,7 @@ from medoid.protocol.transfers import BatchOrder, Reach
 from medoid.readers.cutting import feeds_of, size_of
 from medoid.readers.headers import ShardHeader
 from medoid.readers.orders import READ_PART, Input, Part, ReadPart
+from medoid.rows.placement import hash_ids
 from medoid.storage.preparing import Prepared
 
 log = logging.getLogger(__name__)
@@ -72,6 +75,8 @@ class Feeds:
         self._reads, self._seals = Slowest(), Slowest()
         self._at_nodes = set[str]()
         self._landed = defaultdict[int, dict[int, Receipt]](dict)
+        self.skipped: list[np.ndarray] = []
+        """The hashes of the IDs of a table's bad rows."""
         self._names = {node.url: node.name for node in run.data.context.members.nodes.values()}
 
     async def write_all(self, since: int) -> None:
@@ -175,5 +180,7 @@ class Feeds:
         info.bytes_written += part.taken.size if part.taken else 0
         info.skipped_rows += part.skipped_rows
         info.skipped += part.skipped[: MAX_LISTED - len(info.skipped)]
+        if info.table and part.skipped_ids:
+            self.skipped.append(hash_ids(pa.array(part.skipped_ids), self._stored.record.placement_key))
         info.notes += [doubt for doubt in part.doubts if doubt not in info.notes]
         self._run.dealer.progressed()

@@ -108,14 +108,15 @@ class _Import:
         info.import_id, info.resumed = plan.import_id, plan.resumed
         await self._run.report()
         stored = await self._data.collections.get(info.collection, plan.uid)
+        feeds = Feeds(self._run, stored, files, plan.part_bytes, self._reach)
         try:
-            await self._write(stored, files, plan)
-            await self._finish(stored, files, plan)
+            await self._write(stored, files, plan, feeds)
+            await self._finish(stored, plan, feeds)
         except Error as error:
             error.add_note(await self._what_is_left(stored.record, plan.import_id, error))
             raise
 
-    async def _finish(self, stored: Stored[Collection], files: Input, plan: _Plan) -> None:
+    async def _finish(self, stored: Stored[Collection], plan: _Plan, feeds: Feeds) -> None:
         """The transfer ends in the same commit, or a cancel could ask for a rerun with nothing to resume."""
         info, has_ended = self._info, False
 
@@ -125,13 +126,11 @@ class _Import:
                 await self._run.check_running()
             return has_ended
 
-        done = await self._data.commits.commit(stored.record, plan.import_id, Sent(info.rows), apply)
+        sent = Sent(info.rows, distinct=bool(info.table) and not self._request.asked.as_given)
+        done = await self._data.commits.commit(stored.record, plan.import_id, sent, apply, feeds.skipped)
         if not has_ended and done.rows + info.skipped_rows < info.expected_rows:  # another run has read them
-            await self._feeds(stored, files, plan).find_bad_rows()
+            await feeds.find_bad_rows()
         self._run.info = _counted(info, done)
-
-    def _feeds(self, stored: Stored[Collection], files: Input, plan: _Plan) -> Feeds:
-        return Feeds(self._run, stored, files, plan.part_bytes, self._reach)
 
     async def _examine(self) -> Examined:
         asked, collection = self._request.asked, await self._existing()
@@ -220,13 +219,13 @@ class _Import:
         part_bytes = importing.part_bytes_in(begun.fingerprint)
         return _Plan(collection.uid, begun.import_id, part_bytes, begun.rows, begun.outdated)
 
-    async def _write(self, stored: Stored[Collection], files: Input, plan: _Plan) -> None:
+    async def _write(self, stored: Stored[Collection], files: Input, plan: _Plan, feeds: Feeds) -> None:
         """An earlier driver, or another transfer of the same files, may have finished the import."""
         key = f"{plan.uid}/{plan.import_id}"
         await self._let_earlier_ones_end()
         try:
             await self._data.known_files.note(stored.record, plan.import_id, files.marks)
-            await self._feeds(stored, files, plan).write_all(self._submitted)
+            await feeds.write_all(self._submitted)
             if plan.outdated:
                 await self._delete_outdated(stored, files, plan)
         except NotFound:

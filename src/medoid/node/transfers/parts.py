@@ -21,7 +21,7 @@ from medoid.readers.cutting import parts_of
 from medoid.readers.headers import named
 from medoid.readers.orders import Part, ReadPart
 from medoid.readers.recipe import Batch, name_of_rows
-from medoid.rows.checks import check_rows
+from medoid.rows.checks import check_rows, ids_of_bad
 from medoid.rows.schema import Schema
 from medoid.storage.container import Packed
 from medoid.storage.preparing import Prepared, prepare
@@ -105,6 +105,9 @@ def _parts(order: ReadPart, confinement: Confinement, first_row: int = 0) -> _Pa
             skipped=[
                 SkippedRow(bad.row, _plain(bad.id), bad.reason, bad.file) for bad in skipped[:MAX_LISTED]
             ],
+            skipped_ids=ids_of_bad(
+                skipped if order.recipe.id_column else (), order.recipe.schema.id_type
+            ).to_pylist(),
             doubts=list(doubts),
             is_last=is_last,
             edition=at_first if edition() == at_first else "",

@@ -2,15 +2,17 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NoReturn
 
 import msgspec
+import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from medoid.api.collections import ImportInfo, Sent
 from medoid.api.headers import MAX_NOTED_COLUMNS
-from medoid.api.importing import NOT_WHOLE, is_same_source, lacks_rows
+from medoid.api.importing import NOT_WHOLE, is_same_source, lacks_rows, no_order
 from medoid.catalog.answers import Concluding
 from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import Clock
@@ -29,6 +31,7 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Compare, Op, only_if
 from medoid.catalog.fallbacks import FALLBACKS
+from medoid.catalog.losses import BLOCKED
 from medoid.catalog.purges import BARS, PURGES, ids_name
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import Stored
@@ -42,8 +45,8 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.writes.sealer import Sealer
-from medoid.coordinator.upgrade import is_known_finished
-from medoid.errors import BadRequest, Conflict, NotFound, Unavailable
+from medoid.coordinator.upgrade import is_finished
+from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
 from medoid.rows.attributes import merge_attributes
 from medoid.rows.ipc import decode_table
 from medoid.rows.origins import after_write
@@ -51,6 +54,7 @@ from medoid.rows.schema import HASH, ID, Schema
 
 _ATTEMPTS = 8
 _MOST_SUPERSEDED = 16  # that fit the transaction
+_TABLE_CHANGED = f"another import has changed this table's rows meanwhile: {NOT_WHOLE}"
 
 Apply = Callable[[list[Compare], list[Op], ImportInfo], Awaitable[bool]]
 """Makes the commit's transaction, with whatever else ends in it. False if its compares do not hold."""
@@ -84,21 +88,30 @@ class Commits:
         import_id: str,
         sent: Sent | None = None,
         concluding: Concluding = lambda _: [],
+        skipped: Sequence[np.ndarray] = (),
     ) -> ImportInfo:
         async def apply(when: list[Compare], ops: list[Op], done: ImportInfo) -> bool:
             return (await self._etcd.txn(when, [*ops, *concluding(done)])).succeeded
 
-        return await self.commit(collection, import_id, sent, apply)
+        return await self.commit(collection, import_id, sent, apply, skipped)
 
     async def commit(
-        self, collection: Collection, import_id: str, sent: Sent | None, apply: Apply
+        self,
+        collection: Collection,
+        import_id: str,
+        sent: Sent | None,
+        apply: Apply,
+        skipped: Sequence[np.ndarray] = (),
     ) -> ImportInfo:
-        """If another run has finished the import, that is the answer, and `apply` is not called."""
-        erased = set[str]()
+        """If another run has finished the import, that is the answer, and `apply` is not called.
+
+        `skipped` has the hashes of the IDs of a table's bad rows, which its import does not delete.
+        """
+        erased, spared = set[str](), np.sort(np.concatenate([np.zeros(0, np.uint64), *skipped]))
         try:
             for _ in range(_ATTEMPTS):
                 open_one = await stages.still_open(self._etcd, collection, import_id)
-                if done := await self._attempt(collection, open_one, sent, erased, apply):
+                if done := await self._attempt(collection, open_one, sent, spared, erased, apply):
                     return done
                 await self._clock.refresh()
         except NotFound:
@@ -108,7 +121,13 @@ class Commits:
         raise Unavailable(f"import {import_id} is not finished yet, as {collection.name!r} keeps changing")
 
     async def _attempt(
-        self, collection: Collection, open_one: Open, sent: Sent | None, erased: set[str], apply: Apply
+        self,
+        collection: Collection,
+        open_one: Open,
+        sent: Sent | None,
+        spared: np.ndarray,
+        erased: set[str],
+        apply: Apply,
     ) -> ImportInfo | None:
         running, stage = open_one.running.record, open_one.stage.record
         parts = list((await stages.parts_of(self._etcd, open_one.under)).values())
@@ -121,26 +140,39 @@ class Commits:
             raise lacks_rows(rows, due)
         last = max((each.revision for each in (*parts, *deletes)), default=0)
         no_more = [table.none_under(open_one.under, written_after=last) for table in (PARTS, IMPORT_DELETES)]
+        await self._refuse_blocked(collection, stage)
         # All that was written before its turn must be sealed. Later writes win whenever they are.
         await asyncio.gather(*map(self._sealer.seal, [stage] if running.creates else [stage, collection]))
         await self._erase_purged(collection, open_one, erased)
         async with self._sealer.holding_off(collection), self._clock.stamp() as stamp:
             await self._erase_purged(collection, open_one, erased)
             own, staged = await self._sealed(collection, running), await self._sealed(stage)
-            is_upgraded = is_known_finished(self._context, to=8)
-            graft, follows = None, await succession_of(self._etcd, collection, running, is_upgraded)
+            if sent and sent.distinct and (staged.head.differing or any(it.record.differing for it in parts)):
+                await self._discard(open_one, no_order("the table would lose some of its rows"))
+            graft, is_upgraded = None, await is_finished(self._context, to=8)
+            follows = await succession_of(self._etcd, collection, running, is_upgraded, len(spared) > 0)
             if follows.is_baseless:
-                await self._etcd.txn(*stages.discarding(open_one.running, open_one.stage))
-                raise Conflict(f"another import has changed this table's rows meanwhile: {NOT_WHOLE}")
+                await self._discard(open_one, Conflict(_TABLE_CHANGED))
+            if (follows.ahead or (follows.ends and len(spared))) and not is_upgraded:
+                raise Unavailable("this import must wait until the upgrade is finished: then run it again")
             has_rows = any(tablet.segments for tablet in staged.layout.tablets)
-            if (has_rows or (follows.ops and own.head.layout)) and not follows.is_outdated:
+            if has_rows or (follows.ops and own.head.layout):
                 graft = await self._grafter.prepare(
-                    collection, running.number, own, staged, stamp, follows.ends
+                    collection,
+                    running.number,
+                    own,
+                    staged,
+                    stamp,
+                    follows.ends,
+                    ahead=follows.ahead,
+                    spared=spared,
                 )
             patches, lease = graft.patches if graft else [], await self._lease()
-            if refusal := follows.refusal(sum(it.kept for it in patches), sum(it.ended for it in patches)):
-                await self._etcd.txn(*stages.discarding(open_one.running, open_one.stage))
-                raise refusal
+            ended = sum(each.ended for each in patches)
+            if refusal := follows.refusal(sum(each.kept for each in patches), ended):
+                await self._discard(open_one, refusal)
+            if follows.is_partly_ahead and ended:
+                await self._discard(open_one, Conflict(_TABLE_CHANGED))
             repeated = staged.head.replaced.get(running.number, 0) + sum(
                 each.record.repeated for each in parts
             )
@@ -148,8 +180,8 @@ class Commits:
                 running,
                 rows=rows,
                 replaced=repeated + sum(each.replacing for each in patches),
-                gave_way=rows - repeated if follows.is_outdated else sum(each.gave_way for each in patches),
-                deleted=sum(each.ended for each in patches),
+                gave_way=sum(each.gave_way for each in patches) + (ended if follows.ahead else 0),
+                deleted=0 if follows.ahead else ended,
                 plan=UNSET,
                 draft=UNSET,
                 judged=UNSET,
@@ -169,6 +201,15 @@ class Commits:
                     return info
         return None
 
+    async def _discard(self, open_one: Open, refusal: Error) -> NoReturn:
+        await self._etcd.txn(*stages.discarding(open_one.running, open_one.stage))
+        raise refusal
+
+    async def _refuse_blocked(self, *collections: Collection) -> None:
+        """Rows must not be acknowledged once their files are known to be lost."""
+        for blocked in await BLOCKED.get_many(self._etcd, [each.uid + "/" for each in collections]):
+            raise Unavailable(blocked.record.why)
+
     async def _lease(self) -> int:
         return int((await self._etcd.call("lease/grant", {"TTL": math.ceil(self._window)}))["ID"])
 
@@ -182,11 +223,17 @@ class Commits:
         return Sealed(head, await self._layouts.load(collection.uid, head))
 
     async def _erase_purged(self, collection: Collection, open_one: Open, erased: set[str]) -> None:
-        """A purge erases only what was there before its delete, and the staged rows will come after that."""
+        """A purge erases only what was there before its delete, and the staged rows will come after that.
+
+        They come before a delete that is not sealed yet, so there they must still be whole.
+        """
+        found = await PURGES.scan(self._etcd, collection.uid + "/")
+        head = (await self._head(collection, open_one.running.record)).record
         purges = [
             each.key
-            for each in await PURGES.scan(self._etcd, collection.uid + "/")
+            for each in found
             if each.record.info.state == "erasing"
+            and not await self._is_waiting(collection.uid, each.created, head)
         ]
         for key in (key for key in purges if key not in erased):
             bar, ids = await BARS.get(self._etcd, key), await BLOBS.get(self._etcd, ids_name(key))
@@ -217,6 +264,7 @@ class Commits:
         when, ops = stages.ending(running, staging)
         own, same, writing = await self._collection(collection, now, graft.epoch if graft else epoch)
         when += [same, HEADS.unchanged(staged), await no_restore(self._etcd)]
+        when += [BLOCKED.absent(each + "/") for each in (uid, stage.uid)]
         ops += [*writing, *await self._superseding(running)]
         if running.record.claim:  # a later one is made with the collection's record, which is compared
             ops.append(await claims.committing(self._etcd, running.record.claim))

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from functools import cache
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
@@ -19,6 +20,7 @@ from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.writes.builds import Builds
 from medoid.coordinator.data.writes.epochs import grown_from, weights_after
 from medoid.coordinator.data.writes.splits import Split, Splits
+from medoid.coordinator.upgrade import is_finished
 from medoid.net.loops import all_of
 from medoid.net.wire import Bytes
 from medoid.protocol.files import PATCH, Built, Patch, Patched, Target
@@ -83,7 +85,7 @@ class Graft(NamedTuple):
 
 class Grafter:
     def __init__(self, context: Context, clock: Clock, replicas: Replicas) -> None:
-        self._peers = context.peers
+        self._context = context
         self._clock = clock
         self._replicas = replicas
         self._splits = Splits(context, replicas)
@@ -98,10 +100,12 @@ class Grafter:
         ends: Sequence[int] = (),
         columns: Sequence[str] = (),
         bulk: Sequence[Bytes] = (),
+        ahead: Sequence[int] = (),
+        spared: np.ndarray | None = None,
     ) -> Graft:
-        """The rows that the turns `ends` wrote last are deleted, unless the stage has their IDs.
+        """`ends` and `ahead` are as in `Patch`, and `spared` has the sorted hashes that `ends` leaves.
 
-        With `columns`, so are those that have one of the `bulk`'s IDs there. The turn is then 0.
+        With `columns`, the rows are deleted that have one of the `bulk`'s IDs there. The turn is then 0.
         """
         shift, added = own.head.epoch - STAGED, staged.layout if staged.head.layout else own.layout.emptied()
         epoch, before = staged.head.epoch + shift + 1, None
@@ -114,15 +118,16 @@ class Grafter:
                 -times, await self._splits.count(layout, epoch, -times), added if times else layout
             )
             layout = before.apply(layout) or layout
-        builds = Builds(self._peers, self._clock, self._replicas, collection.uid)
+        builds = Builds(self._context.peers, self._clock, self._replicas, collection.uid)
         ref, patches = cache(self._replicas.ref), list[Patched]()
+        notes_epochs = await is_finished(self._context, to=8)
 
         async def compare(old: Tablet, new: Tablet) -> Tablet:
             segments = [
                 replace(s, file=_shifted(s.file, shift), first_epoch=s.first_epoch + shift)
                 for s in new.segments
             ]
-            if not (old.segments and (segments or ends or columns)):
+            if not ((old.segments and (segments or ends or columns)) or (ahead and segments)):
                 return replace(new, segments=tuple(segments))
             searched = old.segments if ends or columns else ()
             versions = sum(each.own_versions for each in [*segments, *searched])
@@ -135,6 +140,8 @@ class Grafter:
                     versions=versions,
                     turn=turn,
                     ends=list(ends),
+                    ahead=list(ahead),
+                    notes_epochs=notes_epochs,
                     columns=list(columns),
                     epoch=epoch,
                     most_outdated=layout.most_outdated_in(old.span),
@@ -145,7 +152,8 @@ class Grafter:
 
             # At worst all of its rows give way, and as many of the tablet's are copied.
             size = new.size + old.size * bool(searched)
-            file, built = await builds.run(old, PATCH, order, size, bulk)
+            sent = bulk if spared is None else [spared[old.span.among(spared)].tobytes()]
+            file, built = await builds.run(old, PATCH, order, size, sent)
             patches.append(built)
             if built.versions:
                 segments.append(

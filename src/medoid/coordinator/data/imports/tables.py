@@ -19,8 +19,10 @@ class Succession(NamedTuple):
 
     ends: tuple[int, ...] = ()
     """The turns whose rows it deletes, unless it writes them again."""
-    is_outdated: bool = False
-    """A later import of the table has been finished, so all its rows give way."""
+    ahead: tuple[int, ...] = ()
+    """If a later import of the table has been finished, the table's turns. None of its own rows stays."""
+    is_partly_ahead: bool = False
+    """No such import has written every row, so one that the table's turns lack may yet be in the table."""
     is_baseless: bool = False
     """Another import has since changed the rows that it did not read, or brought a table in its place."""
     is_doubted: bool = False
@@ -48,7 +50,9 @@ class Succession(NamedTuple):
         return (*reversed(kept), self.new)[-_IN_A_SNAPSHOT:] if self.new else versions
 
 
-async def succession_of(store: Etcd, collection: Collection, running: Import, may_pack: bool) -> Succession:
+async def succession_of(
+    store: Etcd, collection: Collection, running: Import, may_pack: bool, skips: bool
+) -> Succession:
     if not (planned := running.plan and running.plan.table):
         return Succession()
     # A client of release 0.7.0 names the column only beside its plan.
@@ -61,15 +65,17 @@ async def succession_of(store: Etcd, collection: Collection, running: Import, ma
     when = (IMPORTED_TABLES.none_under(under, max((each.revision for each in followed), default=0)),)
     found = [each.record for each in followed if each.record.key in keys]
     turns = sorted({turn for each in found for turn in turns_of(each)})
+    whole = max((each.whole for each in found), default=0)
     if turns and turns[-1] > running.number:
-        return Succession(is_outdated=True, when=when)
+        return Succession(ahead=tuple(turns), is_partly_ahead=whole < running.number, when=when)
     last = [each.record.key for each in followed if each.record.may_precede(new)][-1:]
     is_unseen = planned.after is not None and not {*last} <= {*keys, planned.after}
     if is_unseen or (planned.adds_to and [each.pieces for each in found] != [planned.adds_to]):
         return Succession(is_baseless=True)
     # Turns that have ended are kept for a while, since a loss can bring their rows back.
     kept = turns if planned.adds_to else turns[-MOST_TURNS // 2 :]
-    record = with_turns(ImportedTable(**asdict(new)), [*kept, running.number], may_pack)
+    whole = whole if planned.adds_to or skips else running.number
+    record = with_turns(ImportedTable(**asdict(new), whole=whole), [*kept, running.number], may_pack)
     dropped = (IMPORTED_TABLES.delete(under + key) for key in planned.joins[-_MOST_DROPPED:])
     return Succession(
         () if planned.adds_to else tuple(turns),

@@ -9,6 +9,7 @@ from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from medoid.catalog.clock import Clock
@@ -157,6 +158,7 @@ class Epochs:
                 replaced = Counter(now.replaced)
                 for item in sealed.built:
                     replaced.update(item.replaced)
+                differing = (now.differing or 0) + sum(item.differing for item in sealed.built)
                 return Head(
                     epoch=head.epoch + 1,
                     splits=head.splits + (split.times if split else 0),
@@ -167,6 +169,7 @@ class Epochs:
                     died=now.died + sum(item.died for item in sealed.built),
                     weights=weights_after(now, layout, sealed.built),
                     replaced={number: count for number, count in replaced.items() if number in imports},
+                    differing=differing if differing and collection.stage_of else UNSET,
                     grown_from=grown_from(now, new, sealed.built),
                     shifts=now.shifts,
                     tables=now.tables,

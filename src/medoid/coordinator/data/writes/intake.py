@@ -327,6 +327,7 @@ class Intake:
                         uid, packed, stamp, only_deletes=not added
                     )
                 receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=name, purge=once.purge)
+                receipt = msgspec.structs.replace(receipt, differing=prepared.differing or UNSET)
                 has_waited = False
                 while True:
                     await self._admit_attributes(stored.record, prepared)
