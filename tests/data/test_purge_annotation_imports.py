@@ -279,11 +279,10 @@ class TestAfterARestore:
         assert column(client.collection(name)) == dict.fromkeys(own) | {8: 8}
 
 
-@pytest.mark.parametrize("limit", [1, 2], ids=["its own bar", "that of its entries"])
 def test_no_purge_waits_for_an_import_that_cannot_be_barred_from_more(
-    client, steward, rows, load, monkeypatch, limit
+    client, steward, rows, load, monkeypatch
 ):
-    monkeypatch.setattr(bars, "MAX_BARRED", limit)
+    monkeypatch.setattr(bars, "MAX_BARRED", 1)
     (notes := rows.annotate(f"{rows.name}-notes")).insert([2], representative=[3])
     with left_unfinished():
         load()

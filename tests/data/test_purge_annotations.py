@@ -3,7 +3,6 @@
 import pytest
 import urllib3
 
-from medoid.coordinator.purge import entries as following
 from medoid.errors import NotFound
 from tests.support.annotating import annotated, entries
 from tests.support.backups import back_up
@@ -64,8 +63,7 @@ def test_a_purge_reaches_entries_representatives_and_nearest_rows(cluster, stewa
     assert not crowd.left_of([purged])
 
 
-def test_a_restore_serves_no_entry_of_an_unfinished_purge(cluster, steward, tmp_path, monkeypatch):
-    monkeypatch.setattr(following, "MAX_DELETE", 3)  # so that it takes several purges of entries
+def test_a_restore_serves_no_entry_of_an_unfinished_purge(cluster, steward, tmp_path):
     crowd = Crowd(cluster)
     table = crowd.points.dedup(0.4, save_as=(unique := f"{crowd.name}-unique")).to_arrow()
     heads = table["representative"].to_pylist()

@@ -191,9 +191,13 @@ class Head(_Splittable, frozen=True, kw_only=True):
     shifts: dict[int, int] = {}
     """For the same case, the `shift` of its staged files, by their import's turn."""
     tables: tuple[TableVersion, ...] = ()
+    withdrawn: dict[str, int] = {}
+    """In an annotation, by purge and column, the last epoch before the entries of its rows were deleted."""
 
     @property
     def least_format(self) -> int:
+        if self.withdrawn:
+            return 8
         return 7 if self.shifts else 5 if self.range_checksums else super().least_format
 
 

@@ -30,7 +30,7 @@ class Remade(msgspec.Struct, frozen=True):
 
 
 class Scope(msgspec.Struct, frozen=True):
-    """Of a purge of entries for their values, which may differ between the catalog and each backup."""
+    """Of a purge by release 0.7.0 or before, which listed the IDs of the entries that had certain values."""
 
     live: bool
     backups: list[str]
@@ -74,11 +74,19 @@ class Purge(msgspec.Struct, frozen=True, kw_only=True):
     asked: Moment | None = None
     """When it began. Release 0.3.0 did not say."""
     scope: Scope | None = None
+    withdraws: bool = False
+    """It is of an annotation's entries, and has no batch: their withdrawal stands for its delete."""
+    columns: list[str] = []
+    """If given, its IDs are values in these, and the versions that have one become tombstones."""
     successor: str = ""
     """In a purge of dropped collections alone, the uid of the present one of that name, which it spares."""
     watched: Watched | None = None
     staged_in: list[str] = []
     """The annotations, by uid, whose unfinished imports may have staged entries that name the rows."""
+
+    @property
+    def least_format(self) -> int:
+        return 8 if self.withdraws else 1
 
     @property
     def key(self) -> str:
@@ -122,13 +130,15 @@ class Bar(msgspec.Struct, frozen=True):
     """If given, it is these columns of an annotation that may not name the IDs."""
     if_linked_to: Aim | msgspec.UnsetType = msgspec.UNSET
     """If given, it holds only once `nearest` is linked to one of these."""
+    spared: tuple[int, ...] = ()
+    """Imports that began after the purge, but before that of an earlier job."""
 
     @property
     def least_format(self) -> int:
         return 7 if self.columns else 6
 
     def binds(self, import_number: int) -> bool:
-        return import_number <= self.last_import
+        return import_number <= self.last_import and import_number not in self.spared
 
 
 # uid/purge, until those imports have ended

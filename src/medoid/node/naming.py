@@ -31,7 +31,7 @@ class Named(NamedTuple):
     def find(
         cls, opened: Reading, piece: Piece, columns: list[str], wanted: pa.Table, through: float = np.inf
     ) -> "Named":
-        versions = opened.versions(piece, [*ALL_KEYS, *columns])
+        versions = opened.versions(piece, list(dict.fromkeys([*ALL_KEYS, *columns])))
         marks = [segment.naming(each, columns, wanted, through) for each in versions]
         hashes = [each.full[HASH].to_numpy() for each in versions]
         sought = np.unique(np.concatenate([own[its] for own, its in zip(hashes, marks, strict=True)]))

@@ -113,6 +113,7 @@ class Layouts:
         stamp: int,
         batches: Sequence[Stored[Batch]] = (),
         only_if: Sequence[Compare] = (),
+        also: Sequence[Op] = (),
     ) -> bool:
         """Apply `change` to the current layout, again if another writer comes first, unless it gives None.
 
@@ -129,7 +130,7 @@ class Layouts:
             file, when, ops = await self.replacing(collection, old, fallback, before, changed, stamp, batches)
             outcome = await self._etcd.txn(
                 [*when, unrestored, *only_if],
-                ops,
+                [*ops, *also],
                 [HEADS.read(uid), FLOOR.read(""), FALLBACKS.read(uid + "/")],
             )
             now = None if outcome.succeeded else HEADS.one(outcome.reads[0])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -26,10 +27,9 @@ from medoid.protocol.files import LIFETIMES, MADE_FROM, TRACE, FileRef, MadeFrom
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span, arrange, partition_offsets
 from medoid.rows.schema import HASH, ID
-from medoid.storage.segment import last_epochs
 
 _AT_ONCE = 128
-_SCANNED_AT_ONCE = 16  # each reply may have a million IDs
+_SCANNED_AT_ONCE = 16  # files
 
 
 @dataclass
@@ -65,8 +65,9 @@ def by_tablet(layout: Layout, sorted_hashes: np.ndarray) -> dict[int, slice]:
     return {at: slice(*ends) for at, ends in enumerate(pairwise(offsets.tolist())) if ends[1] > ends[0]}
 
 
-def _to_search(layout: Layout, wanted: pa.Table) -> dict[int, slice]:
-    parts = by_tablet(layout, wanted[HASH].to_numpy())
+def _to_search(layout: Layout, wanted: pa.Table, columns: Sequence[str] = ()) -> dict[int, slice]:
+    everywhere = dict.fromkeys(range(len(layout.tablets)), slice(0, None))
+    parts = everywhere if columns else by_tablet(layout, wanted[HASH].to_numpy())
     return {at: ids for at, ids in parts.items() if layout.tablets[at].segments}
 
 
@@ -110,21 +111,26 @@ class Search:
         await all_of(look(tablet) for tablet in layout.tablets if tablet.rows)
         return found
 
-    async def trace(self, layout: Layout, wanted: pa.Table, through: int, clean: set[str]) -> Findings:
-        """Look for a purge's sorted IDs. The files in `clean` are known to lack them, and more are added."""
+    async def trace(
+        self, layout: Layout, wanted: pa.Table, through: int, clean: set[str], columns: Sequence[str] = ()
+    ) -> Findings:
+        """Look for a purge's sorted IDs, as values if `columns` are given.
+
+        The files in `clean` are known to lack them, and more are added.
+        """
         found = Findings(layout, through)
         segments = [each for each, _ in layout.stored()]
         await self._replicas.know(each.file for each in segments)
         parts = {
             index: ids
-            for index, ids in (_to_search(layout, wanted) if segments else {}).items()
+            for index, ids in (_to_search(layout, wanted, columns) if segments else {}).items()
             if not clean.issuperset(each.file.name for each in layout.tablets[index].segments)
         }
         # A file from before a split also has the rows of partitions that no longer list it.
         shared = [each for each in segments if each.shared and each.file.name not in clean]
         questions = [(layout.tablets[index], wanted[ids]) for index, ids in parts.items()]
         questions += [(Tablet(Span(), (), segments=(each,)), wanted) for each in shared]
-        answers = await self._ask(questions, TRACE, partial(Trace, through))
+        answers = await self._ask(questions, TRACE, partial(Trace, through, columns=list(columns)))
         found.traces = dict(zip(parts, answers, strict=False))
         starts = [ids.start for ids in parts.values()] + [0] * len(shared)
         for (_, ids), start, answer in zip(questions, starts, answers, strict=True):
@@ -134,70 +140,46 @@ class Search:
         clean |= found.clean
         return found
 
-    async def changes_in_reach(self, layout: Layout, wanted: pa.Table, through: int) -> Counter[int]:
+    async def changes_in_reach(
+        self, layout: Layout, wanted: pa.Table, through: int, columns: Sequence[str] = ()
+    ) -> Counter[int]:
         """The `changes` of a trace, in the tablets that can be searched just now."""
         changes, turns = Counter[int](), asyncio.Semaphore(_AT_ONCE)
 
         async def add(tablet: Tablet, ids: pa.Table) -> None:
             async with turns:
                 with contextlib.suppress(Unavailable):
-                    (answer,) = await self._ask([(tablet, ids)], TRACE, partial(Trace, through))
+                    (answer,) = await self._ask(
+                        [(tablet, ids)], TRACE, partial(Trace, through, columns=list(columns))
+                    )
                     changes.update(answer.changes)
 
-        await all_of(add(layout.tablets[at], wanted[ids]) for at, ids in _to_search(layout, wanted).items())
+        parts = _to_search(layout, wanted, columns)
+        await all_of(add(layout.tablets[at], wanted[ids]) for at, ids in parts.items())
         return changes
 
-    async def naming(self, layout: Layout, columns: list[str], ids: pa.Table, most: int) -> list[pa.Table]:
-        """`last_epochs` of the versions that have one of `ids` in those columns: all, or at least `most`."""
-        found = list[pa.Table]()
-
-        def add(_: File, more: pa.Table) -> bool:
-            found[:] = [last_epochs([*found, more])]
-            return len(found[0]) < most
-
-        await self._scan([each.file for each, _ in layout.stored()], columns, ids, most, add)
-        return found
-
-    async def files_naming(self, files: list[File], columns: list[str], ids: pa.Table) -> set[str]:
-        """Those that have such a version, by name."""
+    async def files_naming(
+        self, files: list[File], columns: list[str], ids: pa.Table, most: float = math.inf
+    ) -> set[str]:
+        """Those with a version that has one of `ids` in those columns, by name: all, or at least `most`."""
+        await self._replicas.know(files)
+        turns, hedges, bulk = asyncio.Semaphore(_SCANNED_AT_ONCE), Hedges(8), [encode_table(ids)]
         found = set[str]()
 
-        def add(file: File, _: pa.Table) -> bool:
-            found.add(file.name)
-            return True
-
-        await self._scan(files, columns, ids, 1, add)
-        return found
-
-    async def _scan(
-        self,
-        files: list[File],
-        columns: list[str],
-        ids: pa.Table,
-        most: int,
-        add: Callable[[File, pa.Table], bool],
-    ) -> None:
-        """`add` gets what each file has, and says whether to go on."""
-        await self._replicas.know(files)
-        turns, hedges, bulk, goes_on = (
-            asyncio.Semaphore(_SCANNED_AT_ONCE),
-            Hedges(8),
-            [encode_table(ids)],
-            True,
-        )
-
         async def look(file: File) -> None:
-            nonlocal goes_on
             async with turns:
-                if goes_on:
-                    asked, what = Naming(self._replicas.ref(file), columns, most), f"file {file.name}"
+                if len(found) < most:
+                    asked, what = Naming(self._replicas.ref(file), columns, 1), f"file {file.name}"
                     _, reply = await ask_holders(
                         self._peers, [asked.segment], NAMING, asked, hedges, what, bulk
                     )
-                    if len(more := decode_table(reply)):
-                        goes_on = add(file, more)
+                    found.update([file.name] * len(decode_table(reply)))
 
         await all_of(map(look, files))
+        return found
+
+    async def is_naming(self, layout: Layout, columns: list[str], ids: pa.Table) -> bool:
+        return bool(await self.files_naming([each.file for each, _ in layout.stored()], columns, ids, 1))
 
     async def _ask(
         self,

@@ -320,7 +320,7 @@ class Snapshots:
                 raise Conflict(f"snapshot {name!r} of {collection.name!r} {state}")
             unfinished = [IMPORTS.decode(each) for each in reads[3]]
             await self._refuse_beside(collection, unfinished, name, partial)
-            if is_new := bool(waiting):
+            if is_new := bool(waiting or await self._sealer.withdrawals.due(collection, head.record)):
                 head, waiting = await self._sealer.seal(collection), []
             record = _record(collection, name, head.record, await self._clock.now(), request_id, team)
             before = (each.record.number - 1 for each in unfinished)

@@ -21,6 +21,7 @@ from medoid.coordinator.data.plane import Data
 from medoid.coordinator.purge.reach import Reach
 from medoid.coordinator.purge.reports import erase_reports
 from medoid.errors import Unavailable
+from medoid.rows.schema import ID
 
 
 class Overtaken(Unavailable):
@@ -42,7 +43,8 @@ class Erasure:
     def kind(self) -> str:
         """The same for those that may change the same layouts, and so can share the files of those."""
         purge, reach = self.stored.record, self.reach
-        return digest_of(purge.scope, purge.remade, bool(reach.collection), sorted(reach.unsearched))
+        values = purge.columns and [*purge.columns, str(self.wanted[ID].type)]
+        return digest_of(purge.scope, purge.remade, values, bool(reach.collection), sorted(reach.unsearched))
 
     async def prepare(self) -> None:
         """Afterwards no snapshot has the rows, so they may leave the files."""

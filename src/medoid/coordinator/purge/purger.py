@@ -317,7 +317,7 @@ class Purger:
     async def _erase_staged(self, stored: Stored[Purge], reach: Reach) -> tuple[Stored[Purge], list[str]]:
         staged, clean = Staged(self._data, await self._wanted(stored)), self._clean[stored.key]
         try:
-            if stored.record.is_uncounted and stored.record.reaches_live:
+            if stored.record.is_uncounted and not stored.record.part_of:
                 found = self._in_stages.setdefault(stored.key, set())
                 found.update(await staged.matched(stored.record))
                 reach.matched[list(found)] = True
@@ -371,6 +371,12 @@ class Purger:
         jobs = await earlier_jobs(self._etcd, purge, stored.created)
         look = Look(self._data, purge, wanted, self._clean[stored.key], stored.created)
         reach = await look.take(self._stocktaker, kept)
+        if purge.withdraws and any(any(each.live.counts) for each in reach.segments.traces.values()):
+            # An accepted loss has brought entries back, so they must be withdrawn again.
+            again = replace(purge, bounded=False, info=replace(purge.info, matched=None))
+            return (
+                await self._etcd.txn([PURGES.unchanged(stored)], [PURGES.put(stored.key, again)])
+            ).succeeded
         stored, stuck = (stored, []) if purge.erased else await self._erase_staged(stored, reach)
         if reach.obstacle:
             await self._erase_in_reach(stored, reach)

@@ -224,7 +224,7 @@ class Look:
         """The snapshots and jobs that are sure to go, though some partition cannot be sealed or searched."""
         self._reach.obstacle, self._clean = obstacle, set()  # no snapshot is sure to stay
         through = self._purge.through
-        found = await self._data.search.changes_in_reach(layout, self._wanted, through)
+        found = await self._data.search.changes_in_reach(layout, self._wanted, through, self._purge.columns)
         changes = Counter({epoch: change for epoch, change in found.items() if epoch <= through})
         changes[through + 1] = -changes.total()  # the delete, which this layout may lack
         await self._in_stock(await stocktaker.take(), changes)
@@ -246,7 +246,7 @@ class Look:
         return changes, results
 
     async def _search(self, layout: Layout, through: int) -> Findings:
-        found = await self._data.search.trace(layout, self._wanted, through, self._clean)
+        found = await self._data.search.trace(layout, self._wanted, through, self._clean, self._purge.columns)
         self._reach.matched[found.matched] = True
         return found
 
@@ -367,8 +367,8 @@ class Look:
                     return {file.name: rest}
             elif not self._keeps_its_snapshot(result, is_own):
                 groups = dict(outline_of(table).request.group_parameters or ())
-                named = pc.is_in(self._wanted[ID], table.column(0).combine_chunks()).to_numpy()
-                if named.any() and is_own:
+                picks = table.column(0).combine_chunks()
+                if is_own and (named := pc.is_in(self._wanted[ID], picks).to_numpy()).any():
                     self._reach.matched |= named
                     self._lost_groups.update(groups)
                     return {file.name: None}

@@ -90,7 +90,7 @@ class Rewriting:
         )
         *_, latest = some.values()
         clean = set.intersection(*(each.clean for each in some.values()))
-        return await self._data.search.trace(latest.layout, wanted, 0, clean)
+        return await self._data.search.trace(latest.layout, wanted, 0, clean, self._purge.columns)
 
     async def _joined_backup(self, found: dict[Erasure, InBackup]) -> InBackup:
         """A job's file that several would change gets one change now, and is then searched again."""
@@ -108,7 +108,8 @@ class Rewriting:
 
         async def rewrite(found: Findings, index: int, old: Segment) -> None:
             def order(name: str, targets: list[Target]) -> Erase:
-                return Erase(found.through, data.replicas.ref(old.file), name, stamp, targets)
+                file = data.replicas.ref(old.file)
+                return Erase(found.through, file, name, stamp, targets, self._purge.columns)
 
             tablet, bulk = found.layout.tablets[index], [encode_table(found.files[old.file.name])]
             file, built = await builds.run(tablet, ERASE, order, old.file.size, bulk, old.file.holders)

@@ -1,8 +1,6 @@
 """A purge's way to what unfinished imports have staged: in its own collection, and in annotations."""
 
-import asyncio
 import logging
-import math
 from collections import defaultdict
 from typing import NamedTuple
 
@@ -10,29 +8,26 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.catalog.data import COLLECTIONS, IMPORTS, Collection, Import
-from medoid.catalog.holds import Identity
 from medoid.catalog.purges import BARS, PURGES, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.imports.bars import bar_from_annotation
+from medoid.coordinator.data.imports.purged_entries import is_later
 from medoid.coordinator.data.imports.stages import drop_stray_stages, stage_of
 from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.plane import Data
-from medoid.coordinator.purge.service import ids_for
 from medoid.errors import Error, Unavailable
 from medoid.rows.annotating import NEAREST
 from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
 
+_NOT_YET = 1 << 63  # the revision of a purge that is only tried
+
 
 class _Reached(NamedTuple):
     annotation: Collection
     columns: list[str]
     imports: list[Stored[Import]]
-
-    @property
-    def values(self) -> list[str]:
-        return [name for name in self.columns if name != ID]
 
 
 class Staged:
@@ -49,7 +44,7 @@ class Staged:
     async def annotations(self, purge: Purge) -> list[str]:
         """For a dry run: those whose stages have entries that name the rows."""
         found, ids = [], self._wanted.select([ID])
-        for each in await self._reached(purge, math.inf):
+        for each in await self._reached(Stored(purge.key, purge, _NOT_YET, _NOT_YET)):
             for stage in await self._stages(each.imports):
                 found += [each.annotation.name] * await self._data.stages.naming(stage, ids, each.columns)
         return found
@@ -71,7 +66,7 @@ class Staged:
                 clean.add(stage.uid)
         await self._bar_unlinked(stored)  # first, so that an import which links meanwhile meets one or both
         stuck = []
-        for each in await self._reached(purge, stored.created):
+        for each in await self._reached(stored):
             stored = await self._noting(stored, each.annotation)
             try:
                 await self._erase_entries(stored, each, clean)
@@ -81,13 +76,10 @@ class Staged:
         return stored, stuck
 
     async def _erase_entries(self, stored: Stored[Purge], reached: _Reached, clean: set[str]) -> None:
-        (annotation, columns, imports), ids, eraser = reached, self._wanted[ID], self._data.stages
+        (annotation, columns, imports), ids = reached, self._wanted[ID]
         await bar_from_annotation(self._etcd, self._data.blobs, annotation, imports, stored, ids, columns)
         for stage in await self._stages(imports, clean):
-            if ID in columns:
-                await eraser.erase(stage, await asyncio.to_thread(ids_for, ids, Identity.of(annotation)))
-            if reached.values:
-                await eraser.erase(stage, self._wanted.select([ID]), reached.values)
+            await self._data.stages.erase_entries(stage, self._wanted, columns)
             clean.add(stage.uid)
 
     async def _noting(self, stored: Stored[Purge], annotation: Collection) -> Stored[Purge]:
@@ -106,7 +98,7 @@ class Staged:
 
     async def _bar_unlinked(self, stored: Stored[Purge]) -> None:
         """An import learns whose IDs its `nearest` holds by examining its files, and links it only then."""
-        if not (found := await self._earlier(stored.record, stored.created)):
+        if not (found := await self._earlier(stored)):
             return
         aim, ids = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created), self._wanted[ID]
         for annotation, imports in found:
@@ -117,21 +109,21 @@ class Staged:
                     self._etcd, self._data.blobs, annotation, examining, stored, ids, [NEAREST], aim
                 )
 
-    async def _reached(self, purge: Purge, asked_at: float) -> list[_Reached]:
-        if not (found := await self._earlier(purge, asked_at)):
+    async def _reached(self, stored: Stored[Purge]) -> list[_Reached]:
+        if not (found := await self._earlier(stored)):
             return []
-        aim, reached = (await Lineage.read(self._etcd)).aim_of(purge, asked_at), []
+        aim, reached = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created), []
         for annotation, imports in found:
             links = annotation.links.items()
             if columns := [name for name, its in links if aim.takes(its.name, its.uid, its.owner)]:
                 reached.append(_Reached(annotation, columns, imports))
         return reached
 
-    async def _earlier(self, purge: Purge, asked_at: float) -> list[tuple[Collection, list[Stored[Import]]]]:
-        """The annotations with earlier imports, or with any job's, which may save what it read before."""
+    async def _earlier(self, stored: Stored[Purge]) -> list[tuple[Collection, list[Stored[Import]]]]:
+        """The annotations with imports that the purge does not spare."""
         by_uid = defaultdict[str, list[Stored[Import]]](list)
-        for each in () if purge.part_of else await IMPORTS.scan(self._etcd):
-            if each.created < asked_at or each.record.job:
+        for each in () if stored.record.part_of else await IMPORTS.scan(self._etcd):
+            if not await is_later(self._etcd, each, stored):
                 by_uid[each.key.partition("/")[0]].append(each)
         if not by_uid:
             return []

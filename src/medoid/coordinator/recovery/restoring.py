@@ -313,6 +313,8 @@ class _Restore:
         if not purge.reaches_live:
             return purge
         saved = self._saved.get(purge.uid)
+        if saved and purge.withdraws and saved.head.epoch > purge.through:  # the withdrawal may precede it
+            return saved.purges.get(purge.key) or replace(purge, bounded=True)
         # With no later epoch, the backup has nothing from after the purges that this one stands for.
         if (
             saved
@@ -393,7 +395,7 @@ class _Restore:
             bounded = self._bounded(purge)
             record = replace(bounded or purge, at=now, erased=0, cleared=[], followed=[], ids_file="")
             listed = encode_list(record if self._is_redone(purge) else purge, ids)
-            is_deleted = bounded or purge.uid not in restored
+            is_deleted = bounded or purge.withdraws or purge.uid not in restored
             stored = None if is_deleted else await COLLECTIONS.get(self._etcd, purge.info.collection)
             async with (
                 barring(self._etcd, self._data.blobs, stored.record if stored else None, key, ids[ID]) as (

@@ -100,6 +100,8 @@ async def bar_from_annotation(
     if_linked_to: Aim | UnsetType = UNSET,
 ) -> None:
     """Bar the IDs of another collection's purge from those columns in the annotation's imports."""
+    others = {_number(each) for each in await IMPORTS.scan(store, annotation.uid + "/")}
+    spared = tuple(sorted(others.intersection(range(max(map(_number, imports)))) - {*map(_number, imports)}))
     for its in bars_for(columns):
         if its and not imports[-1].record.is_staged:  # an earlier release would take it for a bar of IDs
             continue
@@ -113,7 +115,7 @@ async def bar_from_annotation(
             continue
         if not its:
             await check_purge(store, annotation, len(own), is_asked_for=False)
-        async with _bar(blobs, annotation, key, own, imports, its, if_linked_to) as (in_time, ops):
+        async with _bar(blobs, annotation, key, own, imports, its, if_linked_to, spared) as (in_time, ops):
             if not (await store.txn(in_time, ops)).succeeded:
                 raise Unavailable("the digests for its unfinished imports came too late")
 
@@ -137,13 +139,14 @@ async def _bar(
     imports: list[Stored[Import]],
     columns: tuple[str, ...] = (),
     if_linked_to: Aim | UnsetType = UNSET,
+    spared: tuple[int, ...] = (),
 ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
     if not imports:
         yield [], []
         return
     digests = await asyncio.to_thread(digests_of, ids, collection.placement_key)
     async with blobs.staged({BAR_FILES + key: digests}, BAR_KIND) as (in_time, named):
-        bar = Bar(max(map(_number, imports)), len(ids), columns, if_linked_to)
+        bar = Bar(max(map(_number, imports)), len(ids), columns, if_linked_to, spared)
         yield in_time, [BARS.put(key, bar), *named]
 
 

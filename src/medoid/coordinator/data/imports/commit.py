@@ -39,6 +39,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.imports import claims, stages
 from medoid.coordinator.data.imports.erasing import StageEraser
 from medoid.coordinator.data.imports.grafting import Graft, Grafter, Sealed
+from medoid.coordinator.data.imports.purged_entries import PurgedEntries
 from medoid.coordinator.data.imports.stages import Open
 from medoid.coordinator.data.imports.tables import Succession, succession_of
 from medoid.coordinator.data.layouts import Layouts
@@ -80,6 +81,7 @@ class Commits:
         self._sealer = sealer
         self._quota = quota
         self._eraser = eraser
+        self._purged_entries = PurgedEntries(context.etcd, sealer.withdrawals, eraser)
         self._grafter = Grafter(context, clock, replicas)
 
     async def finish(
@@ -146,7 +148,9 @@ class Commits:
         await self._erase_purged(collection, open_one, erased)
         async with self._sealer.holding_off(collection), self._clock.stamp() as stamp:
             await self._erase_purged(collection, open_one, erased)
-            own, staged = await self._sealed(collection, running), await self._sealed(stage)
+            own = await self._sealed(collection, running)
+            await self._purged_entries.erase(collection, own.head, open_one)
+            staged = await self._sealed(stage)
             if sent and sent.distinct and (staged.head.differing or any(it.record.differing for it in parts)):
                 await self._discard(open_one, no_order("the table would lose some of its rows"))
             graft, is_upgraded = None, await is_finished(self._context, to=8)
@@ -192,7 +196,7 @@ class Commits:
             )
             for _ in range(_ATTEMPTS):  # repair and other imports need not make it compare again
                 step = await self._step(
-                    collection, open_one, own.head.epoch, staged.head.epoch, graft, follows, erased, stamp
+                    collection, open_one, own.head, staged.head.epoch, graft, follows, erased, stamp
                 )
                 if step is None or not (await self._etcd.txn(no_more, ())).succeeded:
                     return None
@@ -215,7 +219,7 @@ class Commits:
 
     async def _head(self, collection: Collection, running: Import | None = None) -> Stored[Head]:
         if running and running.creates:  # the annotation has yet to be created
-            return Stored(collection.uid, Head(schema=collection.schema), 0, 0)
+            return Stored(collection.uid, await self._purged_entries.first_head(collection), 0, 0)
         return await self._layouts.head(collection)
 
     async def _sealed(self, collection: Collection, running: Import | None = None) -> Sealed:
@@ -246,7 +250,7 @@ class Commits:
         self,
         collection: Collection,
         open_one: Open,
-        epoch: int,
+        head: Head,
         staged_epoch: int,
         graft: Graft | None,
         follows: Succession,
@@ -254,12 +258,14 @@ class Commits:
         stamp: int,
     ) -> tuple[list[Compare], list[Op]] | None:
         """The transaction, from the records as they are now. None if the graft is out of date."""
-        uid, stage = collection.uid, open_one.stage.record
+        uid, stage, epoch = collection.uid, open_one.stage.record, head.epoch
         running, staging = now = await stages.still_open(
             self._etcd, collection, stages.id_in(open_one.running)
         )
         old, staged = await self._head(collection, running.record), await self._head(stage)
         if (old.record.epoch, staged.record.epoch, staging.record.uid) != (epoch, staged_epoch, stage.uid):
+            return None
+        if old.record.withdrawn != head.withdrawn:  # an empty annotation's take no epoch
             return None
         when, ops = stages.ending(running, staging)
         own, same, writing = await self._collection(collection, now, graft.epoch if graft else epoch)

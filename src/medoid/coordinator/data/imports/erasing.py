@@ -1,5 +1,6 @@
 """Erasing a purge's rows from a stage. Its bar keeps them out of later parts, so that is done only once."""
 
+import asyncio
 import contextlib
 from collections.abc import Sequence
 
@@ -21,7 +22,10 @@ from medoid.errors import NotFound, Unavailable
 from medoid.net.loops import all_of
 from medoid.protocol.files import ERASE, Erase, Target
 from medoid.rows.digest import MODULUS
+from medoid.rows.ids import spelled_alike
 from medoid.rows.ipc import encode_table
+from medoid.rows.placement import arrange
+from medoid.rows.schema import ID
 
 _ROUNDS = 8
 
@@ -57,8 +61,16 @@ class StageEraser:
         """Whether any of its entries has one of the IDs in these columns."""
         with contextlib.suppress(NotFound):
             layout = await self._layouts.load(stage.uid, (await self._sealer.seal(stage)).record)
-            return bool(await self._search.naming(layout, list(columns), ids, 1))
+            return await self._search.is_naming(layout, list(columns), ids)
         return False
+
+    async def erase_entries(self, stage: Collection, ids: pa.Table, columns: Sequence[str]) -> None:
+        """Those that have one of the IDs in these columns, which may include their own ID."""
+        if ID in columns:
+            own = pa.table({ID: await asyncio.to_thread(spelled_alike, ids[ID], stage.schema.id_type)})
+            await self.erase(stage, (await asyncio.to_thread(arrange, own, 1, stage.placement_key))[0])
+        if values := [name for name in columns if name != ID]:
+            await self.erase(stage, ids.select([ID]), values)
 
     async def erase(self, stage: Collection, ids: pa.Table, columns: Sequence[str] = ()) -> None:
         """Every version of the sorted IDs. With `columns`, the entries that have one there become deletes."""

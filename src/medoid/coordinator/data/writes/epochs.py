@@ -173,6 +173,7 @@ class Epochs:
                     grown_from=grown_from(now, new, sealed.built),
                     shifts=now.shifts,
                     tables=now.tables,
+                    withdrawn=now.withdrawn,
                 ), new
 
             return await self._layouts.update(collection, publish, stamp, batches)

@@ -27,6 +27,7 @@ from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.writes.backlog import Backlog, next_epoch, stored_twice
 from medoid.coordinator.data.writes.epochs import Epochs, Overtaken, Progress
+from medoid.coordinator.data.writes.withdrawals import Withdrawals
 from medoid.errors import Error, Unavailable
 from medoid.net.loops import for_callers
 from medoid.protocol.copies import COPIES
@@ -64,6 +65,7 @@ class Sealer:
         self._layouts = layouts
         self._replicas = replicas
         self._epochs = Epochs(context, clock, replicas, layouts)
+        self.withdrawals = Withdrawals(context, clock, replicas, layouts)
         self._steps: dict[str, asyncio.Task[None]] = {}
         self._locks = WeakValueDictionary[str, asyncio.Lock]()
         self._resting: dict[str, float] = {}
@@ -73,11 +75,14 @@ class Sealer:
     async def seal(
         self, collection: Collection, tell: Callable[[int], None] = lambda _: None
     ) -> Stored[Head]:
-        """A head that holds every write acknowledged before this call. It tells how many are left."""
+        """A head that holds every write and purge acknowledged before. It tells how many writes are left."""
         # Batches first: one that is gone by then is in the head that is read afterwards.
         waiting = [batch.created for batch in await self._etcd.scan(f"{BATCHES.prefix}{collection.uid}/")]
         head, failures = await self._head(collection), 0
-        while left := sum(each > head.record.sealed_through for each in waiting):
+        while True:
+            left = sum(each > head.record.sealed_through for each in waiting)
+            if not (left or await self.withdrawals.due(collection, head.record)):
+                return head
             tell(left)
             try:
                 step = self._start(collection)  # which for a stage may take many epochs
@@ -89,7 +94,6 @@ class Sealer:
                 if (failures := failures + 1) == _ATTEMPTS:
                     raise
             head = await self._head(collection)
-        return head
 
     async def seal_before(self, collection: Collection, revision: int) -> Stored[Head]:
         """A head that holds the writes which were committed before that revision. It seals no later one."""
@@ -226,6 +230,11 @@ class Sealer:
             await self._retire(uid, sealed)
         taken = after.batches[-1].created if after else head.record.sealed_through
         batches = [batch for batch in batches if taken < batch.created <= through]
+        if due := await self.withdrawals.due(collection, head.record):
+            if not (before := [batch for batch in batches if batch.created < due.purge.created]):
+                await self.withdrawals.make(collection, due, head, batches)
+                return None
+            batches = before
         nodes, weights = self._context.members.nodes.values(), head.record.weights
         memory = min((node.memory for node in nodes if node.memory), default=0)
         sizes = weights.live if weights else 0, self._backlog.expected_bytes(collection)
