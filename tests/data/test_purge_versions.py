@@ -9,6 +9,7 @@ import pytest
 from medoid.api.collections import BeginImport
 from medoid.coordinator.purge.entries import Entries
 from medoid.errors import NotFound
+from medoid.node.naming import Named
 from tests.support.annotating import begin_purge
 from tests.support.backups import back_up, lose_catalog
 from tests.support.importing import column
@@ -140,6 +141,25 @@ def test_an_update_keeps_the_new_verdicts_on_a_purged_rows_matches(client, stewa
     assert column(client.collection(leaks), "nearest") == {0: "b"}
 
 
+def test_purges_that_wait_together_share_one_withdrawal(steward, rows, notes):
+    before = notes.snapshot().epoch
+    for one in 0, 3:
+        begin_purge(rows, [one])
+    assert (notes.snapshot().rows, notes.snapshot().epoch) == (0, before + 1)
+    steward.until()
+
+
+@pytest.mark.parametrize("purged", [0, 1])
+def test_entries_that_a_lost_withdrawal_left_are_withdrawn_again(world, steward, rows, notes, purged):
+    begin_purge(rows, [purged])
+    with pytest.MonkeyPatch.context() as patch, world.everywhere():
+        patch.setattr(Named, "live", property(lambda named: named.keys[:0]))
+        assert notes.snapshot().rows == 3
+    steward.until()
+    left = {3: 3} | ({2: 0} if purged else {})
+    assert (column(notes, HEAD), notes.snapshot().rows) == (left, len(left))
+
+
 class TestWithARestore:
     @pytest.fixture
     def cluster(self, start_cluster):
@@ -166,3 +186,16 @@ class TestWithARestore:
         steward.take_over().until()
         left = column(cluster.client().collection(notes.name), "nearest")
         assert left == {2: 3 if restored == "later" else 4, 3: 4}
+
+    @pytest.mark.parametrize("is_over", [False, True])
+    def test_a_later_import_is_still_spared(self, cluster, steward, rows, notes, tmp_path, is_over):
+        begin_purge(rows, [0])
+        staged(notes, entries := {0: 5, 2: 0})
+        back_up(cluster, tmp_path / "backup")
+        if is_over:
+            steward.until()
+        lose_catalog(cluster)
+        cluster.run("catalog", "restore", tmp_path / "backup")
+        steward.take_over().until()
+        staged(notes := cluster.client().collection(notes.name), entries)()
+        assert column(notes, HEAD) == {0: 5, 2: 0, 3: 3}

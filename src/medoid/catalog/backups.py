@@ -20,6 +20,7 @@ from medoid.catalog.data import (
     BLOBS,
     COLLECTIONS,
     HEADS,
+    IMPORTS,
     RETIRED_BY_PURGE,
     UNTIMED_RECEIPTS,
     USED_NAMES,
@@ -277,7 +278,7 @@ async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
     )
     for table, part in zip(tables, parts, strict=True):
         for its, stored in part:
-            _save(its, table, stored)
+            _save(its, table, _after(purges, stored) if table is IMPORTS else stored)
     lost_at = {each.key: each.revision for each in await ROWS_GONE.scan(store, revision=revision)}
     for its, stored in receipts:
         is_void = stored.created < lost_at.get(its.collection.uid + "/", 0)
@@ -297,6 +298,12 @@ async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
         pieces = job_blob(job.info, AGAINST)
         owner.blobs |= {file.key: file.record for file in files if not file.key.startswith(pieces)}
     return list(saved.values())
+
+
+def _after(purges: list[tuple[Saved, Stored[Purge]]], running: Stored[Import]) -> Stored[Import]:
+    earlier = {each.record.info.purge for _, each in purges if each.created < running.created}
+    names = () if running.record.job else tuple(sorted(earlier.union(running.record.after_purges)))
+    return replace(running, record=replace(running.record, after_purges=names))
 
 
 def mended(saved: Saved, mend: Mend) -> Saved:
@@ -333,7 +340,8 @@ def mended(saved: Saved, mend: Mend) -> Saved:
     now.tables = {prefix: dict(table) for prefix, table in saved.tables.items()}
     for purge, file in mend.bars.items():
         key, columns = f"{uid}/{file.name}", mend.barred_columns.get(purge, ())
-        bar = Bar(saved.collection.imports, file.size // DIGEST_BYTES, columns)
+        later = (each.number for each in saved.imports.values() if purge.split("/")[1] in each.after_purges)
+        bar = Bar(saved.collection.imports, file.size // DIGEST_BYTES, columns, spared=tuple(later))
         now.blobs[BAR_FILES + key] = file
         _save(now, BARS, Stored(key, bar, 0, 0))
     return now

@@ -317,6 +317,8 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
     """The cluster's clock when it was last seen at work, give or take an hour."""
     superseded: bool = False
     """A later import of the same paths has been finished, so snapshots do not wait for this one."""
+    after_purges: tuple[str, ...] = ()
+    """The unfinished ones that began before it. A backup notes them, since revisions start again."""
 
     @property
     def creates(self) -> bool:

@@ -29,7 +29,7 @@ from medoid.rows.placement import Span, arrange, partition_offsets
 from medoid.rows.schema import HASH, ID
 
 _AT_ONCE = 128
-_SCANNED_AT_ONCE = 16  # files
+_SCANNED_AT_ONCE = 16  # each question may have a million IDs
 
 
 @dataclass
@@ -69,6 +69,10 @@ def _to_search(layout: Layout, wanted: pa.Table, columns: Sequence[str] = ()) ->
     everywhere = dict.fromkeys(range(len(layout.tablets)), slice(0, None))
     parts = everywhere if columns else by_tablet(layout, wanted[HASH].to_numpy())
     return {at: ids for at, ids in parts.items() if layout.tablets[at].segments}
+
+
+def _at_once(columns: Sequence[str]) -> int:
+    return _SCANNED_AT_ONCE if columns else _AT_ONCE
 
 
 def live_at(changes: Mapping[int, int], epochs: Sequence[int]) -> list[int]:
@@ -130,7 +134,9 @@ class Search:
         shared = [each for each in segments if each.shared and each.file.name not in clean]
         questions = [(layout.tablets[index], wanted[ids]) for index, ids in parts.items()]
         questions += [(Tablet(Span(), (), segments=(each,)), wanted) for each in shared]
-        answers = await self._ask(questions, TRACE, partial(Trace, through, columns=list(columns)))
+        answers = await self._ask(
+            questions, TRACE, partial(Trace, through, columns=list(columns)), _at_once(columns)
+        )
         found.traces = dict(zip(parts, answers, strict=False))
         starts = [ids.start for ids in parts.values()] + [0] * len(shared)
         for (_, ids), start, answer in zip(questions, starts, answers, strict=True):
@@ -144,7 +150,7 @@ class Search:
         self, layout: Layout, wanted: pa.Table, through: int, columns: Sequence[str] = ()
     ) -> Counter[int]:
         """The `changes` of a trace, in the tablets that can be searched just now."""
-        changes, turns = Counter[int](), asyncio.Semaphore(_AT_ONCE)
+        changes, turns = Counter[int](), asyncio.Semaphore(_at_once(columns))
 
         async def add(tablet: Tablet, ids: pa.Table) -> None:
             async with turns:
@@ -186,9 +192,10 @@ class Search:
         questions: Sequence[tuple[Tablet, pa.Table]],
         rpc: Rpc[M, R],
         message: Callable[[list[FileRef], Span], M],
+        at_once: int = _AT_ONCE,
     ) -> list[R]:
         """For each question, send `message(its segments, its span)` and its IDs to a holder."""
-        turns, hedges = asyncio.Semaphore(_AT_ONCE), Hedges(8)
+        turns, hedges = asyncio.Semaphore(at_once), Hedges(8)
 
         async def ask(tablet: Tablet, ids: pa.Table) -> R:
             files = [self._replicas.ref(each.file) for each in tablet.segments]

@@ -160,7 +160,9 @@ class Purges:
         async with contextlib.AsyncExitStack() as stack:
             head = await HEADS.get(self._etcd, collection.uid)
             record, wanted = await new_purge(collection, purge, ids, head.record.epoch if head else 0)
-            still_checked, bar = await stack.enter_async_context(self.beside_imports(collection, key, wanted))
+            still_checked, bar = await stack.enter_async_context(
+                self._beside_imports(collection, key, wanted)
+            )
             record, formers = await self.widened(record)
             files, ops = {}, [MISSED.delete(collection.uid), *bar]
             if list_sizes and not await ASK_AGAIN.get(self._etcd, collection.uid):  # then any may be a repeat
@@ -177,15 +179,15 @@ class Purges:
                 yield [*still_checked, *in_time], [*ops, *named]
 
     @contextlib.asynccontextmanager
-    async def beside_imports(
-        self, collection: Collection, key: str, wanted: pa.Table, is_asked_for: bool = True
+    async def _beside_imports(
+        self, collection: Collection, key: str, wanted: pa.Table
     ) -> AsyncIterator[Along]:
         """What a purge's transaction must do so that no import undoes it."""
         async with (
-            self._place(collection, key, most=0 if is_asked_for else math.inf) as still_claimed,
+            self._place(collection, key) as still_claimed,
             barring(self._etcd, self._blobs, collection, key, wanted[ID]) as (none_since, bar),
         ):
-            await check_purge(self._etcd, collection, len(wanted), is_asked_for)
+            await check_purge(self._etcd, collection, len(wanted))
             yield [still_claimed, *none_since], bar
 
     async def widened(self, purge: Purge) -> tuple[Purge, dict[str, Identity]]:
@@ -217,7 +219,7 @@ class Purges:
         return await self._labels.get(hold.record.name, read)
 
     @contextlib.asynccontextmanager
-    async def _place(self, collection: Collection, key: str, most: float = 0) -> AsyncIterator[Compare]:
+    async def _place(self, collection: Collection, key: str) -> AsyncIterator[Compare]:
         """Claim and count in one step, so that of two purges that want the last place, one sees the other."""
         lease = int((await self._etcd.call("lease/grant", {"TTL": _CLAIMED_FOR}))["ID"])
         claim, under = f"{key}/{lease}", collection.uid + "/"
@@ -229,9 +231,7 @@ class Purges:
         try:
             found = await self._etcd.txn((), [STARTING.put(claim, key, lease), STARTING.read_under(under)])
             keys = {STARTING.decode(entry).record for entry in found.reads[0]}
-            if len(keys | {stored.key for stored in await PURGES.scan(self._etcd, under)}) > (
-                most or MAX_UNFINISHED
-            ):
+            if len(keys | {stored.key for stored in await PURGES.scan(self._etcd, under)}) > MAX_UNFINISHED:
                 raise Busy(f"{collection.name!r} has {MAX_UNFINISHED} unfinished purges, which is the limit")
             yield STARTING.exists(claim)
         finally:

@@ -14,7 +14,7 @@ from medoid.errors import Conflict
 async def is_later(store: Etcd, running: Stored[Import], purge: Stored[Purge]) -> bool:
     """Whether the purge spares it. A job's counts from when the job read its rows."""
     if running.created < purge.created or not running.record.job:
-        return running.created > purge.created
+        return running.created > purge.created or purge.record.info.purge in running.record.after_purges
     job, uid = await JOBS.get(store, running.record.job), purge.record.uid
     if not job or job.created < purge.created or job.record.info.state != "running":
         return False

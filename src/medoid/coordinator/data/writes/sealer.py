@@ -231,7 +231,7 @@ class Sealer:
         taken = after.batches[-1].created if after else head.record.sealed_through
         batches = [batch for batch in batches if taken < batch.created <= through]
         if due := await self.withdrawals.due(collection, head.record):
-            if not (before := [batch for batch in batches if batch.created < due.purge.created]):
+            if not (before := [batch for batch in batches if batch.created < due[0].purge.created]):
                 await self.withdrawals.make(collection, due, head, batches)
                 return None
             batches = before

@@ -5,12 +5,14 @@ epochs tell which versions the purge erases, just as those of the purged collect
 the turns of their entries, and so keep out no other imports than those did.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
 from msgspec.structs import replace
 
+from medoid.api.collections import MAX_DELETE
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, Batch, Collection, Head
 from medoid.catalog.etcd import Compare, Op
@@ -41,6 +43,18 @@ class Withdrawal(NamedTuple):
 def mark_for(purge: str, column: str) -> str:
     """Its key in `Head.withdrawn`."""
     return f"{purge}/{column}"
+
+
+def _first_few(due: list[Withdrawal], before: float) -> list[Withdrawal]:
+    """Those from before that revision which can share one scan of the annotation."""
+    found, ids = due[:1], due[0].purge.record.info.ids
+    for each in due[1:]:
+        is_alike = (each.purge.record.uid, each.columns) == (due[0].purge.record.uid, due[0].columns)
+        ids += each.purge.record.info.ids
+        if not is_alike or each.purge.record.withdraws or each.purge.created > before or ids > MAX_DELETE:
+            break
+        found.append(each)
+    return found
 
 
 class Withdrawals:
@@ -75,13 +89,14 @@ class Withdrawals:
                     found.append(Withdrawal(stored, columns))
         return found
 
-    async def due(self, collection: Collection, head: Head) -> Withdrawal | None:
-        """The first that has yet to be made."""
+    async def due(self, collection: Collection, head: Head) -> list[Withdrawal]:
+        """Those that have yet to be made."""
+        found = []
         for purge, columns in await self.reaching(collection):
             lacking = [name for name in columns if mark_for(purge.key, name) not in head.withdrawn]
             if lacking and collection.uid not in purge.record.followed:
-                return Withdrawal(purge, lacking)
-        return None
+                found.append(Withdrawal(purge, lacking))
+        return found
 
     async def ids_of(self, purge: Stored[Purge]) -> pa.Table | None:
         """None if it has ended."""
@@ -89,18 +104,24 @@ class Withdrawals:
         return blob and decode_table(await self._replicas.read(blob.record)).select([ID])
 
     async def make(
-        self, annotation: Collection, due: Withdrawal, head: Stored[Head], later: Sequence[Stored[Batch]]
+        self,
+        annotation: Collection,
+        due: list[Withdrawal],
+        head: Stored[Head],
+        later: Sequence[Stored[Batch]],
     ) -> None:
-        """As the epoch after `head`, unless another comes first. The `later` batches wait to be sealed."""
-        if (ids := await self.ids_of(due.purge)) is None:
+        """The first few, as the epoch after `head` unless another comes first. The `later` batches wait."""
+        due = _first_few(due, later[0].created if later else math.inf)
+        if not (lists := [ids for each in due if (ids := await self.ids_of(each.purge))]):
             return
         epoch, purges = head.record.epoch, await PURGES.scan(self._etcd)
         when, ops, marks = list[Compare](), list[Op](), dict[str, int]()
-        if due.purge.record.withdraws:
-            when.append(PURGES.unchanged(due.purge))
-            ops.append(PURGES.put(due.purge.key, replace(due.purge.record, through=epoch, bounded=True)))
-        else:
-            marks = dict.fromkeys(due.marks, epoch)
+        for one in due:
+            if one.purge.record.withdraws:
+                when.append(PURGES.unchanged(one.purge))
+                ops.append(PURGES.put(one.purge.key, replace(one.purge.record, through=epoch, bounded=True)))
+            else:
+                marks |= dict.fromkeys(one.marks, epoch)
         for each in (each for each in purges if later and each.created == later[0].created):
             when.append(PURGES.unchanged(each))  # its delete may have been about to start this epoch
             ops.append(PURGES.put(each.key, replace(each.record, bounded=False)))
@@ -118,8 +139,9 @@ class Withdrawals:
         own = Sealed(head.record, await self._layouts.load(annotation.uid, head.record))
         nothing = Sealed(Head(schema=annotation.schema, epoch=STAGED), own.layout.emptied())
         async with self._clock.stamp() as stamp:
+            columns, bulk = due[0].columns, [encode_table(pa.concat_tables(lists))]
             graft = await self._grafter.prepare(
-                annotation, 0, own, nothing, stamp, columns=due.columns, bulk=[encode_table(ids)]
+                annotation, 0, own, nothing, stamp, columns=columns, bulk=bulk
             )
 
             def change(now: Head, layout: Layout) -> tuple[Head, Layout] | None:
