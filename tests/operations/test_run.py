@@ -28,7 +28,7 @@ class Step:
         self.tasks = {}
         self.invitation = self.shared / f".medoid-run-{os.getuid()}-0.7.0.0"
 
-    def start(self, count, *words, only=None, timeout=120):
+    def start(self, count, *words, only=None, timeout=120, machine=None):
         env = clean_env() | {
             "PATH": "",  # without srun
             "MEDOID_ETCD": find_etcd().path,
@@ -40,7 +40,7 @@ class Step:
         }
         command = [*MEDOID, "run", "--interface=lo", f"--timeout={timeout}", "--", *map(str, words)]
         for rank in range(count) if only is None else only:
-            own = env | {"SLURM_PROCID": str(rank), "SLURMD_NODENAME": f"n{rank}"}
+            own = env | {"SLURM_PROCID": str(rank), "SLURMD_NODENAME": machine or f"n{rank}"}
             pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
             self.tasks[rank] = subprocess.Popen(command, env=own, cwd=self.shared, **pipes)
 
@@ -105,6 +105,28 @@ def test_a_script_outlives_a_killed_task_and_its_exit_code_is_passed_on(step, tm
         run_medoid(*words, "--from", rows, "--out", tmp_path / "own.csv", env=clean_env())
         found = (step.shared / f"{words[0]}.csv").read_text()
         assert sorted(found.splitlines()) == sorted((tmp_path / "own.csv").read_text().splitlines())
+
+
+_LABELS = """
+import medoid
+print(*sorted(each.name for each in medoid.Client().status().processes if each.role == "node" and each.up))
+"""
+
+
+def test_no_task_but_the_first_can_hold_two_copies_of_a_file(step):
+    step.start(2, sys.executable, "-c", _LABELS, machine="a")
+    codes, out, errors = step.ends()
+    assert (codes, out.split()) == ([0, 0], ["a-0-0", "a-1-0", "a:0-0-0", "a:1-0-0"]), errors
+
+
+def test_the_first_task_stands_in_for_one_that_dies_before_its_nodes_have_joined(step):
+    step.start(3, sys.executable, "-c", _LABELS)
+    eventually(
+        lambda: any("node" in it.cmdline() for it in psutil.Process(step.tasks[2].pid).children()), 200
+    )
+    step.tasks[2].kill()
+    codes, out, errors = step.ends()
+    assert codes == [0, 0, -signal.SIGKILL] and {"n0-0-0", "n1-1-0"} < set(out.split()), errors
 
 
 @pytest.mark.parametrize(("number", "code"), [(signal.SIGTERM, 143), (signal.SIGKILL, -signal.SIGKILL)])

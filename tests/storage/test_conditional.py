@@ -3,14 +3,19 @@
 import asyncio
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from s3fs import S3FileSystem
 
+from medoid.coordinator.data.fencing import location
 from medoid.errors import Error, Unavailable
+from medoid.exporting.bucket import Bucket
 from medoid.exporting.stores import store_at, upload
 from medoid.storage import conditional
 from medoid.storage.location import Location
+from tests.support.exports import Steps
 
 CONFLICT = 409, "ConditionalRequestConflict"
 
@@ -33,6 +38,10 @@ class _Store(BaseHTTPRequestHandler):
 
     do_HEAD = do_GET
 
+    def do_DELETE(self):
+        self.server.content = b""
+        self._reply(204, b"")
+
     def _reply(self, status, body):
         self.send_response(status)
         self.send_header("Content-Length", len(body))
@@ -47,7 +56,7 @@ class _Store(BaseHTTPRequestHandler):
 def store(monkeypatch):
     monkeypatch.setattr(conditional, "_PAUSES", (0, 0))
     with ThreadingHTTPServer(("127.0.0.1", 0), _Store) as server:
-        server.content = b""
+        server.content, server.refusals = b"", []
         monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{server.server_port}")
         for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
             monkeypatch.setenv(name, "dummy")
@@ -85,3 +94,19 @@ def test_a_store_without_them_is_told_what_it_lacks(store, create):
     with pytest.raises(Error, match="conditional writes"):
         create()
     assert store.content == b""
+
+
+def test_an_export_finds_out_that_a_store_ignores_them(store, monkeypatch):
+    bucket = Steps(lambda contents: Bucket("s3://bucket/out", contents, *store_at("s3://bucket/out")), 0)
+    monkeypatch.setattr(Bucket, "_is_marked", lambda _: False)
+    monkeypatch.setattr(Bucket, "_names", lambda _: [])
+    with pytest.raises(Error, match="ignores them"):
+        bucket.destination.begin()
+    assert store.content == b""
+
+
+async def test_a_new_cluster_finds_that_out_of_its_recovery_location(store, monkeypatch):
+    monkeypatch.setattr(location, "CHOSEN", mock.AsyncMock(**{"get.return_value": None}))
+    config = SimpleNamespace(recovery=Location.at("s3://bucket"), name="", security=mock.Mock(header=""))
+    with pytest.raises(Unavailable, match="ignores them"):
+        await location.own_folder(SimpleNamespace(config=config, etcd=None), "catalog")

@@ -4,6 +4,7 @@ A task's output is a hash of its inputs, as a real one is a function of them. So
 wrong or repeated input would end with another hash than a plain run of the plan.
 """
 
+import contextlib
 import heapq
 import itertools
 import math
@@ -171,3 +172,14 @@ class Simulation:
     def _end(self, attempt, outcome):
         if attempt.stage in [stage.name for stage in self.driver.trace]:
             self.driver.ended(attempt, outcome, self.now)
+
+
+@contextlib.contextmanager
+def in_every_process(owner, name, value):
+    """A patch that reaches the simulated servers too."""
+    real = getattr(owner, name)
+    setattr(owner, name, value)
+    try:
+        yield
+    finally:
+        setattr(owner, name, real)

@@ -191,6 +191,31 @@ def test_the_nodes_write_only_where_they_may(cluster, client, name, points, shar
     assert {path.stat().st_mode & 0o777 for path in (shared / "out").iterdir()} == {0o660}
 
 
+@pytest.mark.parametrize(
+    ("umask", "is_the_nodes_user", "around", "modes"),
+    [
+        (0o077, True, 0o1777, (0o700, 0o600)),
+        (0o027, True, 0o1777, (0o770, 0o660)),
+        (0o022, True, 0o1777, (0o775, 0o664)),
+        (0o027, False, 0o2775, (0o770, 0o660)),
+        (0o022, False, 0o2775, (0o775, 0o664)),
+        (0o077, False, 0o1777, None),
+    ],
+)
+def test_the_files_are_as_private_as_the_users_umask(
+    client, name, points, shared, monkeypatch, umask, is_the_nodes_user, around, modes
+):
+    shared.chmod(around)
+    if not is_the_nodes_user:
+        monkeypatch.setattr("medoid.client.client.this_user", lambda: f'{{"uid": 4321, "umask": {umask}}}')
+    earlier = os.umask(umask)
+    try:
+        assert bool(client.export(name, shared / "mine/out").transfer) == bool(modes)
+    finally:
+        os.umask(earlier)
+    assert {path.stat().st_mode & 0o777 for path in shared.rglob("*")} == set(modes or (0o700, 0o600))
+
+
 def test_a_running_export_holds_its_snapshot_and_its_folder(client, name, points, shared, go_on):
     assert client.submit_export(name, f"{shared}/").id == name
     for act in (

@@ -14,6 +14,7 @@ from medoid.errors import BadRequest, Unavailable
 from medoid.readers import repeats
 from tests.support.importing import by_either, column, left_unfinished
 from tests.support.lake import Delta, each_kind, points
+from tests.support.simulation import in_every_process
 
 pytestmark = pytest.mark.simulated
 
@@ -26,6 +27,12 @@ def load(client, name):
 @pytest.fixture
 def rows(client, name):
     return lambda: column(client.collection(name))
+
+
+@pytest.fixture
+def no_sample():
+    with in_every_process(repeats, "refuse_repeats", lambda *_: None):
+        yield
 
 
 def without_vectors(ids, v=0):
@@ -85,13 +92,14 @@ def test_a_skipped_row_keeps_its_version_until_the_table_lacks_its_id(shared, lo
 @by_either
 @pytest.mark.parametrize("apart", [False, True])
 def test_a_repeat_that_the_sample_misses_is_refused(
-    client, name, shared, load, rows, monkeypatch, read_by, apart
+    client, name, shared, load, rows, no_sample, read_by, apart
 ):
-    monkeypatch.setattr(repeats, "refuse_repeats", lambda *_: None)
     load = partial(load, (table := Delta(shared / "t", points(range(10)))).path, read_by=read_by)
     table.append(points([3, 20, 20]))
     assert load().rows == 13, "equal rows may repeat"
-    table.append(points([4], 1) if apart else pa.concat_tables([points([30]), points([30], 1)]))
+    table.append(
+        points([4], 1) if apart else pa.concat_tables([points([30]), points([30], 1)]).combine_chunks()
+    )
     for read in load, partial(medoid.Points.read, table.path):
         with pytest.raises(BadRequest, match="a table's rows have no order"):
             read()

@@ -81,6 +81,11 @@ class Count(msgspec.Struct, frozen=True, omit_defaults=True):
         return Count(self.rows + other.rows, checksum, self.resumed + other.resumed)
 
 
+class User(msgspec.Struct, frozen=True):
+    uid: int
+    umask: int
+
+
 class Contents(msgspec.Struct, frozen=True):
     """What an export's files hold, one for each partition."""
 

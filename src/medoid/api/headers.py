@@ -24,5 +24,8 @@ MAX_NOTED_COLUMNS = 2048
 SENT = "Medoid-Sent"
 """With the end of an import: `Sent`, as JSON. The import stays unfinished if the cluster lacks any of it."""
 
+USER = "Medoid-User"
+"""With an export by the nodes: `User`, as JSON. The files are then as private as that user's own."""
+
 SKIP = "Medoid-Skip"
 """How many of a stream's first rows to leave out. A reply that has done so repeats it."""

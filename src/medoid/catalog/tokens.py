@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import time
 
 import msgspec
 
@@ -42,13 +43,15 @@ async def permit_of(store: Etcd, hashed: str, work: str) -> Entry | None:
     for other in await _ALSO_ASKED.scan(store, work + "/"):
         with contextlib.suppress(Unauthorized):
             return await _valid(store, other.record)
-    raise Unauthorized("the token that started it has been revoked")
+    raise Unauthorized("the token that started it has been revoked, or has expired")
 
 
 async def _valid(store: Etcd, hashed: str) -> Entry | None:
     if not hashed:
         return None
-    if (entry := await store.get(_TOKENS + hashed)) is None or TOKENS.decode(entry).record.revoked:
+    if (entry := await store.get(_TOKENS + hashed)) is None:
+        raise Unauthorized
+    if (info := TOKENS.decode(entry).record).revoked or info.has_expired(time.time()):
         raise Unauthorized
     return entry
 

@@ -11,6 +11,7 @@ from msgspec import UNSET, UnsetType
 
 from medoid.api.collections import BeginImport, CollectionInfo, ColumnsRead, CreateCollection, Original
 from medoid.api.export import Stamp
+from medoid.api.headers import USER
 from medoid.api.importing import check_placing, new_placing
 from medoid.api.jobs import JobInfo
 from medoid.api.locations import Allow, LocationInfo, Revoke, folder_url, is_inside, unescaped
@@ -23,7 +24,7 @@ from medoid.api.usage import DAYS, TeamUsage
 from medoid.client.annotating import import_entries
 from medoid.client.collection import Collection, checked_name, new_id
 from medoid.client.discovery import connect
-from medoid.client.exporter import Exported, ExportOptions, export, export_request
+from medoid.client.exporter import Exported, ExportOptions, export, export_request, this_user
 from medoid.client.file_import import FileImport
 from medoid.client.importer import PATIENCE_FACTOR, Import, Imported, Part, Progress
 from medoid.client.job import Job
@@ -336,15 +337,15 @@ class Client:
     def submit_export(self, name: str, folder: PathLike, **options: Unpack[ExportOptions]) -> Transfer:
         """Start `export` on the nodes, and return at once."""
         asked = export_request(for_nodes(path_list([folder])[0]), options)
-        return self._submit(name, "export", asked, [asked.folder])
+        return self._submit(name, "export", asked, [asked.folder], headers={USER: this_user()})
 
-    def _submit(self, name: str, kind: str, asked: object, places: list[str]) -> Transfer:
+    def _submit(self, name: str, kind: str, asked: object, places: list[str], **options: Any) -> Transfer:
         if any(shown(place) != place for place in places):
             raise Forbidden(
                 "a URL with a user or a query is for this client alone: nodes use their own credentials"
             )
         path = path_of("collections", checked_name(name), "transfers", kind)
-        return Transfer(self._transport, self._transport.call("POST", path, TransferInfo, asked))
+        return Transfer(self._transport, self._transport.call("POST", path, TransferInfo, asked, **options))
 
     def copy_collection(
         self,

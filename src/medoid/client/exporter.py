@@ -1,17 +1,21 @@
 """An export that this process writes. Run again, it keeps the files that it had finished."""
 
+import contextlib
+import os
+import re
 import secrets
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, fields, replace
 from functools import partial
+from pathlib import Path
 from typing import Any, Self, TypedDict
 
 import msgspec
 import pyarrow as pa
 
 from medoid.api import collections as api
-from medoid.api.export import UNFINISHED, Contents, Count, listed, no_row_passes
+from medoid.api.export import UNFINISHED, Contents, Count, User, listed, no_row_passes
 from medoid.api.locations import local_path
 from medoid.api.transfers import ExportRows, TransferInfo
 from medoid.client.collection import Collection
@@ -78,6 +82,14 @@ def export_request(folder: PathLike, options: Mapping[str, Any]) -> ExportRows:
         raise BadRequest(f"the export's options are not valid: {error}") from None
     (asked := msgspec.structs.replace(asked, folder=path_list([folder])[0])).check()
     return asked
+
+
+def this_user() -> str:
+    """For the header USER. `os.umask` would change the mask for a moment, in every thread."""
+    with contextlib.suppress(OSError):
+        if found := re.search(r"Umask:\s*([0-7]+)", Path("/proc/self/status").read_text(errors="replace")):
+            return msgspec.json.encode(User(os.geteuid(), int(found[1], 8))).decode()
+    return "null"
 
 
 def export(

@@ -5,6 +5,7 @@ A late delete could not be fenced. So nothing is overwritten, and a discarded ex
 
 import errno
 import posixpath
+import secrets
 import tempfile
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,6 +17,7 @@ from medoid.errors import Conflict
 from medoid.exporting.destination import Destination
 from medoid.exporting.stores import OF_ONE_MACHINE, plain_errors, store_errors, upload
 from medoid.readers.files import shown
+from medoid.storage.conditional import unconditional
 
 _OF_THE_SPOOL = *OF_ONE_MACHINE, errno.ENOSPC, errno.EROFS, errno.EFBIG
 _BLOCK = 1 << 16  # a footer is often all that is read
@@ -36,6 +38,7 @@ class Bucket(Destination):
                 return found
             if not self._store.async_impl:
                 self._store.makedirs(self._root, exist_ok=True)
+        self._try_conditions()
         self._create(MARKER, lambda file: file.write(self._marker), lambda: True)
         with store_errors(self.shown):
             # An export may have begun meanwhile, or even been published.
@@ -78,6 +81,19 @@ class Bucket(Destination):
         with store_errors(self.shown):
             if self._is_marked():
                 self._unmark()
+
+    def _try_conditions(self) -> None:
+        """Some stores take a conditional write for a plain one."""
+        name = f".trial-{secrets.token_hex(8)}"
+        try:
+            is_replaced = all(
+                self._create(name, lambda file: file.write(b"."), lambda: True) for _ in range(2)
+            )
+        finally:
+            with store_errors(self.shown), suppress(FileNotFoundError):
+                self._store.rm_file(f"{self._root}/{name}")
+        if is_replaced:
+            raise unconditional()
 
     def _create(self, name: str, write: Callable[[BinaryIO], object], is_wanted: Callable[[], bool]) -> bool:
         with plain_errors(self._spool, _OF_THE_SPOOL), tempfile.TemporaryFile(dir=self._spool) as file:

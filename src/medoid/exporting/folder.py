@@ -17,8 +17,8 @@ from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
-from medoid.api.export import MARKER, Contents
-from medoid.errors import Conflict
+from medoid.api.export import MARKER, Contents, User
+from medoid.errors import Conflict, Forbidden
 from medoid.exporting.destination import DRAFTS, Destination
 from medoid.exporting.stores import OF_ONE_MACHINE, plain_errors
 
@@ -37,11 +37,12 @@ class Folder(Destination):
         check: Callable[[str], None] | None = None,
         run: str = "",
         has_ended: Callable[[str], bool] = lambda _: True,
+        user: User | None = None,
     ) -> None:
-        """On a node, `check` refuses what lies outside the team's locations."""
+        """On a node, `check` refuses what lies outside the team's locations, and `user` has asked for it."""
         super().__init__(path, contents)
         self._path = os.path.expanduser(path)
-        self._check, self._run, self._has_ended = check, run, has_ended
+        self._check, self._run, self._has_ended, self._user = check, run, has_ended, user
         self._claim = _CLAIM + contents.tag
 
     @contextmanager
@@ -200,17 +201,18 @@ class Folder(Destination):
             yield
 
     def _make(self, parent: int, name: str) -> None:
+        mode = self._mode_in(parent)
         with suppress(FileExistsError):
             os.mkdir(name, dir_fd=parent)
             with _descriptor(name, _FOLDER, parent) as made:
-                self._share(made, parent, 0o7777)
+                self._share(made, mode)
             with suppress(PermissionError), _descriptor(".", _FOLDER, parent) as above:
                 os.fsync(above)
 
     def _create(self, drafts: int, name: str, write: Callable[[BinaryIO], object]) -> None:
         with open(name, "xb", opener=partial(os.open, mode=0o666, dir_fd=drafts)) as file:
             try:
-                self._share(file.fileno(), drafts, 0o664)
+                self._share(file.fileno(), self._mode_in(drafts) & 0o664)
                 write(file)
                 file.flush()
                 os.fsync(file.fileno())  # the collection may be dropped as soon as the export has ended
@@ -219,11 +221,24 @@ class Folder(Destination):
                     os.unlink(name, dir_fd=drafts)
                 raise
 
-    def _share(self, made: int, parent: int, most: int) -> None:
-        """What a node makes is for whoever may use the folder around it, whatever the node's umask."""
+    def _mode_in(self, parent: int) -> int:
+        """What a node makes is for whoever may use the folder around it, and the user's umask lets read."""
+        mode, user = stat.S_IMODE(os.fstat(parent).st_mode), self._user
+        if user and user.uid == os.geteuid():
+            return mode & ~(user.umask & stat.S_IRWXO) & ~(stat.S_IRWXG if user.umask & stat.S_IRGRP else 0)
+        if not (user and user.umask & stat.S_IROTH):
+            return mode
+        if mode & stat.S_IWOTH:  # the nodes own the files, so the user is one of the others
+            raise Forbidden(
+                f"the nodes would have to let every user read {self.shown}, and your umask forbids that: "
+                "export into a folder that only your group and the nodes may use"
+            )
+        return mode & ~stat.S_IRWXO
+
+    def _share(self, made: int, mode: int) -> None:
         if self._check:
             with suppress(OSError):  # some shared disks have no modes
-                os.fchmod(made, stat.S_IMODE(os.fstat(parent).st_mode) & most)
+                os.fchmod(made, mode)
 
     def _is_taken(self) -> Conflict:
         return Conflict(f"another export is writing to {self.shown}; let it end, or stop it")

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from medoid.api.export import Contents, Count
+from medoid.api.export import Contents, Count, User
 from medoid.net.wire import Rpc
 from medoid.protocol.files import PartitionRef
 from medoid.protocol.transfers import Reach
@@ -22,6 +22,7 @@ class Target(msgspec.Struct, frozen=True):
     transfer: str = ""
     ended: str | None = None
     """The only run whose claim it may take over, however late it comes. None stands for any."""
+    user: User | None = None
 
 
 class WriteParts(msgspec.Struct, frozen=True, kw_only=True):

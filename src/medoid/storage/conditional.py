@@ -11,6 +11,13 @@ _PAUSES = 0.1, 0.2, 0.4, 0.8, 1.6  # the most seconds before each further try
 _CONFLICTS = "ConditionalRequestConflict", "OperationAborted"
 
 
+def unconditional(how: str = "ignores them") -> BadRequest:
+    return BadRequest(
+        "medoid needs a store with conditional writes (If-None-Match), so that no file is ever replaced by "
+        f"mistake, and this one {how}"
+    )
+
+
 def write_conditionally(write: Callable[[], object]) -> None:
     """`write` sends the whole object, since an upload in parts must begin anew after a conflict."""
     for pause in (*_PAUSES, None):
@@ -20,10 +27,7 @@ def write_conditionally(write: Callable[[], object]) -> None:
         except Exception as error:  # each library has errors of its own
             status, code = _reply_of(error)
             if status == 501 or code == "NotImplemented":
-                raise BadRequest(
-                    "medoid needs a store with conditional writes (If-None-Match), so that no file is ever "
-                    f"replaced by mistake, and this one says: {error}"
-                ) from None
+                raise unconditional(f"says: {error}") from None
             if code not in _CONFLICTS:
                 raise
             if pause is None:

@@ -115,7 +115,8 @@ class _Member:
         self._hello = Hello(task.rank, task.machine, task.cores)
         self._invitation = meeting.invitation_in(settings.shared, task.step)
         self._guests: dict[int, Guest] = {}
-        self._labels: dict[str, list[str]] = {}
+        self._own_nodes: dict[str, int] = {}
+        """For the first task, how many it runs under each label."""
         self._meeting = contextlib.AsyncExitStack()
 
     async def follow(self) -> int:
@@ -124,7 +125,8 @@ class _Member:
         with contextlib.closing(line):
             try:
                 if orders := await line.receive(_Orders):
-                    async with running(*self._nodes(orders, orders.host or line.own_host)):
+                    issue(self._authority, list({host := orders.host or line.own_host, LOOPBACK}))
+                    async with running(*self._nodes(orders, host, _nodes_of(self._hello))):
                         await line.receive(bool)
             finally:
                 self._clear_up()
@@ -137,10 +139,9 @@ class _Member:
             command = prepare()
             if self._task.step and (on_each_machine := slurm.on_each_machine("medoid-sweeper")):
                 self._scratch.guard_all(on_each_machine)
-            machines = [self._task.machine, *(each.hello.machine for each in self._guests.values())]
-            self._labels = _deal_labels(machines)
-            nodes = self._nodes(_Orders(coordinator, self._labels[self._task.machine]), coordinator.host)
-            async with running(self._give_orders(coordinator), *self._catalog(coordinator), *nodes):
+            issue(self._authority, list({coordinator.host, LOOPBACK}))
+            work = self._give_orders(coordinator), *self._catalog(coordinator), self._keep_labels(coordinator)
+            async with running(*work):
                 env = {
                     "MEDOID_URL": coordinator.url(tls=True),
                     "MEDOID_TOKEN": (self._authority / SECRET).read_text(),
@@ -191,13 +192,26 @@ class _Member:
         while len(told) < self._task.tasks - 1:
             for hello, line, _ in (self._guests[rank] for rank in self._guests.keys() - told):
                 host = coordinator.host if hello.machine == self._task.machine else ""
-                line.send(_Orders(coordinator, self._labels_of(hello), host))
+                line.send(_Orders(coordinator, [hello.machine], host))
                 told.add(hello.rank)
             await asyncio.sleep(0.2)
         await self._meeting.aclose()
 
-    def _labels_of(self, hello: Hello) -> list[str]:
-        return self._labels.get(hello.machine, [hello.machine])
+    def _present(self) -> list[Hello]:
+        return [each.hello for each in self._guests.values() if not each.gone.is_set()]
+
+    async def _keep_labels(self, coordinator: Address) -> None:
+        """With too few machines for the copies, this task alone stands in: any other may then still die."""
+        own = self._task.machine
+        async with contextlib.AsyncExitStack() as nodes:
+            while True:
+                others = {hello.machine for hello in self._present()} - {own}
+                labels = [own, *(f"{own}:{number}" for number in range(COPIES - 1 - len(others)))]
+                if new := [label for label in labels if label not in self._own_nodes]:
+                    self._own_nodes |= dict.fromkeys(new, count := _nodes_of(self._hello, len(labels)))
+                    work = self._nodes(_Orders(coordinator, new), coordinator.host, count)
+                    await nodes.enter_async_context(running(*work))
+                await asyncio.sleep(0.2)
 
     def _catalog(self, coordinator: Address) -> Iterable[Coroutine[Any, Any, None]]:
         ports = [self._ports.take("etcd") for _ in range(MEMBERS)]
@@ -209,9 +223,8 @@ class _Member:
         options = f"--port={coordinator.port}", f"--etcd={members}", f"--recovery={recovery}"
         yield self._keep("coordinator", coordinator.host, ["--tls", *options])
 
-    def _nodes(self, orders: _Orders, host: str) -> Iterable[Coroutine[Any, Any, None]]:
-        issue(self._authority, list({host, LOOPBACK}))
-        task, count = self._task, _nodes_of(self._hello, orders.labels)
+    def _nodes(self, orders: _Orders, host: str, count: int) -> Iterable[Coroutine[Any, Any, None]]:
+        task = self._task
 
         def options(label: str) -> list[str]:
             return [
@@ -251,16 +264,17 @@ class _Member:
                     cause = some_of(status.problems) or cause
                 except Unavailable as error:
                     cause = last_words(self._folder / "coordinator.log") or str(error)
-                present = [self._hello, *(g.hello for g in self._guests.values() if not g.gone.is_set())]
+                due = [(self._hello, *each) for each in self._own_nodes.items()]
+                due += [(hello, hello.machine, _nodes_of(hello)) for hello in self._present()]
                 late = {
                     hello.machine
-                    for hello in present
-                    for label in self._labels_of(hello)
-                    for number in range(_nodes_of(hello, self._labels_of(hello)))
-                    if f"{label}-{hello.rank}-{number}" not in up
+                    for hello, label, count in due
+                    if any(f"{label}-{hello.rank}-{number}" not in up for number in range(count))
                 }
                 joined = len(set(up.values()))
-                if not late or wait.is_over(len(up), joined >= COPIES and joined > len(late)):
+                if (joined >= COPIES and not late) or wait.is_over(
+                    len(up), joined >= COPIES and joined > len(late)
+                ):
                     break
                 await asyncio.sleep(0.2)
         late |= {each.hello.machine for each in self._guests.values() if each.gone.is_set()}
@@ -283,16 +297,9 @@ class _Member:
         self._scratch.remove()
 
 
-def _deal_labels(machines: Sequence[str]) -> dict[str, list[str]]:
-    """With too few machines for the copies, the first has several labels: the others may then still die."""
-    labels = {machine: [machine] for machine in machines}
-    labels[machines[0]] += [f"{machines[0]}:{number}" for number in range(COPIES - len(labels))]
-    return labels
-
-
-def _nodes_of(hello: Hello, labels: Sequence[str]) -> int:
+def _nodes_of(hello: Hello, labels: int = 1) -> int:
     """Under each of its labels."""
-    return max(min(hello.cores, _MOST_NODES) // len(labels), 1)
+    return max(min(hello.cores, _MOST_NODES) // labels, 1)
 
 
 def _start(command: Sequence[str], **options: Any) -> "subprocess.Popen[bytes]":

@@ -397,7 +397,7 @@ class _Handlers:
         collection = (await self._find_own(call)).record
         if not call.body.turn:  # or a late copy would take a new one
             call.means(f"{IMPORT_ENDS.prefix}{collection.uid}/")
-        noted = (_header(call, name, list[str], "list of names") for name in (ID_COLUMNS, LEFT_OUT_COLUMNS))
+        noted = (call.header(name, list[str], "list of names") for name in (ID_COLUMNS, LEFT_OUT_COLUMNS))
         return await self._data.imports.begin(collection, call.body, api.ColumnsRead(*noted), call.concluding)
 
     async def list_imports(self, call: Call) -> list[api.ImportInfo]:
@@ -408,7 +408,7 @@ class _Handlers:
         """Commit what an import has staged, and say how many of its rows replaced others or gave way."""
         collection, sent = (
             (await self._find_own(call)).record,
-            _header(call, SENT, api.Sent, "object with rows"),
+            call.header(SENT, api.Sent, "object with rows"),
         )
         skipped = [await asyncio.to_thread(_hashes_of, call.body.ids, collection)] if call.body else []
         return await self._data.commits.finish(
@@ -563,10 +563,3 @@ def owned(stored: Stored[Collection], call: Call) -> Stored[Collection]:
     if call.caller.role != "admin" and call.caller.team != collection.owner:
         raise Forbidden(f"only team {collection.owner!r} or an admin may change {collection.name!r}")
     return stored
-
-
-def _header(call: Call, name: str, kind: Any, what: str) -> Any:
-    try:
-        return msgspec.json.decode(call.request.headers.get(name, "null"), type=kind | None)
-    except (msgspec.DecodeError, UnicodeError):
-        raise BadRequest(f"{name} must be a JSON {what}") from None

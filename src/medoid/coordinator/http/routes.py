@@ -33,6 +33,8 @@ _HUNG_UP = 499
 _SHED = web.RequestKey("shed", bool)
 _LONGEST_CAUSE = 500
 _DECODED_INLINE = 64 << 10
+STILL_ALLOWED = web.RequestKey[Callable[[], Awaitable[object]]]("still allowed")
+"""It raises once the request's token has been revoked or has expired."""
 _JSON_GROWTH = 12  # a list of IDs, as it is decoded, sorted and stored
 
 
@@ -65,6 +67,13 @@ class Call:
     def uid(self) -> str | None:
         """Of the collection that the caller means, if it says."""
         return self.request.headers.get(headers.COLLECTION)
+
+    def header(self, name: str, kind: Any, what: str) -> Any:
+        """One that holds JSON, or None."""
+        try:
+            return msgspec.json.decode(self.request.headers.get(name, "null"), type=kind | None)
+        except (msgspec.DecodeError, UnicodeError):
+            raise BadRequest(f"{name} must be a JSON {what}") from None
 
     async def confirm(self) -> None:
         """Before a read says that work is stored, or that it has every write. A lost catalog must not."""
@@ -182,7 +191,8 @@ class Router:
             await refuse_body(request)
         receiving = route.body and self._bodies.receive(request, caller.team, route.most_bytes)
         async with receiving or contextlib.nullcontext() as raw, contextlib.AsyncExitStack() as stack:
-            await self._authorize(request, route.role)  # the body may have taken long
+            request[STILL_ALLOWED] = lambda: self._authorize(request, route.role)
+            await request[STILL_ALLOWED]()  # the body may have taken long
             body: Any = raw
             try:
                 query = read_query(request, route.query)
@@ -202,6 +212,9 @@ class Router:
                     reply = await route.handler(
                         Call(request, caller, dict(request.match_info), query, body, fence, request_id)
                     )
+                # A change is fenced by its token, and a stream asks before each slice.
+                if not (route.fenced or getattr(reply, "prepared", False)):
+                    await request[STILL_ALLOWED]()
                 if isinstance(reply, web.StreamResponse):
                     return reply
                 encode = list_body if isinstance(reply, list) and not route.fenced else msgspec.json.encode

@@ -15,6 +15,7 @@ from medoid.api import headers
 from medoid.api.export import PARQUET, Contents, ExportWriter
 from medoid.api.jobs import ARROW
 from medoid.api.results import json_lines, json_pieces, slices
+from medoid.coordinator.http.routes import STILL_ALLOWED
 from medoid.errors import BadRequest
 from medoid.net.wire import SLICE
 from medoid.rows.ipc import decode_table
@@ -131,6 +132,7 @@ async def _send(
     view = memoryview(data)
     try:
         for start in range(0, len(view), SLICE):
+            await request[STILL_ALLOWED]()
             await check()
             async with asyncio.timeout(_STALLED):
                 await response.write(view[start : start + SLICE])

@@ -6,6 +6,8 @@ from functools import partial
 from msgspec.structs import asdict
 
 from medoid.api import transfers as api
+from medoid.api.export import User
+from medoid.api.headers import USER
 from medoid.api.locations import Allow, LocationInfo, Revoke, Whose
 from medoid.api.tables import TableInfo
 from medoid.catalog.transfers import LOCATIONS, REVOCATIONS, RUNNING, TRANSFERS, Transfer
@@ -81,7 +83,12 @@ class TransferRoutes:
         take = partial(chosen, self._data, call, asked.snapshot, asked, asked.partial)
         call.concludes_on(TRANSFERS, _name(call), partial(_told, call))
         return await self._transfers.submit_export(
-            _name(call), call.caller.team, asked.folder, take, call.caller.digest
+            _name(call),
+            call.caller.team,
+            asked.folder,
+            take,
+            call.caller.digest,
+            call.header(USER, User, "object with uid and umask"),
         )
 
     async def list_transfers(self, call: Call) -> list[api.TransferInfo]:

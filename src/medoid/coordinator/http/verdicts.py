@@ -27,7 +27,7 @@ from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.http.tables import stream_tables
 from medoid.coordinator.jobs.service import Jobs
 from medoid.coordinator.purge.downloads import PurgeWatch
-from medoid.errors import BadRequest, Conflict, NotFound
+from medoid.errors import BadRequest, Conflict, Forbidden, NotFound
 from medoid.jobs.match import against
 from medoid.jobs.request import OutsideRole
 from medoid.net.wire import UNREADABLE
@@ -71,6 +71,8 @@ class VerdictRoutes:
         """Send one of a job's `against_pieces` or `pieces`: IDs and vectors, as JSON rows or Arrow."""
         record, is_arrow = await self._own(call), call.request.content_type == ARROW
         info, role = record.info, call.query.role
+        if info.save_as and call.caller.role == "read":
+            raise Forbidden(f"the job writes {info.save_as!r}, so its rows need a token with the role write")
         if call.query.piece >= (count := info.awaited.get(role, 0)):
             which = f" {against.purpose(role)}" * (not info.options)
             raise BadRequest(f"the job takes {count} pieces{which}, which are numbered from 0")

@@ -198,7 +198,7 @@ class Run:
                 with contextlib.suppress(Unavailable):
                     await permit_of(self._data.context.etcd, record.token, record.work)
                 return  # another token has asked for it too, so it runs again
-            error = Cancelled("the job was cancelled, since the token that submitted it has been revoked")
+            error = Cancelled("the job was cancelled, since its token has been revoked or has expired")
         except Error as refusal:
             error = refusal
             if isinstance(refusal, Unavailable):  # perhaps only from here, while another drives the job

@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from medoid.api.export import UNFINISHED, Contents, Count, no_row_passes
+from medoid.api.export import UNFINISHED, Contents, Count, User, no_row_passes
 from medoid.api.jobs import Cited
 from medoid.api.locations import origin_of
 from medoid.catalog.transfers import RUNNING
@@ -50,12 +50,19 @@ class ExportRequest(msgspec.Struct, frozen=True, tag=True):
     contents: Contents
     token: str = ""
     """Its digest."""
+    user: User | None = None
 
 
 async def run_export(run: Run, request: ExportRequest, reach: Reach) -> None:
     snapshots, target = (
         run.data.snapshots,
-        Target(reach.at([origin_of(request.folder)]), request.folder, request.contents, run.info.transfer),
+        Target(
+            reach.at([origin_of(request.folder)]),
+            request.folder,
+            request.contents,
+            run.info.transfer,
+            user=request.user,
+        ),
     )
 
     async def read() -> Snapshot:

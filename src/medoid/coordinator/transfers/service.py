@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
+from medoid.api.export import User
 from medoid.api.jobs import Failure
 from medoid.api.locations import folder_url
 from medoid.api.transfers import TransferInfo, digest_of_paths, folder_taken
@@ -102,6 +103,7 @@ class Transfers:
         folder: str,
         take: Callable[[], Awaitable[tuple[Snapshot, Selection]]],
         token: str = "",
+        user: User | None = None,
     ) -> TransferInfo:
         """If the team is already exporting just that to the folder, the answer is that transfer."""
         await self.locations.reach(team, [folder], write=True)
@@ -111,7 +113,7 @@ class Transfers:
             snapshot, selection = await take()
             annotations = [each.cited_as("with") for each in snapshot.joined[1:]]
             request = ExportRequest(
-                folder, snapshot.uid, annotations, selection, contents_of(snapshot, selection), token
+                folder, snapshot.uid, annotations, selection, contents_of(snapshot, selection), token, user
             )
             if held := await EXPORTING.get(self._etcd, key):
                 other = await self.get(held.record.transfer)

@@ -95,7 +95,12 @@ class Exporter:
         store, root = self._worker.confinement(target.reach)(target.folder)
         if is_local(store):
             return Folder(
-                root, target.contents, store.check, target.transfer, lambda run: target.ended in (None, run)
+                root,
+                target.contents,
+                store.check,
+                target.transfer,
+                lambda run: target.ended in (None, run),
+                target.user,
             )
         return Bucket(target.folder, target.contents, store, root, self._spool)
 

@@ -14,6 +14,7 @@ import msgspec
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.context import Context
 from medoid.errors import Unavailable
+from medoid.storage.conditional import unconditional
 from medoid.storage.location import Location
 
 GENERATIONS = "generations"
@@ -53,6 +54,8 @@ async def own_folder(context: Context, catalog: str) -> Folder:
     if (chosen := await CHOSEN.get(context.etcd, catalog)) is None:
         await sign(context, location.under(catalog))
         await location.under(catalog).create(_MARK, secrets.token_hex(8).encode())
+        if await location.under(catalog).create(_MARK, secrets.token_hex(8).encode()):
+            raise Unavailable(f"the recovery location {location} will not do: {unconditional()}")
         if (made := await folder_of(context, catalog)) is None:
             raise Unavailable(f"the recovery location {location} does not keep what is written to it")
         choice = CHOSEN.put(catalog, Chosen(made.mark, str(location)))
