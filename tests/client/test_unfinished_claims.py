@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from medoid.api.collections import BeginImport, MadeIds
+from medoid.api.importing import CLAIMS_A_PAGE
 from medoid.catalog.data import ID_CLAIMS
-from medoid.coordinator.data.imports import claims
 from medoid.errors import Conflict, TooLarge
 from tests.data.helpers import coordinator
 from tests.support.importing import abandon_all, before, claim_widely, column, left_unfinished
@@ -137,7 +137,7 @@ async def claimed(cluster, points):
 
 
 async def test_very_many_files_are_claimed_one_by_one(cluster, client, name):
-    points, many = client.create_collection(name, 8, id_type="string"), range(2 * claims.PAGE + 5)
+    points, many = client.create_collection(name, 8, id_type="string"), range(2 * CLAIMS_A_PAGE + 5)
     points.abandon_import(begin(points, "stopped", dict.fromkeys(many, "y")).import_id)
     assert await claimed(cluster, points) == []
     points.finish_import(begin(points, "first", dict.fromkeys(many, "x")).import_id)
@@ -146,11 +146,11 @@ async def test_very_many_files_are_claimed_one_by_one(cluster, client, name):
     points.insert(["another"], np.ones((1, 8)))
     client.copy_collection(name, f"{name}.2")
     for each in points, client.collection(f"{name}.2"):
-        for number in 0, claims.PAGE, len(many):
+        for number in 0, CLAIMS_A_PAGE, len(many):
             with pytest.raises(Conflict, match=f"an earlier import made the IDs p/shard-{number:07}/"):
                 begin(each, "other", {number: "y"})
-        assert begin(each, "same", {claims.PAGE + 1: "x"}).outdated == {}
-        assert begin(each, "other", {claims.PAGE: "y"}, True).outdated == {f"shard-{claims.PAGE:07}": 5}
+        assert begin(each, "same", {CLAIMS_A_PAGE + 1: "x"}).outdated == {}
+        assert begin(each, "other", {CLAIMS_A_PAGE: "y"}, True).outdated == {f"shard-{CLAIMS_A_PAGE:07}": 5}
 
 
 async def test_the_pages_of_an_import_that_is_then_refused_go_too(cluster, client, name, world, monkeypatch):
@@ -161,5 +161,5 @@ async def test_the_pages_of_an_import_that_is_then_refused_go_too(cluster, clien
     with world.everywhere():
         monkeypatch.setattr("medoid.coordinator.data.imports.service.Imports._new_stage", refuse)
     with pytest.raises(TooLarge):
-        begin(points, "many", dict.fromkeys(range(claims.PAGE + 1), "x"))
+        begin(points, "many", dict.fromkeys(range(CLAIMS_A_PAGE + 1), "x"))
     assert await claimed(cluster, points) == []

@@ -352,6 +352,14 @@ async def test_so_it_does_if_they_reach_no_third(cluster, client, name):
         assert await lead([1], seen, "slow") == 1
 
 
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="only a coordinator passes a commit on")
+async def test_a_coordinator_that_reaches_no_other_still_writes(cluster, client, name):
+    client.create_collection(name, 2)
+    async with two_that_reach_no_other(cluster) as both:
+        stored = await both[0].collections.get(name)
+        assert [await deleting(each, stored)([1], UNSAID) for each in both] == [1, 1]
+
+
 @pytest.mark.parametrize("fate", ["loses its lease", "reaches no node", "is killed"])
 async def test_a_coordinator_that_reaches_no_other_waits_for_the_leader_to_fail(cluster, client, name, fate):
     client.create_collection(name, 2)

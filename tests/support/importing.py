@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 import medoid
-from medoid.coordinator.data.imports.claims import widened
+from medoid.api.importing import widened
 from medoid.readers.source import Source
 from tests.support.stores import write_points
 

@@ -1,5 +1,6 @@
 """An import's start and a write count in the order in which they were sent, however late either arrives."""
 
+import asyncio
 import secrets
 import threading
 import time
@@ -11,6 +12,7 @@ import pytest
 from medoid.api import headers
 from medoid.api.collections import TakeTurn, Turn
 from medoid.catalog.data import IMPORTS
+from medoid.coordinator.transfers import importing
 from tests.data.helpers import coordinator
 from tests.support.bare_http import answered
 from tests.support.importing import before, column, left_unfinished
@@ -169,3 +171,34 @@ def test_a_run_that_passes_over_files_does_not_join_an_import_of_just_the_others
     client.import_files(name, large)
     assert client.import_files(name, tmp_path / "all", skip_known=True).known_files == 1
     assert column(client.collection(name)) == dict.fromkeys(range(50), 1) | {7: 9, 20: 9}
+
+
+@pytest.mark.parametrize("end", ["cancelled", "failed"])
+async def test_a_transfer_that_ends_before_it_has_begun_gives_its_turn_back(
+    cluster, client, points, shared, world, monkeypatch, end
+):
+    (shared / "new.parquet").write_text("damaged")
+    if end == "cancelled":
+        with world.everywhere():
+            monkeypatch.setattr(importing._Import, "_examine", lambda _: asyncio.sleep(600))
+    transfer = client.submit_import(points.name, shared / "new.parquet")
+    if end == "cancelled":
+        transfer.cancel()
+    settle(client)
+    assert client.transfer(transfer.id).info.state == end
+    async with coordinator(cluster) as data:
+        assert not await IMPORTS.scan(data.context.etcd, points.info.uid + "/")
+
+
+def test_very_many_imports_start_beside_writes_of_one_id(cluster, points):
+    def write(writer):
+        own = cluster.client().collection(points.name)
+        for turn in range(10):
+            insert(own, [1, 10 + writer], turn)
+
+    with ThreadPoolExecutor(64) as pool:
+        writers = [pool.submit(write, writer) for writer in range(4)]
+        turns = list(pool.map(lambda _: take_turn(cluster, points.name).import_id, range(60)))
+    assert [each.result() for each in writers] == [None] * 4
+    assert sorted(int(each.partition("-")[2]) for each in turns) == list(range(1, 61))
+    assert column(points) == {2: 0, 3: 0} | dict.fromkeys([1, *range(10, 14)], 9)

@@ -7,6 +7,7 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
+from medoid.api.collections import EVERY_FILE, MadeIds
 from medoid.api.export import Stamp
 from medoid.errors import HIDDEN, BadRequest, Conflict
 from medoid.rows.placement import SPLIT_AT, default_partitions
@@ -16,6 +17,8 @@ PARTS_A_FEED = 1 << 20
 NOTHING_WRITTEN = "nothing was written"
 NOT_WHOLE = "run the import again to complete it"
 """Ends the refusal to finish an import that lacks some of what was sent."""
+CLAIMS_A_PAGE = 10_000
+"""The files in one record of the catalog. Release 0.7.0 knows no second page."""
 EMPTY_FILE = "empty"
 """In place of a digest of its content."""
 BY_THE_NODES = " (by the nodes)"
@@ -41,6 +44,15 @@ def part_bytes_in(fingerprint: str) -> int:
 def claim_digest(name: str) -> str:
     """Stands for a prefix or a file's name from which IDs were made."""
     return xxh3_64_hexdigest(name.encode())
+
+
+def widened(made: MadeIds) -> MadeIds:
+    """As release 0.7.0 states files that do not fit a page: by one digest, for every name."""
+    if EVERY_FILE in made.files:
+        return made
+    files = {name: content for name, content in made.files.items() if content != EMPTY_FILE}
+    whole = xxh3_64_hexdigest(ascii(files).encode())
+    return MadeIds(prefix=made.prefix, files={EVERY_FILE: whole}, replace=made.replace)
 
 
 def makes_ids_of_urls(paths: Sequence[str], options: Options) -> bool:

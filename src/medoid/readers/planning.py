@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from medoid.api.collections import ImportPlan, MadeIds
+from medoid.api.importing import CLAIMS_A_PAGE, widened
 from medoid.api.tables import TableInfo
 from medoid.errors import BadRequest, Forbidden
 from medoid.readers.common_schema import common_id_column
@@ -103,6 +104,8 @@ def plan_import(
     schema = source.schema
     source.keep_only(list(compress(shards, ~is_passed)))
     made_ids = source.made_ids(replace)
+    if made_ids and len(made_ids.files) > CLAIMS_A_PAGE and not earlier.is_upgraded:
+        made_ids = widened(made_ids)
     if passed and not any(shard.rows for shard in source.files) and not (made_ids and made_ids.files):
         raise AllKnown(len(passed))
     if not plan:

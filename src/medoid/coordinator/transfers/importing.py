@@ -85,18 +85,6 @@ class _Import:
         self._submitted = running.created
         if not self._request.turn:
             raise Conflict("release 0.6.0 started this import, which cannot go on in this one: run it again")
-        try:
-            await self._run_in_turn()
-        except BadRequest:
-            await self._give_turn_back()
-            raise
-
-    async def _give_turn_back(self) -> None:
-        """A client that has taken it may yet read the files itself."""
-        if not self._request.asked.turn:
-            await self._data.imports.turns.give_back(self._info.collection, self._request.turn)
-
-    async def _run_in_turn(self) -> None:
         info, found = self._info, await self._run.decided("files", Examined, self._examine)
         info.known_files = found.known_files
         if (files := found.new) is None:

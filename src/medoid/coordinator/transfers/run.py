@@ -133,6 +133,8 @@ class Run:
         lease, name = int((await self._etcd.call("lease/grant", {"TTL": max(kept, 60)}))["ID"]), info.transfer
         ops = [TRANSFERS.put(name, without_report(info), lease), RUNNING.delete(name), DRIVERS.delete(name)]
         ops += [BLOBS.delete_under(transfer_blob(name)), HUSHED.delete(name), *also]
+        if info.kind == "import" and not info.import_id:
+            ops += await self.data.imports.turns.ending_with(info.collection, name)
         if info.folder and (held := await EXPORTING.get(self._etcd, digest_of(info.folder))):
             ops += [EXPORTING.delete(held.key), *map(PINS.delete, held.record.pins)]
         unreported = BLOBS.delete(report_blob(info.collection, name))

@@ -17,16 +17,14 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from medoid.api.collections import EVERY_FILE, BeginImport, MadeIds
-from medoid.api.importing import EMPTY_FILE, claim_digest
+from medoid.api.importing import CLAIMS_A_PAGE, claim_digest, widened
 from medoid.catalog.data import ID_CLAIMS, IMPORTS, Import, SnapshotRecord
 from medoid.catalog.etcd import Etcd, Op
 from medoid.catalog.tables import Stored
 from medoid.errors import HIDDEN, Conflict
-from medoid.readers.known import digest
 
 Claims = Sequence[Stored[dict[str, str]]]
 
-PAGE = 10_000  # names in one record
 _UNKNOWN = "?"  # a content that no file has
 _EVERY = claim_digest(EVERY_FILE)
 
@@ -60,8 +58,8 @@ class Taking:
 
     def add(self, key: str, place: int, name: str, text: str) -> None:
         """`place` is the file's among all, so that any copy of the request puts it on the same page."""
-        first = self.records.setdefault(key, {})
-        page = self.pages.setdefault(f"{key}+{place // PAGE:04}", _Page()) if place >= PAGE else first
+        first, number = self.records.setdefault(key, {}), place // CLAIMS_A_PAGE
+        page = self.pages.setdefault(f"{key}+{number:04}", _Page()) if number else first
         page[claim_digest(name)] = text
 
 
@@ -127,14 +125,6 @@ def forgetting(key: str) -> list[Op]:
 
 def _strays_key(key: str) -> str:
     return f"{key[:-6]}{turn_of(key) - 1:06}~"
-
-
-def widened(made: MadeIds) -> MadeIds:
-    """As release 0.7.0 states the same files, if they are many."""
-    if EVERY_FILE in made.files:
-        return made
-    whole = digest({name: content for name, content in made.files.items() if content != EMPTY_FILE})
-    return MadeIds(prefix=made.prefix, files={EVERY_FILE: whole}, replace=made.replace)
 
 
 async def claimed_names(store: Etcd, uid: str, prefix_digest: str) -> set[str]:

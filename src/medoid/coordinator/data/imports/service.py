@@ -10,7 +10,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from medoid.api.collections import EVERY_FILE, BeginImport, ColumnsRead, ImportInfo, MadeIds, Original
-from medoid.api.importing import files_in
+from medoid.api.importing import CLAIMS_A_PAGE, files_in
 from medoid.catalog.answers import Concluding
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import (
@@ -77,8 +77,8 @@ class Imports:
         revision at which it was `submitted`, since its turn is gone if an earlier driver has joined that one.
         """
         name, made = collection.name, request.made_ids
-        if made and len(made.files) > claims.PAGE and not await upgrade.is_finished(self._context, to=8):
-            request = replace(request, made_ids=claims.widened(made))
+        if made and len(made.files) > CLAIMS_A_PAGE:
+            await upgrade.require_finished(self._context, "a claim on so many files", to=8)
         turn = request.turn or await self._turn_for(collection, request)
         try:
             with_rows = (
@@ -115,7 +115,7 @@ class Imports:
             return set()
         head = (await self._sealer.seal(collection)).record
         among = partial(self._search.made_from, collection, head, made.prefix)
-        if len(names) > claims.PAGE and not await among([EVERY_FILE]):
+        if len(names) > CLAIMS_A_PAGE and not await among([EVERY_FILE]):
             return set()
         found = set[str]()
         for start in range(0, len(names), _NAMES_AT_ONCE):

@@ -19,7 +19,8 @@ from medoid.catalog.answers import Concluding
 from medoid.catalog.backups import no_restore
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import COLLECTIONS, IMPORTS, RESERVED, Collection, Import, Reserved
-from medoid.catalog.etcd import Compare, Op
+from medoid.catalog.etcd import Compare, Op, only_if
+from medoid.catalog.tables import Stored
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.imports.earlier import abandon_earlier
 from medoid.coordinator.data.imports.stages import discarding, id_in, import_id_of
@@ -33,6 +34,7 @@ T = TypeVar("T")
 
 MAX_IMPORTS = 999_999
 MAX_TURNS = 1_000  # that are open at once, since every seal reads them
+_FOR_TRANSFER = "transfer "  # and its ID: the source of its turn, until the import begins
 
 
 class Submitted(NamedTuple):
@@ -86,17 +88,16 @@ class Turns:
         """
         await self._quota.reserve(team, catalog=RECORD_BYTES)
         mark, is_upgraded = turn_mark(submitted), await is_finished(self._context, to=8)
-        source = f"transfer {submitted.transfer}" if submitted else ""
+        source = _FOR_TRANSFER + submitted.transfer if submitted else ""
 
         async def attempt() -> Turn | None:
             found = (await self._etcd.txn((), [COLLECTIONS.read(name), RESERVED.read(name)])).reads
             stored, reserved, draft = COLLECTIONS.one(found[0]), RESERVED.one(found[1]), None
             if uid and not (stored and stored.record.uid == uid):
                 raise NotFound(f"collection {name!r} has been dropped")
-            if source and (holder := stored or reserved):
-                for each in await IMPORTS.scan(self._etcd, holder.record.uid + "/"):
-                    if each.record.source == source:  # another copy of the request has taken it
-                        return Turn(id_in(each))
+            if submitted and (holder := stored or reserved):
+                if taken := await self._of_transfer(name, submitted.transfer):  # by a copy of the request
+                    return Turn(id_in(taken))
                 if mark.seen < (stored.created if stored else holder.revision):
                     raise Stale(f"another import into {name!r} has started since this request was sent")
             if stored:
@@ -146,10 +147,25 @@ class Turns:
         if next_one.turn > MAX_TURNS and len(await IMPORTS.scan(self._etcd, next_one.uid + "/")) >= MAX_TURNS:
             raise TooLarge(f"{MAX_TURNS:,} imports into {name!r} are under way: wait for some")
 
-    async def give_back(self, name: str, import_id: str) -> None:
-        """Unless its import has begun to write."""
+    async def _uid_of(self, name: str) -> str | None:
         found = (await self._etcd.txn((), [COLLECTIONS.read(name), RESERVED.read(name)])).reads
         holder = COLLECTIONS.one(found[0]) or RESERVED.one(found[1])
-        held = holder and await IMPORTS.get(self._etcd, f"{holder.record.uid}/{import_id}")
+        return holder.record.uid if holder else None
+
+    async def _of_transfer(self, name: str, transfer: str) -> Stored[Import] | None:
+        """The turn that was taken for it, unless its import has begun."""
+        found = await IMPORTS.scan(self._etcd, uid + "/") if (uid := await self._uid_of(name)) else ()
+        bare = (each for each in found if not each.record.stage)
+        return next((each for each in bare if each.record.source == _FOR_TRANSFER + transfer), None)
+
+    async def ending_with(self, name: str, transfer: str) -> list[Op]:
+        """For the transaction that ends a transfer. A client that has taken its turn may yet use that."""
+        held = await self._of_transfer(name, transfer)
+        return [only_if(*discarding(held, None))] if held else []
+
+    async def give_back(self, name: str, import_id: str) -> None:
+        """Unless its import has begun to write."""
+        uid = await self._uid_of(name)
+        held = uid and await IMPORTS.get(self._etcd, f"{uid}/{import_id}")
         if held and held.record.is_staged and not held.record.stage:
             await self._etcd.txn(*discarding(held, None))
