@@ -7,6 +7,9 @@ import pyarrow as pa
 import pytest
 
 from medoid.api.collections import BeginImport
+from medoid.catalog.data import HEADS
+from medoid.catalog.purges import PURGES
+from medoid.coordinator import upgrade
 from medoid.coordinator.purge.entries import Entries
 from medoid.errors import NotFound
 from medoid.node.naming import Named
@@ -160,6 +163,39 @@ def test_entries_that_a_lost_withdrawal_left_are_withdrawn_again(world, steward,
     assert (column(notes, HEAD), notes.snapshot().rows) == (left, len(left))
 
 
+def test_a_later_job_on_a_snapshot_with_the_rows_saves_no_entry_of_them(client, steward, rows):
+    rows.snapshot("old")
+    begin_purge(rows, [0])
+    rows.dedup(0.9, snapshot="old", save_as=(unique := f"{rows.name}-unique"))
+    steward.until()
+    assert sorted(column(client.collection(unique), HEAD)) == [*range(1, 8)]
+
+
+def test_during_an_upgrade_only_the_entries_with_a_purged_value_wait(cluster, steward, rows, notes):
+    async def laggards(_, to):
+        return ["laggard"] * (to == 8)
+
+    def state():
+        (purge,) = [each.record for each in asyncio.run(purges()) if not each.record.part_of]
+        return purge.info.state, purge.info.waits_for_annotations
+
+    async def purges():
+        async with cluster.etcd() as store:
+            assert all(each.record.least_format < 8 for each in await HEADS.scan(store, notes.info.uid))
+            return await PURGES.scan(store)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(upgrade, "_finish", laggards)
+        begin_purge(rows, [3])
+        steward.until()
+        assert column(notes, HEAD) == {1: 0, 2: 0}
+        begin_purge(rows, [0])
+        steward.do(*["purge"] * 4)
+        assert state() == ("erasing", [notes.name])
+    steward.until()
+    assert column(notes, HEAD) == {}
+
+
 class TestWithARestore:
     @pytest.fixture
     def cluster(self, start_cluster):
@@ -199,3 +235,15 @@ class TestWithARestore:
         steward.take_over().until()
         staged(notes := cluster.client().collection(notes.name), entries)()
         assert column(notes, HEAD) == {0: 5, 2: 0, 3: 3}
+
+    @pytest.mark.xfail(strict=True, reason="the restored purge withdraws anew, after every backup's epochs")
+    def test_a_restore_leaves_later_entries_in_another_backup(self, cluster, steward, rows, notes, tmp_path):
+        back_up(cluster, tmp_path / "earlier")
+        begin_purge(rows, [0])
+        notes.insert([2], representative=[0])
+        back_up(cluster, tmp_path / "later")
+        for name in "earlier", "later":
+            lose_catalog(cluster)
+            cluster.run("catalog", "restore", tmp_path / name)
+            steward.take_over().until()
+        assert column(cluster.client().collection(notes.name), HEAD) == {2: 0, 3: 3}

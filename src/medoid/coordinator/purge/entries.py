@@ -14,6 +14,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
+from medoid.api.collections import Write
 from medoid.api.purges import MOST_NAMED, PurgeInfo
 from medoid.catalog.data import COLLECTIONS, Collection
 from medoid.catalog.holds import Identity
@@ -28,6 +29,7 @@ from medoid.coordinator.purge.reach import Kept
 from medoid.coordinator.purge.service import encode_list, ids_for
 from medoid.errors import Error, Unavailable
 from medoid.rows.schema import ID
+from medoid.storage.preparing import IdsToDelete
 
 log = logging.getLogger(__name__)
 
@@ -154,7 +156,9 @@ class Entries:
 
     async def _follow(self, stored: Stored[Purge], annotation: _Annotation, found: _Part) -> Stored[Purge]:
         """Start a purge of the entries, and note that, in one step."""
-        await upgrade.require_finished(self._data.context, "erasing its entries", to=8)
+        if found.columns:
+            await upgrade.require_finished(self._data.context, "erasing its entries", to=8)
+        withdraws = await upgrade.is_finished(self._data.context, to=8)
         purge, identity = stored.record, annotation.identity
         names = sorted({*purge.info.annotations, identity.name})[:MOST_NAMED]
         purge = replace(purge, info=replace(purge.info, annotations=names))
@@ -166,14 +170,18 @@ class Entries:
             through=found.through,
             at=0,
             part_of=stored.key,
-            withdraws=True,
+            withdraws=withdraws,
             columns=found.columns,
         )
         listed = encode_list(part, found.wanted)  # unbounded, for a backup from before the withdrawal
         part = replace(part, bounded=found.through < EVERY_EPOCH)
         async with self._data.blobs.staged({ids_name(part.key): listed}) as (in_time, named):
             ops = [PURGES.put(stored.key, purge), PURGES.put(part.key, part), *named]
-            if not (await self._etcd.txn([PURGES.unchanged(stored), *in_time], ops)).succeeded:
+            along = [PURGES.unchanged(stored), *in_time], ops
+            if annotation.stored and not withdraws:  # a purge of IDs, as release 0.7.0 knows it
+                delete = IdsToDelete(found.wanted[ID])
+                await self._data.intake.write(annotation.stored, Write(), delete, 0, "", along=along)
+            elif not (await self._etcd.txn(*along)).succeeded:
                 raise Unavailable("its list came too late, or its record has changed meanwhile")
         return await self._as_written(purge)
 
