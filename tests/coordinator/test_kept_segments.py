@@ -57,7 +57,18 @@ async def test_no_sound_segment_goes_for_a_base_that_is_gone(listed_after):
     assert await listed_after(tablet(lost=1, sound=3), replace(fallback, erased=5)) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/second-outage-has-no-base.md")
 async def test_a_segment_that_was_repaired_after_a_purge_stays(listed_after):
     fallback = replace(keeping(tablet(old=1, lost=3)), erased=5)
     assert await listed_after(tablet(lost=1, repaired=3), fallback) == ["old", "repaired"]
+    assert await listed_after(tablet(lost=1, repaired=3), replace(fallback, unknown=4)) != ["old", "repaired"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/rows-repaired-after-a-purge-are-given-up.md"
+)
+async def test_a_segment_that_was_repaired_after_a_purge_outlives_a_later_merge(listed_after):
+    before = replace(keeping(tablet(old=1, lost=3)), erased=5)
+    fallback = Fallbacks(None, Mock(**{"domains.machines": set}))._keeping(
+        before, formers_of(tablet(lost=1, repaired=3), EPOCH)
+    )
+    assert await listed_after(tablet(lost=1), fallback) == ["old", "repaired"]

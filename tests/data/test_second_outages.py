@@ -90,3 +90,28 @@ def test_repaired_rows_outlive_a_fold_a_split_and_a_purge(start_cluster, is_wipe
     give_up(folded, [*gone, 2002])
     give_up(split, [*gone, *range(3000, 3200)])
     assert len(give_up(purged, gone).purges) == 1
+
+
+@pytest.mark.parametrize("is_back", [False, True], ids=["in the outage", "after it"])
+def test_rows_that_a_purge_rewrote_stay_once_repaired_and_its_own_rows_stay_away(start_cluster, is_back):
+    cluster, steward = stepped(start_cluster, 3)
+    (points := Tracked(cluster, partitions=1, dim=128)).insert(LARGE)
+    points.snapshot("large")
+    cluster.kill("node-2")
+    points.insert(range(2000, 2010))
+    points.delete([7])
+    points.snapshot("small")
+    if is_back:
+        cluster.up()
+        cluster.client().status()
+        points.delete([8])
+        cluster.kill("node-2")
+    start_purge(points, [5, 7, 8, 2005])
+    forget(points, (), *points.snapshots)
+    steward.until("collecting", "waiting")
+    large = max(files_of(points), key=lambda file: file.size).name
+    cluster.up()
+    repair_all_but(steward, {large}, points)
+    lose_disks(cluster)
+    report = give_up(points, [])
+    assert (report.rows, len(report.purges)) == (0, 1)

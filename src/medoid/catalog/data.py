@@ -84,6 +84,13 @@ class Judged(msgspec.Struct, frozen=True, omit_defaults=True):
     def bare(self) -> "Judged":
         return msgspec.structs.replace(self, recipe=None, earlier=())
 
+    def voided(self, since: int | None = None) -> "Judged":
+        """No verdict stands. With `since`, they still do in the annotation's epochs before that one."""
+        void = msgspec.structs.replace(self, epoch=0)
+        if since is None:
+            return void
+        return msgspec.structs.replace(void, since=since, earlier=(*self.earlier, self.bare))
+
     def at(self, epoch: int) -> "Judged":
         """Of the annotation."""
         return next((each for each in (self, *self.earlier[::-1]) if each.since <= epoch), self)

@@ -21,6 +21,7 @@ from medoid.catalog.clock import floor_allows
 from medoid.catalog.data import (
     BATCHES,
     BLOBS,
+    COLLECTIONS,
     HEADS,
     IMPORTS,
     LAST_JOBS,
@@ -216,7 +217,9 @@ class _Steps:
     async def spare_layout(self, head: Stored[Head], spare: Layout) -> None:
         """The next round sees to any of its segments that are lost too."""
         async with self._data.clock.stamp() as stamp:
-            await self._publish(head, head.record, spare, lambda _: True, stamp, files=1)
+            await self._publish(
+                head, head.record, spare, lambda _: True, stamp, has_every_write=True, files=1
+            )
 
     async def layout(
         self, missing: Missing, survey: Survey, listing: Listing, remains: Remains, keep_outdated: bool
@@ -256,11 +259,20 @@ class _Steps:
             went: dict[str, Any] = {"files": missing.lacks_layout + len(missing.segments)}
             if head.epoch not in whole:
                 salvage = Salvage(data, self._collection, head, stamp)
-                left = await salvage.replayed(layout, mended, remains, replay.may_revive)
+                left = await salvage.replayed(
+                    layout, mended, remains, replay.may_revive, await replay.outdated()
+                )
                 head, layout = left.head, left.layout
                 went |= {"partitions": left.partitions, "doubtful": left.doubtful}
             await self._publish(
-                old, head, layout, whole.__contains__, stamp, undone=replay.may_revive, **went
+                old,
+                head,
+                layout,
+                whole.__contains__,
+                stamp,
+                replay.has_every_write,
+                undone=replay.may_revive,
+                **went,
             )
 
     async def segments(self, missing: Missing, remains: Remains, needs_lists: bool) -> None:
@@ -269,7 +281,8 @@ class _Steps:
         async with data.clock.stamp() as stamp:
             salvage = Salvage(data, collection, missing.head.record, stamp)
             left = await salvage.without(surveyed, missing.segments, remains, needs_lists)
-            went = {"files": len(missing.segments), "partitions": left.partitions, "doubtful": left.doubtful}
+            went: dict[str, Any] = {"files": len(missing.segments), "partitions": left.partitions}
+            went["doubtful"] = left.doubtful
             # Repair is busy after a loss, and changes the layout faster than a large one is counted again.
             for _ in range(_ROUNDS):
                 now = await data.layouts.head(collection)
@@ -293,23 +306,52 @@ class _Steps:
         layout: Layout,
         is_whole: Callable[[int], bool],
         stamp: int,
+        has_every_write: bool = False,
         **went: Any,
     ) -> None:
-        """Snapshots are retired before their rows go, so that none ever changes."""
+        """Snapshots are retired before their rows go, so that none ever changes.
+
+        Checksums cover only live rows, so they cannot show that a delete of absent IDs is still there.
+        """
         as_of, same = self._etcd.revision, HEADS.unchanged(old)
         await self._retire(is_whole, same)
         when = [same, floor_allows(stamp), SNAPSHOTS.none_under(self._under, as_of)]
         _, ops = await self._data.layouts.staged(self._collection.uid, old.record, head, layout, stamp)
-        if head.epoch > old.record.epoch:
-            await self._stop_imports(same)
+        takes_rows = head.epoch > old.record.epoch
+        if takes_rows or not has_every_write:
+            still, more = await self._consequences(old, takes_rows, bool(went.get("undone")))
+            when, ops = when + still, ops + more
+        if takes_rows:
             when.append(PURGES.none_under(self._under, self._etcd.revision))
-            ops += [ROWS_GONE.put(self._under, RowsGone()), KNOWN_FILES.delete_under(self._under)]
+            ops.append(ROWS_GONE.put(self._under, RowsGone()))
             ops += releasing(self._collection.uid)  # it would bring back what goes here
             for purge in await PURGES.scan(self._etcd, self._under):
                 if purge.record.bounded and not purge.record.is_sealed_by(old.record.epoch):
                     # Its delete was to start the next epoch, and now starts the one after.
                     ops.append(PURGES.put(purge.key, replace(purge.record, bounded=False)))
         await self._commit(when, ops, rows=max(old.record.rows - head.rows, 0), **went)
+
+    async def _consequences(
+        self, old: Stored[Head], takes_rows: bool, revives: bool = False
+    ) -> tuple[list[Compare], list[Op]]:
+        """Of any lost write, for the transaction that gives it up. Rows change in the epoch after `old`."""
+        same, uid = HEADS.unchanged(old), self._collection.uid
+        await self._stop_imports(same)
+        if not takes_rows:
+            return [], []
+        when, ops = [], [KNOWN_FILES.delete_under(self._under)]
+        for stored in await COLLECTIONS.scan(self._etcd):
+            if not (judged := (each := stored.record).judged) or not judged.epoch:
+                continue
+            if each.uid == uid:
+                when.append(COLLECTIONS.unchanged(stored))
+                voided = judged.voided(since=old.record.epoch + 1)
+                ops.append(COLLECTIONS.put(stored.key, replace(each, judged=voided)))
+            elif (revives and uid == each.links[ID].uid) or (judged.recipe and uid in judged.recipe.epochs):
+                # An epoch no longer says when a row became current.
+                voiding = COLLECTIONS.put(stored.key, replace(each, judged=judged.voided()))
+                await self._commit([same, COLLECTIONS.unchanged(stored)], [voiding])
+        return when, ops
 
     async def _stop_imports(self, same: Compare) -> None:
         """The unfinished ones could no longer give way to a lost write."""
@@ -378,7 +420,8 @@ class _Steps:
             return await self._commit(when, ops + passed_over, files=1, writes=[write])
         if ids is None and head.record.rows and not keep_outdated:
             raise _unknown_ids(collection)
-        await self._stop_imports(when[0])
+        still, more = await self._consequences(head, takes_rows=bool(ids))
+        when, ops = when + still, ops + more
         kind: Any = "unknown" if contents is None else "delete" if contents.deletes else "insert"
         write = LostWrite(kind=kind, rows=rows, dropped=None if ids is None else len(ids))
         if not ids:

@@ -22,7 +22,7 @@ from medoid.coordinator.data.writes.epochs import Epochs
 from medoid.coordinator.losses.finding import Missing
 from medoid.coordinator.losses.gaps import Filled, Gap, filled, gaps_of, is_within, overlap
 from medoid.coordinator.losses.relisting import Relisted, counted
-from medoid.coordinator.losses.stand_ins import delete_of, touched
+from medoid.coordinator.losses.stand_ins import delete_of, prints_of, touched
 from medoid.coordinator.upkeep.survey import Survey
 
 
@@ -48,6 +48,8 @@ class Replay:
         self._gaps: set[Gap] = set()
         self._steps: dict[int, list[Write]] = {}
         self._lacks_batches = False
+        self._erased: dict[int, list[Write]] = {}
+        """The steps whose tombstones a purge may have taken out of the segments that stay."""
 
     @staticmethod
     async def find(
@@ -61,8 +63,7 @@ class Replay:
         if fallback is None:
             return None
         if harmed := missing.layout:
-            each_ones = (gaps_of(each, missing.segments, epoch, fallback.erased) for each in harmed.tablets)
-            gaps = {at: own for at, own in enumerate(each_ones) if own}
+            gaps = {}
         elif found:
             harmed, gaps = found.layout, {at: [range(epoch + 1)] for at in found.unproven}
         else:
@@ -70,14 +71,38 @@ class Replay:
             harmed = await homed(data.replicas, uid, tablets)
             gaps = {at: [range(epoch + 1)] for at in range(len(harmed.tablets))}
         steps, useful = await STEPS.scan(data.context.etcd, uid + "/"), []
-        for base in reversed(fallback.bases if gaps else ()):
-            await (replay := Replay(data, missing, fallback, harmed, base))._gather(survey, gaps, steps)
+        for base in reversed(fallback.bases):
+            replay = Replay(data, missing, fallback, harmed, base)
+            if missing.layout:
+                erased = replay._unexplained(survey, steps)
+                each_ones = (gaps_of(each, missing.segments, epoch, erased) for each in harmed.tablets)
+                gaps = {at: own for at, own in enumerate(each_ones) if own}
+            if not gaps:
+                break
+            await replay._gather(survey, gaps, steps)
             unsaved = {each.file.name for tablet in replay._tablets for each in tablet.unsaved}
             if unsaved - missing.segments:  # it has nothing to put in a sound segment's place
                 continue
             if replay._saved or (or_empty and not replay._lacks_segments):
                 useful.append(replay)
         return min(useful, key=lambda it: (it._lacks_segments, it._lacks_batches, -it._saved), default=None)
+
+    def _unexplained(self, survey: Survey, steps: list[Stored[list[Write]]]) -> int:
+        """The last epoch of which a purge may have taken tombstones, unless the steps say which."""
+        erased, since = self._fallback.erased, self._base.epoch
+        found = {epoch: each.record for each in steps if since < (epoch := epoch_of(each.key)) <= erased}
+        files = (each.batch.file for writes in found.values() for each in writes if each.batch)
+        if self._fallback.unknown > since or not all(survey.as_shown(each).holders for each in files):
+            return erased
+        self._erased = found
+        return min(erased, since)
+
+    async def outdated(self) -> dict[int, bytes]:
+        """For each of some epochs, the fingerprints of older rows that `run` may have brought back."""
+        return {
+            epoch: b"".join([await prints_of(self._data, each) for each in writes])
+            for epoch, writes in self._erased.items()
+        }
 
     async def _gather(
         self, survey: Survey, gaps: dict[int, list[Gap]], steps: list[Stored[list[Write]]]

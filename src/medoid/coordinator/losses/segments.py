@@ -24,7 +24,7 @@ from medoid.rows.digest import MODULUS
 from medoid.rows.ipc import encode_table
 from medoid.rows.schema import HASH, ID
 from medoid.storage import writes
-from medoid.storage.recounting import fingerprints
+from medoid.storage.recounting import fingerprints, united
 
 _DROPPED_AT_ONCE = 4  # tablets, whose IDs pass through this process
 
@@ -108,16 +108,27 @@ class Salvage:
         return rest._replace(doubtful=sum(rows - rest.layout.tablets[at].rows for at, rows in found.items()))
 
     async def replayed(
-        self, layout: Layout, mended: dict[int, Filled], remains: Remains, may_revive: bool
+        self,
+        layout: Layout,
+        mended: dict[int, Filled],
+        remains: Remains,
+        may_revive: bool,
+        known: dict[int, bytes],
     ) -> Remainder:
-        """Where a fallback lacked a write, the lost segment's list still says which older rows must go."""
+        """Where a fallback lacked a write, the lost segment's list still says which older rows must go.
+
+        So do the fingerprints that are `known` of some epochs.
+        """
 
         async def mend(at: int) -> tuple[int, Tablet]:
-            tablet, unsaved, outdated = layout.tablets[at], mended[at].unsaved, {}
+            tablet, unsaved = layout.tablets[at], mended[at].unsaved
+            outdated: dict[int, bytes | None] = {
+                epoch: own for epoch, each in known.items() if (own := united([each], tablet.span))
+            }
             for each in mended[at].gone if may_revive else unsaved:
                 prints = await remains.outdated(each, tablet.span)
                 if prints or (prints is None and each in unsaved):
-                    outdated[each.first_epoch] = prints
+                    outdated[each.first_epoch] = prints and prints + (outdated.get(each.first_epoch) or b"")
             return at, await self._deleting(tablet, self._head.epoch + 1, outdated)
 
         rest = await self.next_epoch(layout, dict(await all_of(map(mend, mended))))

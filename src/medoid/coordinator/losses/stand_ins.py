@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from medoid.catalog.data import Batch, Collection, Head
+from medoid.catalog.fallbacks import Write
 from medoid.catalog.layout import Layout
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.plane import Data
@@ -13,7 +14,10 @@ from medoid.coordinator.data.recounts import Recounter
 from medoid.coordinator.data.search import by_tablet
 from medoid.coordinator.data.writes.epochs import Epochs
 from medoid.net.loops import all_of
-from medoid.rows.schema import ID
+from medoid.protocol.fetching import fetch_many, fetch_slices
+from medoid.rows.placement import Span
+from medoid.rows.schema import HASH, ID
+from medoid.storage.batch import read_piece, sections_for
 from medoid.storage.preparing import IdsToDelete, Shape, prepare
 from medoid.storage.recounting import fingerprints, least_hashes
 
@@ -30,6 +34,19 @@ async def touched(data: Data, head: Head, layout: Layout, prints: bytes) -> pa.C
     return pa.chunked_array(
         [chunk for each in found for chunk in each[ID].chunks], head.schema.arrow().field(ID).type
     )
+
+
+async def prints_of(data: Data, write: Write) -> bytes:
+    """The fingerprints of its IDs."""
+    if (batch := write.batch) is None:
+        return write.prints
+    await data.replicas.know([batch.file])
+    peers, file = data.context.peers, data.replicas.ref(batch.file)
+    if batch.bulk:
+        (rows,) = await fetch_slices(peers, {file: (Span(),)}, [HASH], file.size, True)
+        return fingerprints(rows.lent(rows.rows_of(Span())).full[HASH].to_numpy())
+    (sections,) = await fetch_many(peers, [file], sections_for(0, 0), file.size)
+    return fingerprints(table[HASH].to_numpy()) if (table := read_piece(sections)) else b""
 
 
 async def dropped_by(
