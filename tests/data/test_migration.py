@@ -6,8 +6,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from medoid.api.collections import Write
-from medoid.api.importing import NOT_WHOLE
+from medoid.api.collections import BeginImport, Write
 from medoid.catalog.backups import RESTORE, Progress
 from medoid.catalog.data import COLLECTIONS, IMPORTS, Import
 from medoid.catalog.segment_names import OLD_SEGMENTS
@@ -70,10 +69,13 @@ async def test_an_earlier_releases_import_is_abandoned_and_named_without_its_pas
     assert not [each for each in await store.scan("") if b"secret" in each.value]
     (note,) = (await data.health()).notes
     assert f"keep their rows: {import_id} into old" in note
-    with pytest.raises(Conflict, match=f"the upgrade has abandoned import {import_id}.*{NOT_WHOLE}"):
+    with pytest.raises(Conflict, match=f"import {import_id} cannot be resumed: an upgrade"):
         await data.commits.finish(old, import_id)  # its client, which has outlived the upgrade
+    with pytest.raises(Conflict, match=f"medoid imports abandon old {import_id}"):
+        await data.imports.begin(old, BeginImport(fingerprint="f"))
     await data.imports.abandon(old, import_id)
     assert not (await data.health()).notes
+    await data.imports.begin(old, BeginImport(fingerprint="f"))
 
 
 async def test_an_annotation_that_an_earlier_release_has_half_saved_takes_no_write_and_goes(data, uid):

@@ -56,12 +56,15 @@ class Loader(Tenant):
         until_done(lambda: user.job(request, name, recompute=True))
 
     def _draw_files(self, rng, files, may_overlap):
-        """Two or three new ones, and at times an old one with other rows."""
+        """Two or three new ones, and at times an old one with other rows, which withdraws no correction."""
         names = [f"{len(files) + number:02}.parquet" for number in range(rng.choice([2, 3]))]
         names = rng.sample(list(files), bool(files) and rng.random() < 0.5) + names
         unused = iter(rng.sample(range(PERMANENT, 2 * self._shape.rows), 2 * self._shape.rows - PERMANENT))
         shared = list(itertools.islice(unused, 30 * may_overlap))
         new = {name: shared + list(itertools.islice(unused, rng.choice(_SIZES))) for name in names}
+        for name in new.keys() & files.keys():
+            earlier = {number for other in files if other < name for number in files[other]}
+            new[name] = list(dict.fromkeys([*filter(earlier.__contains__, files[name]), *new[name]]))
         return new if files else new | {names[0]: list(range(PERMANENT)) + new[names[0]]}
 
     def _import(self, rng, way, new, files):

@@ -10,6 +10,7 @@ from medoid.catalog.data import COLLECTIONS, LEFT_IMPORTS, SNAPSHOTS
 from medoid.coordinator.data.fencing.generations import TAKEN_BY_RELEASE_4
 from tests.golden import folder, succeeded
 from tests.support.bare_http import plain
+from tests.support.cluster import eventually
 from tests.support.fenced_node import node, served, status_for_release_3
 from tests.support.purging import scan
 from tests.support.stored import reopen, rows
@@ -34,7 +35,8 @@ def succession():
 def assert_whole(cluster):
     assert rows(cluster, "noted", "whole") == succeeded.ROWS
     assert cluster.client().collection("noted").snapshot().digest == ANSWERS["digest"]
-    assert plain(cluster, *succeeded.BEGIN_IMPORT).json()["parts"] == []  # the stored import is abandoned
+    eventually(lambda: scan(cluster, LEFT_IMPORTS), what="the migration")
+    assert "an upgrade has ended it" in plain(cluster, *succeeded.BEGIN_IMPORT).json()["error"]
     assert [each.record for each in scan(cluster, LEFT_IMPORTS)] == ["arriving"]
     assert cluster.client().collection("arriving").snapshot().rows == 1
     assert {each.key: each.record.id_columns for each in scan(cluster, COLLECTIONS)}["arriving"] == ["sample"]

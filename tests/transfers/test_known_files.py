@@ -194,14 +194,3 @@ def test_a_file_is_known_in_the_version_of_the_later_turn(client, name, shared, 
     before(monkeypatch, "finish_import", replace_it)
     load(read_by="client")
     assert (load().known_files, column(client.collection(name))) == (1, dict.fromkeys(range(1, 9), 2))
-
-
-@pytest.mark.parametrize("read_by", ["client"])
-def test_a_correction_that_is_withdrawn_stays_until_a_full_import(client, name, shared, load):
-    write(shared / "0.parquet", range(20), 0)
-    for ids in [19, 20], [20]:
-        write(shared / "1.parquet", ids, 1)
-        load(as_given=True)
-    assert column(client.collection(name))[19] == 1
-    load(skip_known=False)
-    assert column(client.collection(name))[19] == 0

@@ -10,6 +10,8 @@ import msgspec
 from medoid.errors import without_credentials
 
 TableKind = Literal["Lance", "Delta", "Iceberg"]
+NO_PIECES = "none"
+"""For `adds_to`, if the collection has only rows that were read from the table's files as plain ones."""
 MOST_TURNS = 2_000  # that a record lists
 _Word = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]{0,64}\Z")]
 

@@ -152,5 +152,7 @@ def folder_taken(by: TransferInfo) -> Conflict:
 class KnownFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     marks: dict[_Mark, _Mark]
     """For a digest of each file's place, one of its version."""
+    passed: dict[_Mark, _Mark] = {}
+    """The same of the known files that an import passes over."""
     seen: Any = None
     """Clients of release 0.6.0 send it. It has no effect."""

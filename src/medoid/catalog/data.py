@@ -405,8 +405,8 @@ PARTS = Table("parts/", Receipt, InBackup.SAVED, by_uid=True, field="parts")
 # uid/import/request; the deletes that an unfinished import has made
 IMPORT_DELETES = Table("import-deletes/", Receipt, InBackup.SAVED, by_uid=True)
 REPEATS = Table("repeated-parts/", Receipt, InBackup.SAVED, by_uid=True)  # only release 0.6.0 wrote it
-# uid/import; the name of the collection in which an earlier release's import was abandoned. Leased for a week
-LEFT_IMPORTS = Table("left-imports/", str, InBackup.DROPPED, by_uid=True)
+# uid/import; the collection's name, for an import that an upgrade has ended, until a user abandons it
+LEFT_IMPORTS = Table("left-imports/", str, InBackup.SAVED, by_uid=True)
 # uid/import; leased for the request window
 FINISHED_IMPORTS = Table("finished-imports/", Import, InBackup.DROPPED, by_uid=True)
 # uid/; the last to end, whose revision stops a late "begin".

@@ -43,6 +43,15 @@ class Marks(msgspec.Struct, frozen=True):
     packed: bytes
     """For each file, 8 bytes that stand for its place and 8 for its version."""
 
+    @property
+    def marks(self) -> dict[str, str]:
+        words = self.packed.hex(" ", 8).split()
+        return dict(zip(words[::2], words[1::2], strict=True))
+
+
+class PassedMarks(Marks, frozen=True):
+    least_format: ClassVar[int] = 8
+
 
 class Abandoned(Marks, frozen=True):
     """Release 0.5.0 would take the marks beside it for those of a finished import."""
@@ -74,9 +83,11 @@ RUNNING = Table("running-transfers/", str, InBackup.DROPPED)
 HUSHED = Table("hushed-transfers/", bool, InBackup.DROPPED)
 DRIVERS = Table("transfer-drivers/", str, InBackup.DROPPED)  # transfer; leased to a coordinator
 EXPORTING = Table("exporting/", Exporting, InBackup.DROPPED)  # digest of the folder's URL
-# uid/import/number. They count once that import is finished. Of an earlier release's, an empty one may say:
+# uid/import/number. They count once that import is finished. Of an earlier release's, a name may say:
 ABANDONED, RUN_AFTER = "abandoned", "run-after-"
 KNOWN_FILES = Table("known-files/", Marks, InBackup.SAVED, by_uid=True)
+# uid/import/digest; the known files that it passes over, for as long as it or an earlier import is unfinished
+PASSED_FILES = Table("passed-files/", PassedMarks, InBackup.SAVED, by_uid=True)
 
 
 def transfer_blob(transfer: str, what: str = "") -> str:

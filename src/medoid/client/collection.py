@@ -433,8 +433,8 @@ class Collection:
         """Those of Lance, Delta or Iceberg that have been imported, each with its last version."""
         return self._call("GET", "tables", reply=list[TableInfo])
 
-    def note_files(self, import_id: str, marks: dict[str, str]) -> None:
-        self._call("POST", "imports", import_id, "files", message=KnownFiles(marks))
+    def note_files(self, import_id: str, marks: dict[str, str], passed: dict[str, str] | None = None) -> None:
+        self._call("POST", "imports", import_id, "files", message=KnownFiles(marks, passed or {}))
 
     def finish_import(
         self, import_id: str, sent: Sent | None = None, skipped: Sequence[int | str] = ()

@@ -81,7 +81,8 @@ class FileImport:
             return done
         if (source := planned.source).tables and not self.turn:
             raise Conflict("a table can be imported once the cluster has been upgraded")
-        source.tell()
+        if not planned.is_idle:
+            source.tell()
         spelled = [shown(path) if "://" in path else os.path.abspath(path) for path in paths]
         if isinstance(paths[0], InPython) and not source.tables:  # nothing else tells two of them apart
             spelled.append(planned.plan.input)
@@ -92,12 +93,9 @@ class FileImport:
             plan=planned.plan,
             turn=self.turn,
         )
-        running = Import(
-            self.transport, target(source), begin, source.columns_read, source.files[0].vectors.file
-        )
+        running = Import(self.transport, target(source), begin, source.columns_read, planned.first)
         self.is_turn_used = True
-        if len(source.files) <= MAX_FILES:
-            running.note_files(planned.marks)
+        running.note_files(planned.marks if len(source.files) <= MAX_FILES else {}, planned.passed)
         places = feeds_of(source.recipe, [shard.rows for shard in source.files], running.part_bytes)
         feeds = [partial(_feed, source, own, running.part_bytes) for own in places]
         done = running.run(feeds, source.expected_rows, progress, source)
@@ -113,7 +111,7 @@ class FileImport:
 
     def _look_back(self, into: Schema | None, claimed: set[str]) -> Earlier:
         if not self.found:
-            return Earlier(into)
+            return Earlier(into, is_upgraded=self.is_upgraded)
         # In this order, so that an import which ends just now is seen in one or the other.
         plans = [each.plan for each in self.found.imports() if each.plan]
         known = self.found.known_files() if self.skip_known or claimed else {}

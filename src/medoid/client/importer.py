@@ -13,6 +13,7 @@ import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from itertools import islice
 from pathlib import Path
 from typing import Self
 
@@ -32,7 +33,7 @@ from medoid.api.importing import (
     unfinished_note,
 )
 from medoid.api.tables import TableVersion
-from medoid.api.transfers import TransferInfo
+from medoid.api.transfers import MAX_FILES, TransferInfo
 from medoid.client.collection import Collection
 from medoid.client.transport import Transport
 from medoid.client.window import Window
@@ -128,11 +129,16 @@ class Import:
         if self._info.restaged:
             _log.warning(restaged_note(self._info.import_id))
 
-    def note_files(self, marks: dict[str, str]) -> None:
+    def note_files(self, marks: dict[str, str], passed: dict[str, str]) -> None:
         """Before it is run."""
         try:
             with suppress(NotFound):  # it has ended
                 self._collection.note_files(self._info.import_id, marks)
+                for start in range(0, len(passed), MAX_FILES):
+                    some = dict(islice(passed.items(), start, start + MAX_FILES))
+                    self._collection.note_files(self._info.import_id, {}, some)
+        except Conflict:  # it has been discarded, or cannot go on
+            raise
         except (Error, KeyboardInterrupt) as error:
             raise self._explained(error) from None
 

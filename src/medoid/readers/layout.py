@@ -64,6 +64,8 @@ class Layout:
         self._tables: dict[File, Reader | BadRequest] = {}
         self.one_by_one, self._doubted = set[File](), list[File]()
         self.tables: list[Table] = []
+        self.listed: list[File] = []
+        """All the files in the tables' folders."""
         if objects := [each for each in paths if isinstance(each, InPython)]:
             if len(paths) > 1:
                 raise BadRequest("give one table or data set at a time")
@@ -77,6 +79,7 @@ class Layout:
         found, given = (list(chain(*own)) for own in (by_path[: len(paths)], by_path[len(paths) :]))
         self.tables = tables_among(found, options.table_version, confinement, options.as_given)
         if self.tables or options.table_version is not None:
+            self.listed = [file for each in found for file in each.files]
             self._take_pieces(options, metadata, [])
             return
         doubted = [] if options.as_given else self._doubted

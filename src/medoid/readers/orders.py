@@ -54,6 +54,7 @@ class Input(msgspec.Struct, frozen=True, kw_only=True):
     notes: list[str]
     plan: ImportPlan | None = None
     left_out_columns: list[str] | None = None
+    passed: dict[str, str] = {}
 
 
 class Examined(msgspec.Struct, frozen=True):

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from medoid.readers.questions import Question
 from medoid.readers.recipe import Recipe
+from medoid.readers.repeats import Sample
 from medoid.readers.shard import Shard
 from medoid.rows.placement import hash_ids
 from medoid.rows.schema import ID
@@ -76,6 +77,18 @@ class Overlaps:
                 is_lost |= pc.is_in(pa.chunked_array(keys), _keys(answer)).to_numpy() & (owners < place)
             for place in map(int, np.unique(owners[is_lost])):
                 yield place, is_lost[slice(*owners.searchsorted([place, place + 1]))]
+
+    def hashes_of(self, place: int) -> np.ndarray:
+        """In the order of its rows."""
+        return Sample(self._recipe, 1, False).of([self._shards[place]], self._pool)[0][0]
+
+    def are_before(self, hashes: np.ndarray, place: int) -> np.ndarray:
+        """For each, whether a shard before that one has it."""
+        found = np.zeros(len(hashes), bool)
+        for _, answer in self._answers(Hashes(self._recipe), range(place)):
+            if len(others := np.frombuffer(answer, np.uint64)):
+                found |= others[np.minimum(others.searchsorted(hashes), len(others) - 1)] == hashes
+        return found
 
     def _held(self, group: Sequence[int]) -> tuple[np.ndarray, np.ndarray]:
         """Their hashes in order, and the shard of each. Of equal ones, the earliest shard's comes first."""

@@ -3,6 +3,7 @@
 Every rule about the input as a whole sees all its files. Only then are the known ones passed over.
 """
 
+import secrets
 from collections.abc import Collection, Sequence
 from concurrent.futures import Executor
 from itertools import compress
@@ -13,11 +14,12 @@ import numpy as np
 
 from medoid.api.collections import ImportPlan, MadeIds
 from medoid.api.importing import CLAIMS_A_PAGE, widened
-from medoid.api.tables import TableInfo
+from medoid.api.tables import NO_PIECES, TableInfo
 from medoid.errors import BadRequest, Forbidden
 from medoid.readers.common_schema import common_id_column
+from medoid.readers.corrections import marks_of_corrections, refuse_withdrawn
 from medoid.readers.earlier_names import adopted_marks, keep_spelling
-from medoid.readers.files import PathLike, UrlToFs
+from medoid.readers.files import File, PathLike, UrlToFs
 from medoid.readers.guessed_types import refuse_types_of_bad_rows
 from medoid.readers.known import SPOILED, Known, digest, marks_of, version_known
 from medoid.readers.layout import Layout
@@ -25,7 +27,13 @@ from medoid.readers.options import ReadOptions
 from medoid.readers.overlaps import Overlaps
 from medoid.readers.shard import LeftOut
 from medoid.readers.source import Source, checked_source, lay_out
-from medoid.readers.tables.succession import Following, as_addition, digest_of_pieces, import_of
+from medoid.readers.tables.succession import (
+    Following,
+    as_addition,
+    digest_of_pieces,
+    import_of,
+    marks_as_files,
+)
 from medoid.rows.schema import Schema
 
 
@@ -52,9 +60,16 @@ class Planned(NamedTuple):
     marks: dict[str, str]
     """By which a later import knows those files."""
     known_files: int
+    passed: dict[str, str]
+    """The marks of the files that it passes over. Of a table, only those that are known as plain files."""
+    first: File
+    is_idle: bool
+    """It has nothing to read, but must still outrank the earlier imports of other versions."""
 
 
 class AllKnown(Exception):
+    """A coordinator of release 0.7.0 takes no import that has nothing to read."""
+
     def __init__(self, files: int) -> None:
         self.files = files
 
@@ -67,7 +82,7 @@ def plan_import(
     pool: Executor,
     confinement: UrlToFs | None = None,
 ) -> Planned:
-    """An unfinished import of the same files keeps its plan. If nothing is to be done, raises `AllKnown`."""
+    """An unfinished import of the same files keeps its plan."""
     layout = lay_out(paths, options, earlier.schema, pool, confinement)
     shards = layout.shards
     if options.id_from_path is not None:
@@ -93,12 +108,21 @@ def plan_import(
         versions = [version_known(shard.files, marks[shard], had) for shard in shards]
         is_passed = _known(versions, overlaps)
     source.notes += notes
-    if table and not plan:
+    is_first = table and earlier.is_upgraded and table.new.key not in (each.key for each in earlier.tables)
+    as_files = marks_as_files(shards, layout.listed, options, known) if is_first and known else {}
+    if table and as_files and not plan:
+        table = msgspec.structs.replace(table, adds_to=NO_PIECES)
+        is_passed = np.array([shard in as_files for shard in shards])
+    elif table and not plan:
         addition = is_passed.any() and as_addition(
             table, list(compress(marks.values(), is_passed)), earlier.tables
         )
         table, is_passed = addition or table, is_passed & bool(addition)
     read, passed = np.flatnonzero(~is_passed).tolist(), np.flatnonzero(is_passed).tolist()
+    noted = {}
+    if overlaps and not (layout.tables or options.row_numbers) and sum(bool(it.rows) for it in shards) > 1:
+        refuse_withdrawn(marks, is_passed.tolist(), {} if plan else known, overlaps)
+        noted = marks_of_corrections(source.drawn, marks, known)
     for place, is_lost in list(overlaps.outranked(read, passed)) if overlaps else ():
         shards[place].left_out = LeftOut.of(is_lost)
     schema = source.schema
@@ -106,8 +130,11 @@ def plan_import(
     made_ids = source.made_ids(replace)
     if made_ids and len(made_ids.files) > CLAIMS_A_PAGE and not earlier.is_upgraded:
         made_ids = widened(made_ids)
-    if passed and not any(shard.rows for shard in source.files) and not (made_ids and made_ids.files):
+    is_idle = bool(passed) and not (any(it.rows for it in source.files) or (made_ids and made_ids.files))
+    if is_idle and not earlier.is_upgraded:
         raise AllKnown(len(passed))
+    if is_idle:  # with nothing to resume, it has no use for an earlier run's turn
+        name, made_ids = secrets.token_hex(8), None
     if not plan:
         refuse_types_of_bad_rows(source.files, source.recipe, earlier.schema, pool)
         plan = ImportPlan(name, schema, np.packbits(is_passed).tobytes().rstrip(b"\0"), table)
@@ -116,12 +143,24 @@ def plan_import(
         shard
         for shard in source.files
         if shard.rows
-        or not made_ids
+        or options.id_from_path is None
         or (replace and (shard.name, 0) == source.stems.get(shard.files[0].stem))
     ]
-    noted = {key: version for shard in done for key, version in marks[shard].items()}
+    noted |= {key: version for shard in [*done, *as_files] for key, version in marks[shard].items()}
     noted |= {key: version for key, version in adopted.items() if key not in known}
-    return Planned(source, plan, made_ids, noted, len(passed))
+    vouched = as_files if table else marks
+    unread = (pair for at in passed for pair in vouched.get(shards[at], {}).items() if pair in known.items())
+    first = (source.files or shards)[0].vectors.file
+    return Planned(
+        source,
+        plan,
+        made_ids,
+        noted,
+        len(passed),
+        dict(unread) if earlier.is_upgraded else {},
+        first,
+        is_idle,
+    )
 
 
 def _following(

@@ -78,7 +78,7 @@ def checked_source(layout: Layout, options: ReadOptions, into: Schema | None, po
     source.notes = layout.notes + source.notes
     if source.id_column is not None and not options.as_given:
         erasing.refuse_erasing(layout.shards, source.recipe)
-        repeats.refuse_repeats(layout.shards, source.recipe, pool, not layout.tables)
+        repeats.refuse_repeats(source.drawn, source.recipe, pool, not layout.tables)
     return source
 
 
@@ -235,6 +235,10 @@ class Source:
         if replace:  # an empty file makes no IDs, but replaces one that did
             files = dict.fromkeys(rows, EMPTY_FILE) | files
         return MadeIds(prefix=prefix, files=files, rows={name: rows[name] for name in files}, replace=replace)
+
+    @cached_property
+    def drawn(self) -> repeats.Drawn:
+        return repeats.draw(self.files, self.recipe, self._pool)
 
     @cached_property
     def stems(self) -> Stems:

@@ -20,6 +20,7 @@ from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
 from medoid.coordinator.transfers.importing import ImportRequest
 from medoid.coordinator.transfers.service import Transfers
+from medoid.coordinator.upgrade import require_finished
 from medoid.errors import Forbidden
 from medoid.exporting.stores import refuse_unwritable
 from medoid.readers.options import read_options
@@ -135,7 +136,9 @@ class TransferRoutes:
     async def note_files(self, call: Call) -> None:
         """Record the marks of an unfinished import's files. They are known once it is finished."""
         stored = owned(await collection_to_change(self._data, call, call.path["collection"], call.uid), call)
-        await self._data.known_files.note(stored.record, call.path["import_id"], call.body.marks)
+        if passed := call.body.passed:
+            await require_finished(self._data.context, "noting the files that are passed over", to=8)
+        await self._data.known_files.note(stored.record, call.path["import_id"], call.body.marks, passed)
 
     async def _own(self, call: Call) -> Transfer:
         if not _may_see(call, info := await self._transfers.get(call.path["transfer"])):

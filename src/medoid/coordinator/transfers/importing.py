@@ -212,7 +212,7 @@ class _Import:
         key = f"{plan.uid}/{plan.import_id}"
         await self._let_earlier_ones_end()
         try:
-            await self._data.known_files.note(stored.record, plan.import_id, files.marks)
+            await self._data.known_files.note(stored.record, plan.import_id, files.marks, files.passed)
             await feeds.write_all(self._submitted)
             if plan.outdated:
                 await self._delete_outdated(stored, files, plan)

@@ -25,7 +25,7 @@ from medoid.catalog.jobs import job_of_blob
 from medoid.catalog.layout import Segment, frame_name, mean_width
 from medoid.catalog.purges import BARS, PURGES
 from medoid.catalog.tables import Mirror, Stored, Table
-from medoid.catalog.transfers import KNOWN_FILES, TRANSFERS
+from medoid.catalog.transfers import KNOWN_FILES, PASSED_FILES, TRANSFERS
 from medoid.catalog.usage import LAST_ADMITTED, LEDGER, TALLIES, Kind, Ledger
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import collection_bytes
@@ -46,6 +46,7 @@ _OF_OWNER: tuple[Table, ...] = (
     IMPORT_DELETES,
     ID_CLAIMS,
     KNOWN_FILES,
+    PASSED_FILES,
     PURGES,
     BARS,
 )

@@ -114,8 +114,9 @@ def _examine(order: Examine, confined: Callable[[], Confinement], ask: Callable[
         stamp=source.stamp,
         marks=planned.marks,
         ignored_columns=source.ignored_columns,
-        notes=list(map(encodable, [source.summary, *source.notes])),
+        notes=[] if planned.is_idle else list(map(encodable, [source.summary, *source.notes])),
         plan=planned.plan,
+        passed=planned.passed,
     )
     return Examined(planned.known_files, new)
 

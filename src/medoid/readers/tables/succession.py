@@ -10,7 +10,11 @@ from msgspec.structs import replace
 
 from medoid.api.tables import TableImport, TableInfo
 from medoid.errors import BadRequest
-from medoid.readers.known import digest
+from medoid.readers.files import File
+from medoid.readers.known import Known, digest, marks_of, place_key
+from medoid.readers.options import ReadOptions
+from medoid.readers.shard import Shard
+from medoid.readers.tables.parquet_rows import ParquetRows
 from medoid.readers.tables.table import Table
 
 
@@ -83,6 +87,22 @@ def as_addition(
     pieces = digest_of_pieces(known)
     is_whole = any((each.key, each.pieces) == (planned.new.key, pieces) for each in earlier)
     return replace(planned, adds_to=pieces, is_doubted=False) if is_whole and not planned.joins else None
+
+
+def marks_as_files(
+    shards: Sequence[Shard], listed: Sequence[File], options: ReadOptions, known: Known
+) -> dict[Shard, Known]:
+    """The pieces that were imported as plain files, as by release 0.6.0, if all those are unchanged."""
+    plain = {
+        each.files[0].path: each
+        for each in shards
+        if isinstance(rows := getattr(each.files[0], "rows", None), ParquetRows) and not rows.deleted
+    }
+    files = [file for file in listed if place_key(file) in known]
+    if not all(file.path in plain for file in files):
+        return {}
+    marks: dict[Shard, Known] = {plain[file.path]: marks_of([file], options) for file in files}
+    return marks if all(each.items() <= known.items() for each in marks.values()) else {}
 
 
 def digest_of_pieces(marks: Sequence[Mapping[str, str]]) -> str:

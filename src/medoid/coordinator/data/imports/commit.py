@@ -39,6 +39,7 @@ from medoid.coordinator.context import Context
 from medoid.coordinator.data.imports import claims, stages
 from medoid.coordinator.data.imports.erasing import StageEraser
 from medoid.coordinator.data.imports.grafting import Graft, Grafter, Sealed
+from medoid.coordinator.data.imports.passed_files import passing_of
 from medoid.coordinator.data.imports.purged_entries import PurgedEntries
 from medoid.coordinator.data.imports.stages import Open
 from medoid.coordinator.data.imports.tables import Succession, succession_of
@@ -154,13 +155,17 @@ class Commits:
             if sent and sent.distinct and (staged.head.differing or any(it.record.differing for it in parts)):
                 await self._discard(open_one, no_order("the table would lose some of its rows"))
             graft, is_upgraded = None, await is_finished(self._context, to=8)
-            follows = await succession_of(self._etcd, collection, running, is_upgraded, len(spared) > 0)
+            if (passing := await passing_of(self._etcd, collection, open_one.running)).refusal:
+                await self._discard(open_one, passing.refusal)
+            follows = await succession_of(
+                self._etcd, collection, running, is_upgraded, len(spared) > 0, passing.turns
+            )
             if follows.is_baseless:
                 await self._discard(open_one, Conflict(_TABLE_CHANGED))
             if (follows.ahead or (follows.ends and len(spared))) and not is_upgraded:
                 raise Unavailable("this import must wait until the upgrade is finished: then run it again")
             has_rows = any(tablet.segments for tablet in staged.layout.tablets)
-            if has_rows or (follows.ops and own.head.layout):
+            if has_rows or (follows.needs_epoch and own.head.layout):
                 graft = await self._grafter.prepare(
                     collection,
                     running.number,
@@ -200,7 +205,8 @@ class Commits:
                 )
                 if step is None or not (await self._etcd.txn(no_more, ())).succeeded:
                     return None
-                if await apply([*step[0], *no_more, *follows.when], [*step[1], *follows.ops, record], info):
+                when = [*step[0], *no_more, *follows.when, *passing.when]
+                if await apply(when, [*step[1], *follows.ops, *passing.ops, record], info):
                     self._quota.tally(collection.owner, RECORD_BYTES + open_one.running.size)
                     return info
         return None

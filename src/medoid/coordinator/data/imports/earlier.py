@@ -6,6 +6,7 @@ The upgrade abandons each.
 import logging
 
 from medoid.api.collections import AUTOMATIC
+from medoid.api.importing import files_in
 from medoid.api.operations import some_of
 from medoid.catalog.data import (
     COLLECTIONS,
@@ -25,10 +26,9 @@ from medoid.catalog.etcd import Etcd, Op
 from medoid.catalog.tables import Stored
 from medoid.catalog.transfers import ABANDONED, KNOWN_FILES, Abandoned
 from medoid.errors import Conflict, Unavailable
+from medoid.readers.known import digest
 
 log = logging.getLogger(__name__)
-
-_NAMED_FOR = 7 * 86_400  # seconds
 
 
 async def unfinished_earlier(store: Etcd, collection: Collection) -> list[Stored[Import]]:
@@ -61,13 +61,20 @@ async def refuse_purge_beside(store: Etcd, collection: Collection) -> None:
             )
 
 
+def mark_of(fingerprint: str) -> str:
+    """Stands for an input, which may have no files."""
+    return digest(["input", files_in(fingerprint)])
+
+
 def abandoning(running: Stored[Import]) -> list[Op]:
     """Its rows stay. So do the marks of its files, to say whose rows it may have overwritten."""
     under = (table.delete_under(running.key + "/") for table in (PARTS, REPEATS, IMPORT_DELETES, ID_CLAIMS))
     return [
         IMPORTS.delete(running.key),
         *under,
-        KNOWN_FILES.put(f"{running.key}/{ABANDONED}", Abandoned(b"")),
+        KNOWN_FILES.put(
+            f"{running.key}/{ABANDONED}", Abandoned(bytes.fromhex(2 * mark_of(running.record.fingerprint)))
+        ),
     ]
 
 
@@ -81,9 +88,8 @@ async def abandon_earlier(store: Etcd, collection: Collection) -> bool:
                 log.warning("%s is dropped, since a job had saved only a part of it", collection.name)
                 break
             raise Unavailable(f"a job still reads {collection.name!r}, of which only a part was saved")
-        lease = int((await store.call("lease/grant", {"TTL": _NAMED_FOR}))["ID"])
         if (
-            await store.txn(when, [*abandoning(each), LEFT_IMPORTS.put(each.key, collection.name, lease)])
+            await store.txn(when, [*abandoning(each), LEFT_IMPORTS.put(each.key, collection.name)])
         ).succeeded:
             log.warning("import %s into %s is abandoned, and its rows stay", name, collection.name)
     return bool(found)
@@ -105,8 +111,9 @@ async def notes_of_earlier(store: Etcd) -> list[str]:
     if not left:
         return []
     return [
-        "an earlier release left imports unfinished, which are abandoned and keep their rows: "
-        f"{some_of(left)}. Run each again to get all its rows. `medoid imports abandon` ends this note"
+        "an earlier release left imports unfinished, which cannot resume and keep their rows: "
+        f"{some_of(left)}. To get all the rows of one, run `medoid imports abandon` on it, and import "
+        "again. That also undoes what has since been done to its rows"
     ]
 
 

@@ -30,6 +30,7 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator import upgrade
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.imports import claims, earlier, stages
+from medoid.coordinator.data.imports.known_files import refuse_rerun
 from medoid.coordinator.data.imports.stages import NAMED, Open, id_in, info_of, stage_of
 from medoid.coordinator.data.imports.turns import Turns, turn_mark
 from medoid.coordinator.data.layouts import Layouts
@@ -76,7 +77,8 @@ class Imports:
         If that one has been finished since the turn was taken, it is the answer. A transfer gives the
         revision at which it was `submitted`, since its turn is gone if an earlier driver has joined that one.
         """
-        name, made = collection.name, request.made_ids
+        name, made, mark = collection.name, request.made_ids, earlier.mark_of(request.fingerprint)
+        await refuse_rerun(self._etcd, collection, {mark: mark})
         if made and len(made.files) > CLAIMS_A_PAGE:
             await upgrade.require_finished(self._context, "a claim on so many files", to=8)
         turn = request.turn or await self._turn_for(collection, request)

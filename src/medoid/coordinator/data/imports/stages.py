@@ -23,7 +23,7 @@ from medoid.catalog.data import (
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.segment_names import OLD_SEGMENTS, stage_uid
 from medoid.catalog.tables import Stored
-from medoid.catalog.transfers import KNOWN_FILES
+from medoid.catalog.transfers import KNOWN_FILES, PASSED_FILES
 from medoid.coordinator.data.imports import claims
 from medoid.errors import Conflict, NotFound, Unavailable
 from medoid.rows.origins import unwritten
@@ -130,7 +130,7 @@ async def still_open(store: Etcd, collection: Collection, import_id: str) -> Ope
             f"an earlier release began import {import_id}, and only its coordinators carry it on"
         )
     if not running and await LEFT_IMPORTS.get(store, key_of(collection, import_id)):
-        raise Conflict(f"the upgrade has abandoned import {import_id}, and kept its rows so far: {NOT_WHOLE}")
+        raise cannot_resume(collection.name, import_id, "an upgrade has ended it")
     if not (running and running.record.stage):
         raise no_such_import(collection, import_id)
     refuse_lost(collection, running)
@@ -158,7 +158,7 @@ def discarding(running: Stored[Import], stage: Stored[Collection] | None) -> tup
     (when, ops), claim = ending(running, stage), running.record.claim
     return when, [
         *ops,
-        KNOWN_FILES.delete_under(running.key + "/"),
+        *(table.delete_under(running.key + "/") for table in (KNOWN_FILES, PASSED_FILES)),
         *(claims.forgetting(claim) if claim else []),
     ]
 

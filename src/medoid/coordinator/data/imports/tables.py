@@ -1,13 +1,16 @@
 """The record of each table that a collection has rows of, and what the import of a version does to it."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
-from medoid.api.tables import MOST_TURNS, TableVersion
+from medoid.api.tables import MOST_TURNS, NO_PIECES, TableVersion
 from medoid.catalog.data import IMPORTED_TABLES, Collection, Import, ImportedTable
 from medoid.catalog.etcd import Compare, Etcd, Op
+from medoid.catalog.transfers import KNOWN_FILES
 from medoid.coordinator.data.imports.followed import followed_by, turns_of, with_turns
+from medoid.coordinator.data.imports.stages import import_id_of
 from medoid.errors import BadRequest
 
 _IN_A_SNAPSHOT = 8
@@ -31,6 +34,11 @@ class Succession(NamedTuple):
     old: tuple[TableVersion, ...] = ()
     new: TableVersion | None = None
 
+    @property
+    def needs_epoch(self) -> bool:
+        """Even with no rows to write."""
+        return bool(self.ends or (self.new and self.old != (self.new,)))
+
     def refusal(self, kept: int, ended: int) -> BadRequest | None:
         """From the numbers of the earlier rows that it has, and that it lacks."""
         if not (self.is_doubted and self.new and ended > kept):
@@ -51,8 +59,9 @@ class Succession(NamedTuple):
 
 
 async def succession_of(
-    store: Etcd, collection: Collection, running: Import, may_pack: bool, skips: bool
+    store: Etcd, collection: Collection, running: Import, may_pack: bool, skips: bool, as_files: Sequence[int]
 ) -> Succession:
+    """`as_files` are the turns that have read nothing but the table's files, as plain ones."""
     if not (planned := running.plan and running.plan.table):
         return Succession()
     # A client of release 0.7.0 names the column only beside its plan.
@@ -67,13 +76,18 @@ async def succession_of(
     turns = sorted({turn for each in found for turn in turns_of(each)})
     whole = max((each.whole for each in found), default=0)
     if turns and turns[-1] > running.number:
-        return Succession(ahead=tuple(turns), is_partly_ahead=whole < running.number, when=when)
+        # None of its pieces may pass for known.
+        forget = KNOWN_FILES.delete_under(f"{under}{import_id_of(collection.uid, running)}/")
+        return Succession(
+            ahead=tuple(turns), is_partly_ahead=whole < running.number, when=when, ops=(forget,)
+        )
     last = [each.record.key for each in followed if each.record.may_precede(new)][-1:]
     is_unseen = planned.after is not None and not {*last} <= {*keys, planned.after}
-    if is_unseen or (planned.adds_to and [each.pieces for each in found] != [planned.adds_to]):
+    pieces = [each.pieces for each in found] or [NO_PIECES]
+    if is_unseen or (planned.adds_to and pieces != [planned.adds_to]):
         return Succession(is_baseless=True)
     # Turns that have ended are kept for a while, since a loss can bring their rows back.
-    kept = turns if planned.adds_to else turns[-MOST_TURNS // 2 :]
+    kept = sorted({*turns, *as_files}) if planned.adds_to else turns[-MOST_TURNS // 2 :]
     whole = whole if planned.adds_to or skips else running.number
     record = with_turns(ImportedTable(**asdict(new), whole=whole), [*kept, running.number], may_pack)
     dropped = (IMPORTED_TABLES.delete(under + key) for key in planned.joins[-_MOST_DROPPED:])
