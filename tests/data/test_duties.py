@@ -155,7 +155,8 @@ def test_the_purges_of_an_annotations_entries_take_turns(cluster, steward):
     for step in range(4):
         clusters.insert([names[101 + step], names[100 + step]], representative=[names[step], names[-1]])
         clusters.snapshot(f"v{step}")
-    crowd.purge(names[:4])
+    for name in names[:4]:
+        crowd.purge([name])
     steward.do("purge")
     parts = {each.key for each in scan(cluster, PURGES) if each.record.part_of}
     assert len(parts) >= 4

@@ -6,6 +6,7 @@ import base64
 import pyarrow as pa
 import pytest
 
+from medoid.api.collections import BeginImport
 from medoid.catalog.data import SEALERS
 from medoid.catalog.layout import decode_layout
 from medoid.catalog.losses import CONTENTS
@@ -68,6 +69,7 @@ def test_annotations_lose_their_entries_while_a_partition_is_out_of_reach(cluste
         crowd.names[1:3], representative=[first, second]
     )
     (labels := annotated(cluster, crowd, "label")).snapshot("v1")
+    earlier = groups.begin_import(BeginImport(fingerprint="earlier")).import_id
     bring_back = stop_without(cluster, lambda path: "-segment-" in path.name and path.name in before)
     cluster.up()
     state = crowd.purge([first])
@@ -79,7 +81,8 @@ def test_annotations_lose_their_entries_while_a_partition_is_out_of_reach(cluste
     ]
     with pytest.raises(NotFound, match="retired"):
         list(labels.read_rows("v1"))
-    groups.insert([second], representative=[first])  # as a job on a snapshot that is not yet retired may
+    groups.send_rows(pa.table({"id": [second], "representative": [first]}), {"import_id": earlier, "part": 0})
+    groups.finish_import(earlier)  # after the search, as a job on a snapshot that is not yet retired may
     bring_back()
     cluster.up()
     steward.until()
