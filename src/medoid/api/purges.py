@@ -44,6 +44,8 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
     """Each "job ID" or "export ID" that may yet write the IDs. It searches again once they have ended."""
     waits_for_nodes: list[str] = []
     """They do not answer, cannot delete or were removed as dead. They erase their copies when they can."""
+    waits_for_exports: list[str] = []
+    """Each "TRANSFER in FOLDER": a stopped export whose files may hold the rows, and cannot be deleted."""
     waits_for_space: list[str] = []
     """These nodes hold a file with the rows that could not be rewritten, as a disk had no room."""
     waits_for_backups: list[str] = []
@@ -58,6 +60,8 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
         waits = {
             "these nodes will erase their copies once they answer and can delete (wipe any that is gone for "
             "good, and run `medoid nodes remove NAME`)": self.waits_for_nodes,
+            "the nodes cannot delete the files of these stopped exports (delete them, and have an admin run "
+            "`medoid transfers cancel TRANSFER`)": self.waits_for_exports,
             "it waits for disk space, up to twice a file's size, to rewrite files of": self.waits_for_space,
             "these backups may hold the rows until `medoid catalog release`": [
                 each for each in self.waits_for_backups if each not in catalogs

@@ -200,6 +200,14 @@ def decode(file: bytes) -> Backup:
     raise BadRequest(f"this is not a whole backup of a catalog: {cause}")
 
 
+def is_whole(file: bytes) -> bool:
+    try:
+        sealed = records.decode(file, _Sealed)
+    except (Error, ValueError, RecursionError):
+        return False
+    return digest_of(sealed.backup) == sealed.digest
+
+
 def _with_tables(backup: Backup) -> list[Backup | Saved]:
     return [backup, *backup.collections]
 

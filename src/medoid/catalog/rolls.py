@@ -14,6 +14,7 @@ from medoid.catalog.data import File
 from medoid.catalog.purges import Moment, Purge
 from medoid.catalog.revocations import Rights
 from medoid.catalog.tables import InBackup, Table
+from medoid.catalog.unfinished_exports import UnfinishedExport
 from medoid.protocol.nodes import NodeInfo
 
 ROLL_KIND = "roll"
@@ -46,8 +47,9 @@ class Roll(msgspec.Struct, frozen=True, kw_only=True):
     erased_by: dict[str, int] = {}
     """A released backup from before its collection's mark has not been mended."""
     nodes: list[NodeInfo] = []
-    departed: list[NodeInfo] = []
+    departed: list[NodeInfo] | None = None
     """Release 0.7.0 did not say."""
+    exports: list[UnfinishedExport] = []
     stand_ins: list[str] = []
     """The catalogs that this one has abandoned. Their files are its own, and some may be in use."""
     gaps: list[Gap] = []

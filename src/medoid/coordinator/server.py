@@ -79,7 +79,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             *JobRoutes(data, executor, jobs).routes(),
             *TransferRoutes(data, transfers).routes(),
         ]
-        checks = [data.health, jobs.health, recovery.health, automatic.health]
+        checks = [data.health, jobs.health, partial(recovery.health, data.rolls), automatic.health]
         api = PublicApi(
             app,
             data,
@@ -95,6 +95,12 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             if steward.elected:
                 await automatic.make_if_due()
 
+        async def scrub() -> None:
+            if steward.elected:
+                await data.rolls.renew_if_unsound()
+                await data.rolls.scrub()
+                await automatic.scrub()
+
         async def work() -> None:
             await upgrade.shut_out_the_earliest(context, partial(cancel_old_work, context, jobs, transfers))
             async with running(
@@ -106,6 +112,7 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
                 every(0.5, jobs.oversee),
                 every(1, recovery.look),
                 every(1, back_up),
+                every(10, scrub),
                 executor.crews.run(),
                 collect_seldom(),
                 data.background(),

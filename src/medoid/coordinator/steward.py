@@ -27,6 +27,7 @@ from medoid.coordinator.purge.returns import Returns
 from medoid.coordinator.recovery.lost_catalogs import lost_catalogs
 from medoid.coordinator.recovery.missed_purges import MissedPurges
 from medoid.coordinator.recovery.unseen_disks import keep_unseen
+from medoid.coordinator.transfers.sweeping import Sweeper
 from medoid.coordinator.upkeep.absences import record_absences
 from medoid.coordinator.upkeep.compaction import Compaction
 from medoid.coordinator.upkeep.duties import Failures, each_by_itself
@@ -44,6 +45,7 @@ from medoid.coordinator.upkeep.survey import Listing, Survey
 from medoid.errors import Unavailable
 from medoid.net.loops import Lingering, every
 from medoid.protocol.crews import MANY_NODES
+from medoid.protocol.release import RELEASE
 
 STEWARD = Table("chosen-steward", str, InBackup.REBUILT)
 _LONGEST_TICK = 3.0  # a pause of the steward is not time in which the cluster ran
@@ -57,6 +59,7 @@ _DUTY_NAMES = {
     "_compact": "merging",
     "_expire": "counting usage or expiring records",
     "_purge": "purging",
+    "_sweep": "deleting the files of stopped exports",
     "_forget_dropped": "forgetting dropped collections",
     "_migrate": "migrating",
     "_take_precautions": "keeping spare layouts and lists of outdated rows",
@@ -90,6 +93,7 @@ class Steward:
         self._stocktaker = Stocktaker(context.etcd, blobs, snapshots.mirror)
         self._purge_survey = Survey(context, clock, layouts, blobs, held=None)
         self.purger = Purger(data, self._purge_survey, held, self._stocktaker, self._repair.copying.late)
+        self._sweeper = Sweeper(context)
         self._losses = LossWatch(data, self._survey)
         self._precautions = Precautions(data)
         self._health_losses = LossWatch(data, self._health_survey)
@@ -113,6 +117,7 @@ class Steward:
             (0.2, self._compact),
             (2, self._expire),
             (0.2, self._purge),
+            (2, self._sweep),
             (60, self._forget_dropped),
             (5, self._migrate),
             (2, self._take_precautions),
@@ -172,10 +177,9 @@ class Steward:
         claim, read = STEWARD.put("", context.config.name, lease), STEWARD.read("")
         try:
             claims, known = (await context.etcd.txn((), [read, coordinators.read_all()])).reads
-            # The last release stands for steward even when it is shut out, and would then do nothing.
-            least = context.members.least_release
-            shut_out = {each.name for each in coordinators.decode_all(known) if each.release < least}
-            if not (holder := STEWARD.one(claims)) or holder.record in shut_out:
+            # An earlier release's purges reach less far, and once it is shut out it does nothing.
+            earlier = {each.name for each in coordinators.decode_all(known) if each.release < RELEASE}
+            if not (holder := STEWARD.one(claims)) or holder.record in earlier:
                 as_read = STEWARD.unchanged(holder) if holder else STEWARD.absent("")
                 (claims,) = (await context.etcd.txn([as_read], [claim, read], [read])).reads
             self.elected = any(held.lease == lease for held in claims)
@@ -284,6 +288,10 @@ class Steward:
         start = time.monotonic()
         if await self._is_on_duty() and not await self.purger.run():
             await asyncio.sleep(_rest_after(self._purge_survey, start))
+
+    async def _sweep(self) -> None:
+        if await self._is_on_duty():
+            await self._sweeper.run()
 
     async def _forget_dropped(self) -> None:
         """Every coordinator does this, since any may have served a collection that another has dropped."""

@@ -125,6 +125,20 @@ class Folder(Destination):
     def discard(self) -> None:
         with self._opened() as folder:
             self._remove_drafts(folder)
+            if self._is_marked(folder):  # it was stopped while it moved its files up
+                for name in (name for name in os.listdir(folder) if self._number(name) is not None):
+                    with suppress(FileNotFoundError):
+                        os.unlink(name, dir_fd=folder)
+                with suppress(FileNotFoundError):
+                    os.unlink(MARKER, dir_fd=folder)
+
+    def _is_marked(self, folder: int) -> bool:
+        with (
+            suppress(FileNotFoundError),
+            _descriptor(MARKER, os.O_NOFOLLOW | os.O_NONBLOCK, folder) as marker,
+        ):
+            return os.read(marker, 1024).startswith(self.contents.tag.encode())
+        return False
 
     def _take(self, folder: int) -> list[str]:
         """Claims the subfolder, and lists it. The drafts of a stopped export of other rows are deleted."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import re
 import time
 from typing import ClassVar, NamedTuple
@@ -58,6 +59,8 @@ class AutomaticBackups:
         self._etcd = data.context.etcd
         self._holds = Holds(self._etcd)
         self._every = data.context.config.backup_every
+        self._last_read = time.monotonic(), 0
+        """When the latest backup was last read back, and its size."""
 
     async def make_if_due(self) -> None:
         """For the steward. Two at once do no harm."""
@@ -77,6 +80,28 @@ class AutomaticBackups:
             log.warning("the automatic backup failed: %s", error)
             ended = await self._data.clock.now()
             await self._record(catalog, _Schedule(last.since, ended, str(error)[:_LONGEST_CAUSE]))
+
+    async def scrub(self) -> None:
+        """If the latest does not read back whole, the next is due at once."""
+        if not recovery.is_due_for_scrub(*self._last_read):
+            return
+        now, catalog = await self._data.clock.now(), self._data.clock.time.catalog
+        schedule = await SCHEDULE.get(self._etcd, catalog)
+        held = [
+            each.id
+            for each in await self._holds.held()
+            if each.automatic and each.saved and not each.restored
+        ]
+        if not (schedule and held) or schedule.record.since + self._every <= now:
+            return
+        folder = await recovery.own_folder(self._context, catalog)
+        names = [each.name for each in await _stored_in(folder) if each.id == held[-1]]
+        content = (names and await folder.files.read(f"{_FOLDER}/{names[0]}")) or b""
+        self._last_read = time.monotonic(), len(content)
+        if not await asyncio.to_thread(backups.is_whole, content):
+            log.warning("the backup %s is damaged or missing in the recovery location", held[-1])
+            due = _Schedule(since := math.floor(now - self._every), since)
+            await self._etcd.txn([SCHEDULE.unchanged(schedule)], [SCHEDULE.put(catalog, due)])
 
     async def _record(self, catalog: str, schedule: _Schedule) -> None:
         await self._etcd.txn((), [SCHEDULE.put(catalog, schedule)])

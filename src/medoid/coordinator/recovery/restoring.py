@@ -28,6 +28,7 @@ from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGED_LISTS, PURGES, 
 from medoid.catalog.revocations import narrow_locations, restore_tokens
 from medoid.catalog.rolls import ASK_AGAIN, GAPS, ROLL_KIND, Gap, Roll
 from medoid.catalog.transfers import LOCATIONS
+from medoid.catalog.unfinished_exports import UNFINISHED_EXPORTS
 from medoid.catalog.used_names import add_marks
 from medoid.coordinator import upgrade
 from medoid.coordinator.data.fencing.generations import CONFIRMED_FOR, confirm, take_over
@@ -149,7 +150,7 @@ class _Restore:
             return
         guard = RESTORE.unchanged(progress)
         await self._announce()
-        await self._data.context.members.expect(missing, roll.departed, guard)
+        await self._data.context.members.expect(missing, roll.departed or [], guard)
         # An earlier restore may have put the clock further than this backup knows.
         now = max(int(last.latest_clock), self._places.latest_stamp) + LEAP
         leap = now - int(backup.time.now)
@@ -165,6 +166,9 @@ class _Restore:
         await self._hold(whole, guard, is_last and not left.lost_holds, now)
         await self._resume_purges(whole, guard, now)
         await self._etcd.in_batches(starmap(ERASED_BY.put, roll.erased_by.items()), [guard])
+        await self._etcd.in_batches(
+            (UNFINISHED_EXPORTS.put(each.key, each) for each in roll.exports), [guard]
+        )
         await self._etcd.in_batches((PURGED_LISTS.put(key, True) for key in roll.purged_lists), [guard])
         await self._etcd.in_batches((ASK_AGAIN.put(uid, True) for uid in left.lost_purges), [guard])
         # Taking on the old catalog's name lets garbage collection at its files, so that comes last.

@@ -14,6 +14,7 @@ from medoid.catalog.rolls import PUBLISHED
 from medoid.catalog.tables import InBackup, Stored, Table
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.location import CHOSEN, Misplaced, own_folder
+from medoid.coordinator.data.fencing.roll import Rolls
 from medoid.errors import Unavailable
 
 _PATIENCE = 6.0  # seconds; `status` waits a little longer
@@ -64,12 +65,14 @@ class RecoveryWatch:
         if (fault := await self._fault()) and fault.lacks:
             await self._context.etcd.txn((), [_LET_GO.put("", fault.lacks)])
 
-    async def _fault(self) -> _Fault | None:
+    async def _fault(self, rolls: Rolls | None = None) -> _Fault | None:
         await self._clock.now()
         try:
             async with asyncio.timeout(_PATIENCE):
                 folder = await own_folder(self._context, self._clock.time.catalog)
                 await folder.files.require_writable(_TRIAL)
+                if rolls:
+                    await rolls.renew_if_unsound()
         except Misplaced as error:
             return _Fault(f"{error}. {_START_ANEW}", error.mark)
         except (Unavailable, TimeoutError) as error:
@@ -89,8 +92,9 @@ class RecoveryWatch:
                 [CHOSEN.delete(catalog), PUBLISHED.delete(""), _LET_GO.delete("")],
             )
 
-    async def health(self) -> Health:
+    async def health(self, rolls: Rolls) -> Health:
+        """It is healthy only once the roll reads back whole."""
         config = self._context.config
         faults = {each.key: each.record for each in await _FAULTS.scan(self._context.etcd)}
-        found = (faults | {config.name: await self._fault()}).values()
+        found = (faults | {config.name: await self._fault(rolls)}).values()
         return Health(problems=[f"Backups and purges must wait. {each.text}" for each in found if each])

@@ -5,14 +5,17 @@ import contextlib
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from medoid.api.export import UNFINISHED, Contents, Count, User, no_row_passes
 from medoid.api.jobs import Cited
 from medoid.api.locations import origin_of
+from medoid.catalog.data import Relative
 from medoid.catalog.transfers import RUNNING
+from medoid.catalog.unfinished_exports import UNFINISHED_EXPORTS, Exported, UnfinishedExport, under
 from medoid.coordinator.data.export import runs, selected
 from medoid.coordinator.data.snapshots import Snapshot
-from medoid.coordinator.transfers.run import Run
+from medoid.coordinator.transfers.run import Run, without_report
 from medoid.errors import BadRequest, Conflict, Error, NotFound, Unavailable
 from medoid.net.loops import all_of, first_of
 from medoid.net.wire import Rpc
@@ -102,6 +105,7 @@ class _Export:
     async def run(self) -> None:
         await self._locate()
         found = await self._begin()
+        await self._note_begun()
 
         async def found_first() -> set[int]:
             return found
@@ -120,6 +124,17 @@ class _Export:
             raise no_row_passes(where)
         self._request.contents.check(self._count, self._request.folder)
         await _on_any_node(self._run, PUBLISH, self._target)
+        await self._context.etcd.txn((), [UNFINISHED_EXPORTS.delete_under(under(self._request.folder))])
+
+    async def _note_begun(self) -> None:
+        """Before the first row is written, so that purges find the files however it stops."""
+        contents, read = self._request.contents, [self._snapshot, *self._snapshot.joined[1:]]
+        export = UnfinishedExport(
+            info=without_report(self._info),
+            contents=replace(contents, schema=replace(contents.schema, attributes={})),
+            read=[Exported(each.uid, each.digest, _kin_of(each)) for each in read],
+        )
+        await self._context.etcd.txn((), [UNFINISHED_EXPORTS.put(export.key, export)])
 
     async def _begin(self) -> set[int]:
         """A folder may have several names, so its own claim says who has it."""
@@ -127,9 +142,7 @@ class _Export:
         while True:
             ended = "" if holder and await RUNNING.get(self._context.etcd, holder) else holder
             try:
-                return await _on_any_node(
-                    self._run, BEGIN, msgspec.structs.replace(self._target, ended=ended)
-                )
+                return await _on_any_node(self._run, BEGIN, replace(self._target, ended=ended))
             except Conflict:
                 earlier, holder = holder, await _on_any_node(self._run, HOLDER, self._target)
                 if holder == earlier:
@@ -168,6 +181,10 @@ class _Export:
         self._rows_read += sum(self._snapshot.rows[some])
         if self._rows_read:
             self._info.expected_rows = self._count.rows * self._request.contents.rows_read // self._rows_read
+
+
+def _kin_of(snapshot: Snapshot) -> list[Relative]:
+    return [Relative(snapshot.collection, snapshot.uid, snapshot.owner), *dict(snapshot.relatives).values()]
 
 
 def _cost(partition: PartitionRef) -> int:

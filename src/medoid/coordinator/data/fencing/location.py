@@ -7,6 +7,7 @@ there would seem to be no purges.
 
 import hashlib
 import secrets
+import time
 from typing import NamedTuple
 
 import msgspec
@@ -20,6 +21,8 @@ from medoid.storage.location import Location
 GENERATIONS = "generations"
 _MARK = "mark"
 _CLUSTERS = "clusters"
+_SCRUB_EVERY = 30.0  # seconds at least: a bucket charges for each call
+_SCRUBBED_A_SECOND = 100_000  # bytes of each file
 
 
 class Chosen(msgspec.Struct, frozen=True):
@@ -75,6 +78,10 @@ async def folder_of(context: Context, catalog: str) -> Folder | None:
     files = context.config.recovery.under(catalog)
     mark = await files.read(_MARK)
     return None if mark is None else Folder(files.marked_by(_MARK), mark.decode(errors="replace"))
+
+
+def is_due_for_scrub(read_at: float, size: int) -> bool:
+    return time.monotonic() - read_at >= max(_SCRUB_EVERY, size / _SCRUBBED_A_SECOND)
 
 
 async def sign(context: Context, files: Location) -> None:

@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import logging
 import re
+import time
 from typing import NamedTuple, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from medoid.api.operations import some_of
@@ -32,9 +35,10 @@ from medoid.catalog.rolls import (
 )
 from medoid.catalog.tables import Stored, Table
 from medoid.catalog.tokens import RIGHTS_CHANGED
+from medoid.catalog.unfinished_exports import UNFINISHED_EXPORTS
 from medoid.coordinator.context import Context
 from medoid.coordinator.data.fencing.generations import PATIENCE, confirm, vouching
-from medoid.coordinator.data.fencing.location import own_folder
+from medoid.coordinator.data.fencing.location import is_due_for_scrub, own_folder
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.members import CHANGED, NODES
 from medoid.errors import Unavailable
@@ -42,6 +46,7 @@ from medoid.protocol.files import Target
 from medoid.storage.container import Container, Damaged, pack
 from medoid.storage.location import Location
 
+log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 ROLLS = "rolls"
@@ -51,6 +56,11 @@ COPIES = "files"
 _ROLL_NAME = re.compile(r"\d{16}-\d{16}")
 _ON_NODES = "roll/"  # one blob. A cluster that had no location went on with the roll's digest
 _MOVED = _ON_NODES + "moved/{:016}"  # the revision of a roll in the location; this sorts after any digest
+
+
+class _Outline(msgspec.Struct):
+    departed: msgspec.Raw = msgspec.Raw()
+    """Empty in an earlier release's roll, which may lack the revocations too."""
 
 
 class _Draft(NamedTuple):
@@ -109,6 +119,10 @@ class Rolls:
         self._clock = clock
         self._replicas = replicas
         self._lost = ""
+        self._unsound = ""
+        """The name of a roll in the location that must be written anew."""
+        self._read_at: dict[str, float] = {}
+        """When each copy in the location was last read back."""
 
     def note_lost(self, name: str) -> None:
         self._lost = name
@@ -127,6 +141,44 @@ class Rolls:
         """The same, on the catalog's word for what the location has."""
         if not await self.is_published():
             await self._publish("")
+
+    async def renew_if_unsound(self) -> None:
+        """Afterwards the location has a roll of this release, which has been read back whole."""
+        for has_renewed in False, True:
+            published = await PUBLISHED.get(self._etcd, "")
+            if (
+                await self._is_sound(published.record.name)
+                if published
+                else not await is_only_on_nodes(self._etcd)
+            ):
+                return
+            if await PUBLISHED.get(self._etcd, "") != published:  # the new one has replaced it
+                return
+            if has_renewed:
+                raise Unavailable("the recovery manifest does not read back as it was written")
+            self._unsound = published.record.name if published else ""
+            await self.publish()
+
+    async def _is_sound(self, name: str) -> bool:
+        with contextlib.suppress(Damaged):
+            content = await read_checked(await self.location(), f"{ROLLS}/{name}")
+            return content is not None and bool(records.decode(content, _Outline).departed)
+        return False
+
+    async def scrub(self) -> None:
+        """Read back the copies that the roll names, each at a bounded rate, and write a damaged one anew."""
+        if (draft := await self._draft()) is None:
+            return
+        location, files = await self.location(), draft.files.values()
+        self._read_at = {file.name: self._read_at.get(file.name, time.monotonic()) for file in files}
+        for file in files:
+            if is_due_for_scrub(self._read_at[file.name], file.size):
+                try:
+                    await read_checked(location, f"{COPIES}/{file.name}")
+                except Damaged as error:
+                    log.warning("%s, and is written anew", error)
+                    await self._copy(location, file, is_needed=False)
+                self._read_at[file.name] = time.monotonic()
 
     async def is_published(self) -> bool:
         """Whether the last roll says all that a new one would."""
@@ -177,6 +229,7 @@ class Rolls:
             if file.name not in copies:
                 await self._copy(location, file, is_needed=bool(purge) and key.endswith(f"/{purge}"))
         is_out = published and _is_out(draft, published) and [published.record.name] == rolls[-1:]
+        is_out = is_out and rolls[-1] != self._unsound
         name = published.record.name if published and is_out else _name_of(roll)
         if not is_out:
             await confirm(self._context, roll.catalog)
@@ -196,7 +249,7 @@ class Rolls:
             if is_needless or (published and have_heard and not draft.is_lost):
                 await self._etcd.txn([same], notes)
             else:
-                short = replace(roll, moved_to=str(location), nodes=[], purged_lists=[])
+                short = replace(roll, moved_to=str(location), nodes=[], purged_lists=[], exports=[])
                 if not await self._put_on_nodes(draft, short, [same], notes):
                     return False
         for unneeded in copies - {file.name for file in draft.files.values()}:
@@ -254,8 +307,8 @@ class Rolls:
         found = await self._etcd.txn(
             (), [*asked, RIGHTS_CHANGED.read(""), COLLECTIONS.read_under("", limit=1)]
         )
-        time, restore, published, ledger, gaps, on_nodes, changed, rights, collections = found.reads
-        now, progress = TIME.one(time), RESTORE.one(restore)
+        clock, restore, published, ledger, gaps, on_nodes, changed, rights, collections = found.reads
+        now, progress = TIME.one(clock), RESTORE.one(restore)
         if now is None or (progress and progress.record.finished_by is None):
             return None
 
@@ -274,6 +327,7 @@ class Rolls:
             ledger=[each for entry in ledger for each in LEDGER.decode(entry).record],
             watching=[each.record for each in purges if each.record.ids_file],
             erased_by=await scan(ERASED_BY),
+            exports=list((await scan(UNFINISHED_EXPORTS)).values()),
             stand_ins=list(await scan(ABANDONED)),
             gaps=[each for entry in gaps for each in GAPS.decode(entry).record],
             ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
