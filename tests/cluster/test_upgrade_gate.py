@@ -107,18 +107,15 @@ async def test_behind_the_gate_an_earlier_coordinator_can_do_nothing(context):
     assert not (await store.txn([etcd.leased_to(EARLIER_STEWARD.prefix, 0)], ())).succeeded
 
 
-async def test_a_steward_of_the_last_release_is_replaced_once_it_is_shut_out(idle, context):
+async def test_a_steward_of_the_last_release_is_replaced_at_once(idle, context):
+    """Its purges reach less far."""
     store, laggard = context.etcd, EARLIER
     await coordinators.announce(store, laggard)
     await store.txn((), [STEWARD.put("", laggard.name)])
     async with coordinator(idle) as data, lease_held(data):
         await (steward := Steward(data))._tick()
-        assert not steward.elected
+        assert steward.elected and not await upgrade.is_finished(data.context, to=RELEASE)
         await coordinators.forget(store, laggard.name)
-        assert await upgrade.is_finished(data.context, to=RELEASE)
-        await coordinators.announce(store, laggard)
-        await steward._tick()
-        assert steward.elected
 
 
 async def as_release_3_left_it(context):

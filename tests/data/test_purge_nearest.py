@@ -5,7 +5,7 @@ import secrets
 import numpy as np
 import pytest
 
-from medoid.errors import BadRequest, Conflict, Forbidden, NotFound
+from medoid.errors import BadRequest, Forbidden, NotFound
 from tests.support.annotating import begin_purge, entries
 from tests.support.backups import back_up
 from tests.support.cluster import team_client
@@ -182,8 +182,6 @@ def test_other_numbers_in_nearest_are_spared_until_its_owner_links_them(cluster,
     with pytest.raises(Forbidden):
         team_client(cluster).collection("leaks").link("other")
     cluster.run("collection", "link", "leaks", "other")
-    with pytest.raises(Conflict, match="an annotation of their own"):
-        client.collection("leaks").link("numbered")
     begin_purge(other, [1])
     steward.until()
     assert sorted(nearest_in(cluster, "leaks")) == [0, 2]

@@ -72,6 +72,10 @@ class CreateCollection(
     request_id: RequestId | None = None
 
 
+MAX_LINKS = 100
+"""Collections of which one job is sent exports."""
+
+
 class Link(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     to: Name
     """The collection whose IDs are in the column `nearest`. It may have been dropped."""

@@ -16,7 +16,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from medoid.api.collections import Link, Name
+from medoid.api.collections import MAX_LINKS, Link, Name
 from medoid.jobs.match.against import MAX_PIECES
 from medoid.jobs.request import OutsideRole, Request
 from medoid.jobs.score.summary import Examples, Group, MapPoints
@@ -71,7 +71,7 @@ class Submit(Request, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """For a field that joins several lists, their lengths. Each of them must then name a row."""
     pieces: dict[OutsideRole, Annotated[int, msgspec.Meta(ge=1, le=MAX_PIECES)]] | UnsetType = UNSET
     """For an outside set that is no collection: the job waits for so many requests with its rows."""
-    exports: Annotated[list[Link], msgspec.Meta(max_length=3)] | UnsetType = UNSET
+    exports: Annotated[list[Link], msgspec.Meta(max_length=MAX_LINKS)] | UnsetType = UNSET
     """The collections that those rows are from. Their purges then reach the job."""
     recompute: bool = False
     priority: Priority | UnsetType = UNSET
@@ -171,6 +171,8 @@ class JobInfo(msgspec.Struct, kw_only=True):
     exported_from: str | UnsetType = UNSET
     """The collection of which those pieces are an export."""
     exported_uid: str | UnsetType = UNSET
+    exports: list[Link] | UnsetType = UNSET
+    """All such collections, if there are several."""
     against_note: str | UnsetType = UNSET
     save_as: str | UnsetType = UNSET
     """The annotation that it makes or updates."""

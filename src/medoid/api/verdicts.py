@@ -14,7 +14,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 from xxhash import xxh3_128_hexdigest
 
-from medoid.api.collections import Name
+from medoid.api.collections import MAX_LINKS, Link, Name
 from medoid.api.jobs import Cited, JobId, Priority, StageTrace, Timeout
 from medoid.jobs.match.against import MAX_PIECES
 
@@ -76,6 +76,8 @@ class SubmitMatch(SubmitUpdatable, frozen=True, kw_only=True, forbid_unknown_fie
     """The collection that those rows are from. Its purges then reach the answer."""
     exported_uid: Name | msgspec.UnsetType = msgspec.UNSET
     """That collection's. Without it, so do the purges of all that have had its name."""
+    exports: Annotated[list[Link], msgspec.Meta(max_length=MAX_LINKS)] | UnsetType = UNSET
+    """In place of those two, if the rows are from several collections."""
     against_note: Name | UnsetType = UNSET
     """Any name, which the annotation shows. By it a client finds its own note of where it read those rows."""
     above: float | None = None
@@ -102,6 +104,8 @@ class Verdicts(msgspec.Struct, kw_only=True, omit_defaults=True):
     exported_from: str | None = None
     """The collection that they were from, if the job was told."""
     exported_uid: str = ""
+    exports: list[Link] = []
+    """All such collections, if there are several."""
     algorithm: int
     partitions: int
     request: dict[str, Any]

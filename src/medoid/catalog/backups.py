@@ -30,13 +30,14 @@ from medoid.catalog.data import (
     Head,
     Import,
     Receipt,
+    Relative,
     SnapshotRecord,
     name_bucket,
 )
 from medoid.catalog.departures import DEPARTED
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.foreign import ABANDONED
-from medoid.catalog.holds import HOLDS, Identity, Label, Since, begun_at
+from medoid.catalog.holds import HOLDS, Identity, Label, Pieces, Since, begun_at
 from medoid.catalog.jobs import (
     JOBS,
     REQUEST,
@@ -101,6 +102,22 @@ class Saved(msgspec.Struct, kw_only=True):
         jobs = tuple(job_blob(job.info, "") for job in spared)
         return Since(purge.through, [file.name for key, file in self.blobs.items() if key.startswith(jobs)])
 
+    def pieces_of(self, job: JobRecord) -> list[str]:
+        """The blobs with the outside rows that it was sent."""
+        start = job_blob(job.info, AGAINST)
+        return [key for key in self.blobs if key.startswith(start)] if job.info.pieces else []
+
+    @property
+    def pieces(self) -> list[Pieces]:
+        sent = ((job, keys) for job in self.jobs if (keys := self.pieces_of(job)))
+        return [
+            Pieces(
+                [self.blobs[key].name for key in keys],
+                [Relative(it.name, it.uid, it.owner) for it in job.exports],
+            )
+            for job, keys in sent
+        ]
+
     @property
     def requests(self) -> dict[str, str]:
         """As in `Label.requests`."""
@@ -142,7 +159,13 @@ class Backup(msgspec.Struct, kw_only=True):
         importing = [it.collection.uid for it in self.collections if it.imports]
         requests = {name: result for saved in self.collections for name, result in saved.requests.items()}
         return Label(
-            epochs, purges, collections=identities, begun=self.begun, importing=importing, requests=requests
+            epochs,
+            purges,
+            collections=identities,
+            begun=self.begun,
+            importing=importing,
+            requests=requests,
+            pieces=[each for saved in self.collections for each in saved.pieces],
         )
 
 
@@ -185,6 +208,8 @@ def encode(backup: Backup) -> bytes:
     has_annotations = any(saved.collection.annotates for saved in backup.collections)
     if any(each.tables for each in _with_tables(backup)) or has_annotations or backup.recovery:
         latest = max(latest, 5)
+    if any(saved.pieces for saved in backup.collections):
+        latest = max(latest, 8)
     content = msgspec.Raw(msgspec.json.encode(backup))
     return records.encode(_Sealed(digest_of(content), content, latest))
 
@@ -302,9 +327,7 @@ async def read_collections(store: Etcd, revision: int = 0) -> list[Saved]:
             continue
         owner.jobs.append(job)
         files = await BLOBS.scan(store, job_blob(job.info, ""), revision)
-        # A purge searches a backup's jobs only by their own collection, so outside rows stay out.
-        pieces = job_blob(job.info, AGAINST)
-        owner.blobs |= {file.key: file.record for file in files if not file.key.startswith(pieces)}
+        owner.blobs |= {file.key: file.record for file in files}
     return list(saved.values())
 
 
@@ -340,6 +363,8 @@ def mended(saved: Saved, mend: Mend) -> Saved:
             job = unrepeatable(job)
         else:
             lists = []
+        if not job.info.repeatable or result not in blobs:
+            lists += saved.pieces_of(job)
         jobs.append(job)
         for key in lists:
             blobs.pop(key, None)
@@ -349,7 +374,8 @@ def mended(saved: Saved, mend: Mend) -> Saved:
     for purge, file in mend.bars.items():
         key, columns = f"{uid}/{file.name}", mend.barred_columns.get(purge, ())
         later = (each.number for each in saved.imports.values() if purge.split("/")[1] in each.after_purges)
-        bar = Bar(saved.collection.imports, file.size // DIGEST_BYTES, columns, spared=tuple(later))
+        aim = mend.barred_if.get(purge, msgspec.UNSET)
+        bar = Bar(saved.collection.imports, file.size // DIGEST_BYTES, columns, aim, tuple(later))
         now.blobs[BAR_FILES + key] = file
         _save(now, BARS, Stored(key, bar, 0, 0))
     return now

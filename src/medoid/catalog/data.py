@@ -38,16 +38,30 @@ class _Splittable(msgspec.Struct, frozen=True, kw_only=True):
         return 2 if self.splits else 1
 
 
-class Relative(msgspec.Struct, frozen=True, array_like=True):
+class Relative(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """A collection whose IDs an annotation holds."""
 
     name: str
     uid: str
     owner: str
+    since: int = 0
+    until: int = 0
+    """Unless 0, the annotation's first epoch whose versions hold other IDs."""
+    others: tuple["Relative", ...] = ()
+    """The column's further ones."""
 
     @staticmethod
     def of(collection: "Collection") -> "Relative":
         return Relative(collection.name, collection.uid, collection.owner)
+
+    @property
+    def listed(self) -> list["Relative"]:
+        return [msgspec.structs.replace(self, others=()), *self.others]
+
+    @property
+    def whole(self) -> "Relative":
+        """The collection alone, for every epoch."""
+        return Relative(self.name, self.uid, self.owner)
 
 
 class Recipe(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -66,6 +80,8 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     against: str | None = None
     against_note: str | None = None
     against_digest: str = ""
+    sets: list[Relative] | None = None
+    """The collections whose IDs a match finds. Release 0.7.0 did not say."""
 
 
 class Judged(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -128,6 +144,8 @@ class Collection(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def least_format(self) -> int:
+        if self.matched_against and self.matched_against != self.matched_against.whole:
+            return 8
         return 7 if self.turn else 5 if self.annotates else 1
 
     @property

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from medoid.api.operations import MOST_BACKUPS, HeldBackup
 from medoid.catalog.data import BLOBS, Collection, Relative
 from medoid.catalog.etcd import MAX_OPS, Compare, Etcd, Op
+from medoid.catalog.links import each_link
 from medoid.catalog.purges import Moment
 from medoid.catalog.tables import InBackup, Table
 from medoid.errors import NotFound, Unavailable
@@ -66,7 +67,17 @@ class Identity(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
 
     def columns_naming(self, name: str, owner: str) -> list[str]:
         """Those with IDs of any of the team's collections of that name."""
-        return [column for column, each in self.relatives.items() if (each.name, each.owner) == (name, owner)]
+        return [
+            column for column, each in each_link(self.relatives) if (each.name, each.owner) == (name, owner)
+        ]
+
+
+class Pieces(msgspec.Struct, frozen=True):
+    """The outside rows that a kept job was sent."""
+
+    files: list[str]
+    sources: list[Relative]
+    """The collections of which they are exports."""
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -88,6 +99,7 @@ class Label(msgspec.Struct, frozen=True):
     """The collections, by uid, in which it has an unfinished import of files."""
     requests: dict[str, str] = {}
     """By the file of each request that names groups, that of its result. Release 0.5.0 did not say."""
+    pieces: list[Pieces] = []
 
     def namesakes(self, name: str, owner: str, uid: str) -> dict[str, Identity]:
         """The team's other collections of that name."""

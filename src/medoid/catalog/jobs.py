@@ -93,8 +93,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return 5 if self.sources or info.options or info.reads or info.save_as else 2 if info.kept else 1
 
     @property
-    def exported_from(self) -> Source | None:
-        return next((each for each in self.sources or () if not each.through), None)
+    def exports(self) -> list[Source]:
+        """The collections of which it was sent exports."""
+        return [each for each in self.sources or () if not each.through]
 
     @property
     def uids(self) -> list[str]:

@@ -4,19 +4,16 @@ A backup is a file off the cluster, and cannot be changed. So a purge writes the
 and leaves a *mend* on the nodes. A restore, which has no catalog, finds that by its file's name.
 """
 
-from typing import ClassVar
-
 import msgspec
 
 from medoid.catalog.data import File
 from medoid.catalog.layout import digest_of
+from medoid.catalog.purges import Aim
 
 MENDS = "mends/"  # blobs, followed by backup/uid
 
 
 class Mend(msgspec.Struct, frozen=True, kw_only=True):
-    least_format: ClassVar[int] = 3
-
     backup: str
     uid: str
     number: int = 0
@@ -33,6 +30,12 @@ class Mend(msgspec.Struct, frozen=True, kw_only=True):
     """By purge, the digests of the IDs that the backup's unfinished imports may not write."""
     barred_columns: dict[str, tuple[str, ...]] = {}
     """For those of the bars that keep the IDs out of an annotation's columns, these."""
+    barred_if: dict[str, Aim] = {}
+    """For those of the bars that hold only once `nearest` is linked, to what."""
+
+    @property
+    def least_format(self) -> int:
+        return 8 if self.barred_if else 3
 
     def held(self, names: frozenset[str]) -> frozenset[str]:
         """The files that the backup needs now, from those that it names."""

@@ -10,7 +10,7 @@ from typing import ClassVar
 import msgspec
 
 from medoid.api.operations import HeldBackup
-from medoid.catalog.data import File
+from medoid.catalog.data import File, Relative
 from medoid.catalog.purges import Moment, Purge
 from medoid.catalog.revocations import Rights
 from medoid.catalog.tables import InBackup, Table
@@ -49,6 +49,8 @@ class Roll(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[NodeInfo] = []
     departed: list[NodeInfo] | None = None
     """Release 0.7.0 did not say."""
+    links: dict[str, list[Relative]] = {}
+    """Those that were declared, by the annotation's uid."""
     exports: list[UnfinishedExport] = []
     stand_ins: list[str] = []
     """The catalogs that this one has abandoned. Their files are its own, and some may be in use."""

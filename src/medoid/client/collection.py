@@ -44,7 +44,7 @@ from medoid.api.transfers import KnownFiles
 from medoid.api.verdicts import SubmitDedup, SubmitDownsample, SubmitMatch, SubmitVerdicts
 from medoid.client.against import FilesToMatch, open_against, rows_to_match
 from medoid.client.job import Job
-from medoid.client.nearest import exported_from
+from medoid.client.nearest import exported_from, exports_among
 from medoid.client.notes import Note
 from medoid.client.options import (
     IdList,
@@ -68,7 +68,7 @@ from medoid.client.verdicts import Verdicts
 from medoid.errors import BadRequest, Conflict, Error, Forbidden, NotFound, Unavailable
 from medoid.jobs.request import OUTSIDE
 from medoid.pool import Pool
-from medoid.readers import Source, read_ids
+from medoid.readers import read_ids
 from medoid.readers.files import shown
 from medoid.rows.attributes import attributes_of, decoded, merge_attributes
 from medoid.rows.batches import entries_from_arrays, from_arrays, from_table
@@ -541,7 +541,7 @@ class Collection:
                 against.note.keep(self.info.uid, checked_name(annotation))
                 options["against_note"] = against.note.name
             against = against.source
-        if isinstance(against, Source) and "exported_from" not in options:
+        if "exported_from" not in options:
             options |= exported_from(against)
         pieces = list(in_even_pieces([rows_to_match(against, self.schema)]))
         job = self._submit_verdicts(SubmitMatch, against_pieces=len(pieces), **options)
@@ -638,8 +638,7 @@ class Collection:
                 options[role], uids[role] = source.name, source.refresh().uid
             elif not (isinstance(source, str) and self.names_collection(source)):
                 source = open_against(source, {}) if isinstance(source, str | os.PathLike) else source
-                if isinstance(source, Source) and (noted := exported_from(source)):
-                    exports.append(Link(to=noted["exported_from"], uid=noted.get("exported_uid")))
+                exports += exports_among(source)
                 options[role] = None
                 pieces[role] = list(in_even_pieces([read_set(role, source, self.schema)]))
         return uids, pieces, exports

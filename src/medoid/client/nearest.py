@@ -24,15 +24,24 @@ from medoid.rows.schema import ID
 _COMPARED = 100_000  # rows of the files, and of each answer
 
 
-def exported_from(source: Source) -> dict[str, str]:
-    """A match's options that name the one collection of which there is an export among the files."""
-    noted = [each.get(SOURCE_KEY, b"").decode(errors="replace").split("@") for each in _metadata(source)]
-    names, uids = ({each[at] for each in noted if len(each) == 3} for at in (0, 2))
-    if len(names) != 1:
-        return {}
-    return {"exported_from": names.pop()} | (
-        {"exported_uid": uids.pop()} if len(uids) == 1 and all(uids) else {}
-    )
+def exports_among(rows: object) -> list[Link]:
+    """The collections of which there are exports among the files, or of which a table was read from one."""
+    if isinstance(rows, pa.Table):
+        metadata: Iterable[dict[bytes, bytes]] = [rows.schema.metadata or {}]
+    else:
+        metadata = _metadata(rows) if isinstance(rows, Source) else []
+    uids = defaultdict[str, set[str]](set)
+    for noted in (each.get(SOURCE_KEY, b"").decode(errors="replace").split("@") for each in metadata):
+        if len(noted) == 3:
+            uids[noted[0]].add(noted[2])
+    return [Link(to=name, uid=min(its) if len(its) == 1 and all(its) else None) for name, its in uids.items()]
+
+
+def exported_from(rows: object) -> dict[str, object]:
+    """A match's options that name those."""
+    if len(links := exports_among(rows)) != 1:
+        return {"exports": links} if links else {}
+    return {"exported_from": links[0].to} | ({"exported_uid": links[0].uid} if links[0].uid else {})
 
 
 class Links(NamedTuple):
@@ -60,6 +69,7 @@ def links_of(transport: Transport, source: Source, parent: str) -> Links:
 
 def _links(job: Verdicts | JobInfo) -> Iterator[Link]:
     yield from (Link(to=each.collection, uid=each.uid) for each in job.reads or () if each.role == "against")
+    yield from job.exports or ()
     if job.exported_from:
         yield Link(to=job.exported_from, uid=job.exported_uid or "")
 

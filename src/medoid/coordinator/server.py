@@ -19,6 +19,7 @@ from medoid.coordinator.http.transfers import TransferRoutes
 from medoid.coordinator.jobs.executor import Executor
 from medoid.coordinator.jobs.picks import PICKS
 from medoid.coordinator.jobs.service import PROGRESS, Jobs
+from medoid.coordinator.looks import Check
 from medoid.coordinator.machines import Machines
 from medoid.coordinator.members import KEEP_CONNECTIONS, Members
 from medoid.coordinator.memory import collect_seldom, keep_freed_pages
@@ -79,7 +80,12 @@ async def run_coordinator(config: CoordinatorConfig, listener: socket.socket) ->
             *JobRoutes(data, executor, jobs).routes(),
             *TransferRoutes(data, transfers).routes(),
         ]
-        checks = [data.health, jobs.health, partial(recovery.health, data.rolls), automatic.health]
+        checks: list[Check] = [
+            data.health,
+            jobs.health,
+            partial(recovery.health, data.rolls),
+            automatic.health,
+        ]
         api = PublicApi(
             app,
             data,

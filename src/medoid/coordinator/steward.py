@@ -13,6 +13,7 @@ from medoid.api.operations import Health
 from medoid.catalog import coordinators, etcd, foreign
 from medoid.catalog.backups import RUN_AGAIN, is_being_restored
 from medoid.catalog.data import BLOBS, HEADS
+from medoid.catalog.links import DECLARED
 from medoid.catalog.tables import InBackup, Mirror, Table
 from medoid.catalog.turns import Turns
 from medoid.coordinator.compute_nodes import ComputeNodes
@@ -301,6 +302,17 @@ class Steward:
         overtaking.forget(written - uids)
         self._layouts.forget_all_but(uids)
         self._data.collections.forget_all_but(uids)
+        if await self._is_on_duty():
+            await self._forget_links()
+
+    async def _forget_links(self) -> None:
+        """Those of the annotations that neither the catalog nor a backup has."""
+        store = self._context.etcd
+        if declared := {each.key for each in await DECLARED.scan(store)}:
+            declared -= {head.key for head in await HEADS.scan(store)}
+            holds = await self._held.read() if declared else []
+            declared.difference_update(*(each.label.epochs for each in holds))
+            await store.in_batches(map(DECLARED.delete, declared))
 
 
 def _rest_after(survey: Survey, start: float) -> float:

@@ -10,7 +10,7 @@ from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
 from medoid.protocol.annotations import Naming
 from medoid.protocol.files import Piece, Trace, Traces
-from medoid.rows.annotating import is_among
+from medoid.rows.annotating import bare_columns
 from medoid.rows.digest import MODULUS, Tally
 from medoid.rows.ipc import decode_table, encode_table
 from medoid.rows.placement import Span
@@ -31,7 +31,7 @@ class Named(NamedTuple):
     def find(
         cls, opened: Reading, piece: Piece, columns: list[str], wanted: pa.Table, through: float = np.inf
     ) -> "Named":
-        versions = opened.versions(piece, list(dict.fromkeys([*ALL_KEYS, *columns])))
+        versions = opened.versions(piece, list(dict.fromkeys([*ALL_KEYS, *bare_columns(columns)])))
         marks = [segment.naming(each, columns, wanted, through) for each in versions]
         hashes = [each.full[HASH].to_numpy() for each in versions]
         sought = np.unique(np.concatenate([own[its] for own, its in zip(hashes, marks, strict=True)]))
@@ -49,7 +49,7 @@ class Named(NamedTuple):
 
 
 async def trace_values(shelf: Shelf, asked: Trace, wanted: pa.Table) -> Traces:
-    opened, piece = Reading(shelf, asked.columns), Piece(tuple(asked.segments), asked.span)
+    opened, piece = Reading(shelf, bare_columns(asked.columns)), Piece(tuple(asked.segments), asked.span)
 
     def look() -> Traces:
         named = Named.find(opened, piece, asked.columns, wanted, asked.through)
@@ -63,15 +63,12 @@ async def trace_values(shelf: Shelf, asked: Trace, wanted: pa.Table) -> Traces:
 
 
 async def naming(shelf: Shelf, asked: Naming, bulk: memoryview) -> WithBulk[None]:
-    others = [name for name in asked.columns if name != ID]
+    others = [name for name in bare_columns(asked.columns) if name != ID]
     opened, whole = Reading(shelf, others), Piece((asked.segment,), Span())
 
     def look() -> pa.Buffer:
-        (versions,), wanted = opened.versions(whole, [ID, EPOCH, *others]), decode_table(bulk)[ID]
-        keys = versions.full.select([ID, EPOCH])
-        found = [keys[:0]]
-        for places, values in map(versions.cells, set(asked.columns).intersection(versions.names)):
-            found.append(keys.take(places[is_among(values, wanted).to_numpy()]))
-        return encode_table(last_epochs(found)[: asked.most])
+        (versions,) = opened.versions(whole, [ID, EPOCH, *others])
+        found = segment.naming(versions, asked.columns, decode_table(bulk), np.inf)
+        return encode_table(last_epochs([versions.full.select([ID, EPOCH]).filter(found)])[: asked.most])
 
     return WithBulk(None, [await opened.run([whole], look)])

@@ -10,6 +10,7 @@ from medoid.node.naming import Named
 from medoid.node.reading import Reading
 from medoid.node.shelf import Shelf
 from medoid.protocol.files import Patch, Patched, Piece
+from medoid.rows.annotating import bare_columns
 from medoid.rows.digest import Tally
 from medoid.rows.ipc import decode_table
 from medoid.rows.placement import Span
@@ -43,7 +44,7 @@ class Patching:
 
     async def compare(self, span: Span) -> None:
         """Once for each part of the order's span, in rising order."""
-        order, keys = self._order, Reading(self._shelf, self._order.columns)
+        order, keys = self._order, Reading(self._shelf, bare_columns(self._order.columns))
         own, staged = Piece(tuple(order.segments), span), Piece(tuple(order.staged), span)
 
         def find() -> tuple[Rivals | None, pa.Table | None]:

@@ -1,7 +1,8 @@
 """An *annotation* is a collection with no vectors. Its *entries* add columns to its parent's rows."""
 
+import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 import pyarrow as pa
@@ -22,6 +23,27 @@ _DECIMAL = r"[+-]?((0|[1-9][0-9]*)(\.[0-9]*)?|\.[0-9]+)(e[+-]?[0-9]+)?"  # 007 i
 
 Names = dict[str, str]
 """For each name that a job knows a column by, the column's own."""
+
+
+def within_epochs(column: str, since: int, until: int) -> str:
+    """Stands for a linked column's cells in the versions of those epochs. An `until` of 0 is none."""
+    return f"{column}@{since}-{until}" if since or until else column
+
+
+def epochs_of(column: str) -> tuple[str, int, float]:
+    """The other way round."""
+    name, _, span = column.partition("@")
+    since, until = map(int, (span or "0-0").split("-"))
+    return name, since, until or math.inf
+
+
+def bare_columns(columns: Iterable[str]) -> list[str]:
+    return list(dict.fromkeys(epochs_of(each)[0] for each in columns))
+
+
+def open_columns(columns: Iterable[str]) -> list[str]:
+    """Those of them, bare, that count in a version which is written now."""
+    return bare_columns(each for each in columns if epochs_of(each)[2] == math.inf)
 
 
 def names_of(schemas: Mapping[str, Schema]) -> dict[str, Names]:

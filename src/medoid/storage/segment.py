@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from medoid.rows import ragged
-from medoid.rows.annotating import is_among
+from medoid.rows.annotating import epochs_of, is_among
 from medoid.rows.digest import Tally
 from medoid.rows.ipc import decode_table, encode_parts
 from medoid.rows.placement import Span
@@ -350,9 +350,11 @@ def naming(versions: Ragged, columns: Sequence[str], wanted: pa.Table, through: 
         own = wanted[_THROUGH].to_numpy()
         by_through = {each: wanted[ID].filter(own == each) for each in np.unique(own)}
     found, epochs = np.zeros(len(versions), bool), versions.full[EPOCH].to_numpy().astype(np.int64)
-    for places, values in map(versions.cells, set(columns).intersection(versions.names)):
+    for name, since, until in (each for each in map(epochs_of, columns) if each[0] in versions.names):
+        places, values = versions.cells(name)
+        is_linked = (since <= epochs[places]) & (epochs[places] < until)
         for last, ids in by_through.items():
-            found[places] |= is_among(values, ids).to_numpy() & (epochs[places] <= last)
+            found[places] |= is_among(values, ids).to_numpy() & is_linked & (epochs[places] <= last)
     return found
 
 

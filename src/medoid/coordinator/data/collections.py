@@ -3,9 +3,8 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from medoid.api.collections import CreateCollection
@@ -27,6 +26,7 @@ from medoid.catalog.data import (
     name_bucket,
 )
 from medoid.catalog.etcd import Entry, Etcd, Op
+from medoid.catalog.links import DECLARED, DECLARED_CHANGED, as_one, with_links
 from medoid.catalog.segment_names import OLD_SEGMENTS
 from medoid.catalog.tables import Stored
 from medoid.catalog.used_names import joined
@@ -134,7 +134,7 @@ class Collections:
         owner: str,
         request_id: str,
         attributes: dict[str, AttributeType],
-        matched_against: Relative | None = None,
+        matched_against: Sequence[Relative] = (),
     ) -> Collection:
         """For `add`."""
         if parent.annotates:
@@ -153,7 +153,7 @@ class Collections:
             created=time.time(),
             request_id=request_id,
             annotates=Relative.of(parent),
-            matched_against=matched_against or UNSET,
+            matched_against=as_one(matched_against),
         )
 
     async def add(self, new: Collection) -> Collection:
@@ -188,24 +188,27 @@ class Collections:
             raise Conflict(f"collection {new.name!r} exists already")
         return known.record
 
-    async def link(self, stored: Stored[Collection], name: str, uid: str | None) -> None:
-        """Have an annotation's `nearest` count as that collection's IDs."""
+    async def link(
+        self,
+        stored: Stored[Collection],
+        name: str,
+        uid: str | None,
+        require_upgrade: Callable[[], Awaitable[None]],
+    ) -> None:
+        """Have an annotation's `nearest` count as that collection's IDs, beside any others."""
         if not stored.record.annotates:
             raise BadRequest(f"{stored.key!r} is no annotation")
         if not (other := (await Lineage.read(self._etcd)).relative(name, uid)):
             raise NotFound(f"there is no collection {name!r}")
         while True:
-            linked = stored.record.matched_against or other
-            if (linked.name, linked.owner) != (other.name, other.owner):
-                raise Conflict(
-                    f"`nearest` in {stored.key!r} holds IDs of team {linked.owner!r}'s {linked.name!r}. "
-                    f"For purges to find them, those of {name!r} need an annotation of their own"
-                )
-            # With the IDs of two namesakes, it is spared by the purges of neither.
-            new = replace(stored.record, matched_against=other if other == linked else replace(other, uid=""))
+            new, known = with_links(stored.record, [other]), await DECLARED.get(self._etcd, stored.record.uid)
             if new == stored.record:
                 return
-            await self._etcd.txn([COLLECTIONS.unchanged(stored)], [COLLECTIONS.put(stored.key, new)])
+            if new.least_format > 7:
+                await require_upgrade()
+            declared = list(dict.fromkeys([*(known.record if known else ()), other]))
+            ops = [COLLECTIONS.put(stored.key, new), DECLARED.put(new.uid, declared)]
+            await self._etcd.txn([COLLECTIONS.unchanged(stored)], [*ops, DECLARED_CHANGED.put("", True)])
             stored = await self.get(stored.key, new.uid)
 
     async def drop(self, collection: Collection, also: Sequence[Op] = ()) -> None:

@@ -10,6 +10,7 @@ from medoid.catalog.data import COLLECTIONS, DROPPED, Collection, Dropped
 from medoid.catalog.etcd import Etcd
 from medoid.catalog.holds import Identity, Label
 from medoid.catalog.layout import digest_of
+from medoid.catalog.links import each_link
 from medoid.rows.schema import ID, Schema
 
 
@@ -23,7 +24,7 @@ async def stand_ins(store: Etcd, name: str, labels: Iterable[Label]) -> list[Col
     for uid, known in *live.items(), *(each for label in labels for each in label.collections.items()):
         if known.name == name and uid not in live:
             id_types[known.owner].add(known.id_type)
-        for column, relative in known.relatives.items():
+        for column, relative in each_link(known.relatives):
             if relative.name == name and relative.uid not in live:
                 id_types[relative.owner].update([known.id_type] * (column == ID))
     return [

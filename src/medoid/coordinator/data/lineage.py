@@ -9,6 +9,7 @@ from typing import NamedTuple, Self
 from medoid.catalog import purges
 from medoid.catalog.data import COLLECTIONS, DROPPED, Dropped, Relative
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.links import each_link
 from medoid.catalog.purges import Purge
 
 
@@ -26,7 +27,7 @@ class Life(NamedTuple):
 
     def kin(self) -> set[tuple[str, str, str | None]]:
         """The name, uid and owner of each collection whose purges reach it."""
-        return {(each.name, each.uid, each.owner) for each in self.relatives.values()} | {self[:3]}
+        return {(each.name, each.uid, each.owner) for _, each in each_link(self.relatives)} | {self[:3]}
 
 
 class Aim(purges.Aim, frozen=True):

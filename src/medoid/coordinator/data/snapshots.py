@@ -37,6 +37,7 @@ from medoid.catalog.etcd import Compare, Entry, Op
 from medoid.catalog.holds import Identity
 from medoid.catalog.jobs import JobRecord, Source
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
+from medoid.catalog.links import each_link
 from medoid.catalog.purges import PURGES
 from medoid.catalog.tables import Mirror, Stored
 from medoid.coordinator.context import Context
@@ -276,7 +277,7 @@ class Snapshots:
             placement_key=collection.placement_key,
             has_frame=bool(record.frame),
             owner=collection.owner,
-            relatives=tuple(collection.relatives.items()),
+            relatives=tuple(each_link(collection.relatives)),
             all_judged=collection.judged.all_at(record.epoch) if collection.judged else (),
         )
 

@@ -32,8 +32,9 @@ from medoid.catalog.data import (
     Receipt,
     SnapshotRecord,
 )
+from medoid.catalog.links import links_of
 from medoid.catalog.tables import Stored
-from medoid.coordinator import members
+from medoid.coordinator import members, upgrade
 from medoid.coordinator.data.dropped import stand_ins
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.snapshots import Snapshot
@@ -179,7 +180,8 @@ class _Handlers:
     async def link_nearest(self, call: Call) -> None:
         """Say whose IDs an annotation's column `nearest` holds, so that their purges reach its entries."""
         call.concludes_on(COLLECTIONS, call.path["collection"])
-        await self._data.collections.link(await self._find_own(call), call.body.to, call.body.uid)
+        may_add = partial(upgrade.require_finished, self._data.context, "a second link", to=8)
+        await self._data.collections.link(await self._find_own(call), call.body.to, call.body.uid, may_add)
 
     async def accept_loss(self, call: Call) -> AcceptedLoss:
         """Give up the collection's files with no copy on any node that is not removed, and say what went."""
@@ -474,7 +476,7 @@ class _Handlers:
             id_columns=collection.id_columns,
             left_out_columns=collection.left_out_columns,
             annotates=collection.annotates.name if collection.annotates else None,
-            linked_to=collection.matched_against.name if collection.matched_against else None,
+            linked_to=next((each.name for each in links_of(collection) if not each.until), None),
             annotates_uid=collection.annotates.uid if collection.annotates else None,
             against_note=recipe.against_note if (recipe := collection.recipe) else None,
         )

@@ -18,6 +18,7 @@ from medoid.coordinator.http.collections import own_uid_if_any, owned, seen_by
 from medoid.coordinator.http.downloads import chosen
 from medoid.coordinator.http.meaning import collection_to_change
 from medoid.coordinator.http.routes import Call, Route
+from medoid.coordinator.transfers import sweeping
 from medoid.coordinator.transfers.importing import ImportRequest
 from medoid.coordinator.transfers.service import Transfers
 from medoid.coordinator.upgrade import require_finished
@@ -110,6 +111,8 @@ class TransferRoutes:
         if (info := await self._own(call)).kind == "import" and call.caller.role == "read":
             raise Forbidden("cancelling an import needs a token with the role write")
         await self._transfers.cancel(info)
+        if call.caller.role == "admin":
+            await sweeping.clear(self._data.context.etcd, info.transfer)
         return await self._own(call)
 
     async def list_known_files(self, call: Call) -> api.KnownFiles:

@@ -13,14 +13,16 @@ from medoid.catalog.data import COLLECTIONS, SNAPSHOTS, Collection, Import, Judg
 from medoid.catalog.etcd import Compare, Op, permitted_by
 from medoid.catalog.jobs import JobRecord, snapshot_keys, still_running
 from medoid.catalog.layout import digest_of
+from medoid.catalog.links import lacking
 from medoid.catalog.tables import Stored
 from medoid.catalog.tokens import permit_of
+from medoid.coordinator import upgrade
 from medoid.coordinator.data.imports.earlier import abandon_earlier
 from medoid.coordinator.data.imports.stages import id_in, import_id_of, name_taken
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.intake import ByNode
 from medoid.coordinator.jobs.execution import Execution
-from medoid.errors import BadRequest, Conflict, Unavailable
+from medoid.errors import Conflict, Unavailable
 from medoid.protocol.files import Taken
 from medoid.protocol.outputs import Slices
 from medoid.protocol.storing import SAVE, WITHIN, Save
@@ -63,11 +65,10 @@ class Saving:
         info = record.info
         assert info.updated is not None
         annotation = (await data.collections.get(info.updated.collection, info.updated.uid)).record
-        if (against := await _against(data, record)) and against != annotation.matched_against:
-            raise BadRequest(
-                f"{annotation.name!r} is not linked to {against.name!r}, or to an earlier collection of that "
-                "name, so purges would miss its entries. Run a whole job with --save-as"
-            )
+        if lacking(annotation, sets := await _against(data, record)):
+            await upgrade.require_finished(data.context, "an update against another collection", to=8)
+        if await upgrade.is_finished(data.context, to=8):
+            recipe = replace(recipe, sets=sets)
         readable = {each.record.epoch for each in await data.snapshots.stored(record.collection_uid)}
         in_use = set[Judged]()
         for snapshot in await data.snapshots.stored(annotation.uid):
@@ -132,12 +133,13 @@ async def commit(
     await data.commits.commit(annotation, id_in(running), None, apply)
 
 
-async def _against(data: Data, record: JobRecord) -> Relative | None:
-    """The collection whose IDs a match finds."""
+async def _against(data: Data, record: JobRecord) -> list[Relative]:
+    """The collections whose IDs a match finds."""
     for cited in (each for each in record.info.reads or () if each.role == "against"):
-        return Relative.of((await data.collections.get(cited.collection, cited.uid)).record)
-    sent = record.info.kind == "match" and record.exported_from
-    return Relative(sent.name, sent.uid, sent.owner) if sent else None
+        return [Relative.of((await data.collections.get(cited.collection, cited.uid)).record)]
+    return [
+        Relative(each.name, each.uid, each.owner) for each in record.exports if record.info.kind == "match"
+    ]
 
 
 async def _draft(data: Data, record: JobRecord, nearest: IdType | None, recipe: Recipe | None) -> Collection:
@@ -145,9 +147,10 @@ async def _draft(data: Data, record: JobRecord, nearest: IdType | None, recipe: 
     parent = (await data.collections.get(info.collection, record.collection_uid)).record
     columns: dict[str, AttributeType] = {"similarity": "float64"}
     columns |= {NEAREST: nearest} if nearest else {"kept": "bool", REPRESENTATIVE: parent.schema.id_type}
-    new = await data.collections.draft_annotation(
-        info.save_as or "", parent, info.team, uid, columns, await _against(data, record)
-    )
+    if len(sets := await _against(data, record)) > 1:
+        await upgrade.require_finished(data.context, "saving a match against several collections", to=8)
+    recipe = recipe and replace(recipe, sets=sets)
+    new = await data.collections.draft_annotation(info.save_as or "", parent, info.team, uid, columns, sets)
     return replace(
         new, uid=uid, judged=Judged(info.snapshot, record.epoch, not info.options, recipe)
     ).in_turn(1)

@@ -16,6 +16,7 @@ import msgspec
 import pyarrow as pa
 from msgspec.structs import replace
 
+from medoid.api.collections import Link
 from medoid.api.jobs import JobInfo, Submit
 from medoid.api.operations import Gauge, Health
 from medoid.api.results import as_json, json_digest, list_digest
@@ -380,6 +381,8 @@ class Jobs:
         sources = *snapshot.sources(ID), *(one for each in outside for one in each.sources(NEAREST))
         for sent in await sent_source(self._context.etcd, own or asked):
             sources, info.exported_from, info.exported_uid = (*sources, sent), sent.name, sent.uid
+        if len(exports := [Link(to=each.name, uid=each.uid) for each in sources if not each.through]) > 1:
+            info.exports = exports
         record = JobRecord(
             sources=sources,
             info=info,

@@ -23,6 +23,7 @@ _NO_OPTIONS = (
     "against_pieces",
     "exported_from",
     "exported_uid",
+    "exports",
 )
 
 
@@ -55,7 +56,7 @@ async def sent_source(store: Etcd, asked: Submit | SubmitVerdicts) -> list[Sourc
     lineage = await Lineage.read(store)
     # By the name alone, as for another cluster's export.
     found = (lineage.relative(name, uid) or lineage.relative(name, "") for name, uid in links)
-    return [Source(each.name, each.owner, NEAREST, "", each.uid) for each in found if each]
+    return [Source(each.name, each.owner, NEAREST, "", each.uid) for each in dict.fromkeys(found) if each]
 
 
 async def take_against(

@@ -16,18 +16,20 @@ from msgspec.structs import replace
 
 from medoid.api.collections import Write
 from medoid.api.purges import MOST_NAMED, PurgeInfo
-from medoid.catalog.data import COLLECTIONS, Collection
+from medoid.catalog.data import COLLECTIONS, Collection, Relative
 from medoid.catalog.holds import Identity
 from medoid.catalog.layout import Layout, digest_of
+from medoid.catalog.links import DECLARED, columns_reached, each_link
 from medoid.catalog.purges import EVERY_EPOCH, PURGES, Purge, ids_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator import upgrade
-from medoid.coordinator.data.lineage import Aim, Lineage
+from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.writes.withdrawals import mark_for
 from medoid.coordinator.purge.reach import Kept
 from medoid.coordinator.purge.service import encode_list, ids_for
 from medoid.errors import Error, Unavailable
+from medoid.rows.annotating import NEAREST
 from medoid.rows.schema import ID
 from medoid.storage.preparing import IdsToDelete
 
@@ -111,16 +113,23 @@ class Entries:
         if purge.part_of:
             return []
         live = {each.record.uid: each for each in await COLLECTIONS.scan(self._etcd)}
-        known = {each.uid: its for each in self._holds if (its := each.label.collections.get(each.uid))}
+        known, links = dict[str, Identity](), defaultdict[str, list[tuple[str, Relative]]](list)
+        has_epochs = upgrade.is_known_finished(self._data.context, to=8)
+        for held in self._holds:
+            if its := held.label.collections.get(held.uid):
+                known[held.uid], last = its, held.label.epochs.get(held.uid) if has_epochs else None
+                links[held.uid] += (_up_to(last, *each) for each in each_link(its.relatives))
         known |= {uid: Identity.of(each.record) for uid, each in live.items()}
         lineage = await Lineage.read(self._etcd)
-        for uid in known.keys() & lineage.by_uid.keys():  # one may have been linked since its backup
-            known[uid] = replace(known[uid], relatives=known[uid].relatives | lineage.by_uid[uid].relatives)
+        for uid in known.keys() & lineage.by_uid.keys():
+            links[uid] += each_link(lineage.by_uid[uid].relatives)
+        for declared in await DECLARED.scan(self._etcd):  # one may have been linked since its backup
+            links[declared.key] += ((NEAREST, each) for each in declared.record if declared.key not in live)
         aim = lineage.aim_of(purge, asked_at)
         return [
             _Annotation(uid, identity, columns, live.get(uid))
             for uid, identity in known.items()
-            if (columns := _columns_reached(identity, aim))
+            if (columns := columns_reached(links[uid], aim))
         ]
 
     async def _find(self, purge: Purge, annotation: _Annotation) -> list[_Part]:
@@ -197,5 +206,6 @@ class Entries:
         return stored
 
 
-def _columns_reached(annotation: Identity, aim: Aim) -> list[str]:
-    return [column for column, its in annotation.relatives.items() if aim.takes(its.name, its.uid, its.owner)]
+def _up_to(last: int | None, column: str, link: Relative) -> tuple[str, Relative]:
+    """A backup's link says nothing of the epochs after its `last`."""
+    return column, link if last is None or column != NEAREST or link.until else replace(link, until=last + 1)

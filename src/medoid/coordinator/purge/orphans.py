@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 from medoid.api.jobs import RESULT_KEY
 from medoid.api.results import outline_of, picks_alone
 from medoid.catalog.jobs import ERASED, REQUEST, JobRecord, Outline, Source, job_of_blob
+from medoid.catalog.links import each_link
 from medoid.catalog.purges import Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.lineage import Aim, Lineage
@@ -90,7 +91,7 @@ def sources_reached(
         ):
             yield each
     for read in filter(None, (lineage.by_uid.get(each.uid) for each in job.info.reads or ())):
-        for column, its in read.relatives.items():  # it may have been linked since
+        for column, its in each_link(read.relatives):  # it may have been linked since
             if column != ID and aim.takes(its.name, its.uid, its.owner):
                 yield Source(its.name, its.owner, column, read.uid, its.uid)
     unlisted = [(each.collection, each.uid) for each in job.info.reads or () if each.role == "with"]

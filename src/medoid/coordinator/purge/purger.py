@@ -30,6 +30,7 @@ from medoid.coordinator.purge.earlier_work import earlier_jobs, stopped_exports
 from medoid.coordinator.purge.entries import Entries
 from medoid.coordinator.purge.erasure import Erasure, Overtaken
 from medoid.coordinator.purge.held_imports import bar_in_backup, unbarred
+from medoid.coordinator.purge.held_pieces import erase_pieces, unsearched_pieces
 from medoid.coordinator.purge.memories import Memories
 from medoid.coordinator.purge.orphans import add_orphans
 from medoid.coordinator.purge.reach import Kept, Look, Reach, strangers
@@ -192,9 +193,13 @@ class Purger:
         for stored in (each for each in purges if not (each.record.part_of or each.record.ids_file)):
             try:
                 holds = await self._held.read() if holds is None else holds
-                for each in await unbarred(self._etcd, stored, holds):
+                for each in await unbarred(self._data.context, stored, holds):
                     holds = None
                     await bar_in_backup(self._data, each, (await self._wanted(stored))[ID])
+                holds, clean = await self._held.read() if holds is None else holds, self._clean[stored.key]
+                if pieces := await unsearched_pieces(self._data, stored, holds, clean):
+                    holds = None
+                    await erase_pieces(self._data, pieces, (await self._wanted(stored))[ID], clean)
             except HoldOutOfReach:  # its step says so
                 return
             except Error as error:
@@ -391,9 +396,17 @@ class Purger:
         # Last, since an annotation may be dropped while its entries wait for their turn.
         if purge.is_uncounted or not reach.in_catalog:
             await self._add_orphans(stored, reach)
-        if lacking := await unbarred(self._etcd, stored, kept.holds):
+        if lacking := [
+            *(each.held for each in await unbarred(self._data.context, stored, kept.holds)),
+            *(
+                held
+                for held, _ in await unsearched_pieces(
+                    self._data, stored, kept.holds, self._clean[stored.key]
+                )
+            ),
+        ]:
             reach.in_annotations = True
-            reach.unsearched += [each.held.backup for each in lacking]
+            reach.unsearched += [each.backup for each in lacking]
         reach.awaited = jobs + await stopped_exports(self._etcd, purge, stored.created)
         await (erasure := Erasure(self._data, stored, wanted, reach)).prepare()
         batch.prepared.append(erasure)

@@ -330,7 +330,9 @@ class Look:
         blobs: dict[str, pa.Buffer | None] = {}
         # A restore of an earlier backup makes the delete again, at another epoch than this backup has it.
         since = held.label.purges.get(self._purge.key, Since(self._purge.through, []))
-        names = sorted(held.files.difference(self._clean, since.results))
+        names = sorted(
+            held.files.difference(self._clean, since.results, *(each.files for each in held.label.pieces))
+        )
         is_own = held.uid == self._purge.uid
         for layout in (name for name in names if is_own and "-layout-" in name):
             found = await self._search(await kept.layout(held, layout), since.through)

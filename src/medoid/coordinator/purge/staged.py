@@ -8,6 +8,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from medoid.catalog.data import COLLECTIONS, IMPORTS, Collection, Import
+from medoid.catalog.links import after_update, columns_reached, each_link
 from medoid.catalog.purges import BARS, PURGES, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.imports.bars import bar_from_annotation
@@ -16,7 +17,7 @@ from medoid.coordinator.data.imports.stages import drop_stray_stages, stage_of
 from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.plane import Data
 from medoid.errors import Error, Unavailable
-from medoid.rows.annotating import NEAREST
+from medoid.rows.annotating import NEAREST, open_columns
 from medoid.rows.schema import ID
 
 log = logging.getLogger(__name__)
@@ -102,9 +103,8 @@ class Staged:
             return
         aim, ids = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created), self._wanted[ID]
         for annotation, imports in found:
-            link, examining = annotation.matched_against, [each for each in imports if _is_examining(each)]
-            # A link can only be widened, to all of the team's collections of its name.
-            if examining and (not link or (link.uid in aim.spared and aim.takes(link.name, "", link.owner))):
+            examining = [each for each in imports if _is_examining(each)]
+            if examining and NEAREST not in open_columns(columns_reached(each_link(annotation.links), aim)):
                 await bar_from_annotation(
                     self._etcd, self._data.blobs, annotation, examining, stored, ids, [NEAREST], aim
                 )
@@ -114,9 +114,11 @@ class Staged:
             return []
         aim, reached = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created), []
         for annotation, imports in found:
-            links = annotation.links.items()
-            if columns := [name for name, its in links if aim.takes(its.name, its.uid, its.owner)]:
-                reached.append(_Reached(annotation, columns, imports))
+            by_columns = defaultdict[tuple[str, ...], list[Stored[Import]]](list)
+            for each in imports:  # an update's commit may change the links
+                after = after_update(annotation, each.record.judged.recipe if each.record.judged else None, 1)
+                by_columns[tuple(open_columns(columns_reached(each_link(after.links), aim)))].append(each)
+            reached += [_Reached(annotation, list(its), some) for its, some in by_columns.items() if its]
         return reached
 
     async def _earlier(self, stored: Stored[Purge]) -> list[tuple[Collection, list[Stored[Import]]]]:

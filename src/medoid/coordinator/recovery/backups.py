@@ -24,6 +24,7 @@ from medoid.catalog.layout import digest_of
 from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import UNHELD
 from medoid.catalog.tokens import Tokens
+from medoid.coordinator import upgrade
 from medoid.coordinator.data.fencing import location as recovery
 from medoid.coordinator.data.fencing.generations import CONFIRMED_FOR, take_over
 from medoid.coordinator.data.fencing.whereabouts import whereabouts
@@ -102,9 +103,13 @@ class Backups:
             nodes=list(self._data.context.members.nodes.values()),
             stand_ins=sorted(await foreign.abandoned(self._etcd)),
         )
+        has_pieces = await upgrade.is_finished(self._data.context, to=8)
         await backups.read_into(self._etcd, backup)
         for saved in backup.collections:
             saved.lacks_writes = saved.collection.uid in unsealed
+            if not has_pieces:  # no purge of release 0.7.0 would search them
+                for key in [key for job in saved.jobs for key in saved.pieces_of(job)]:
+                    del saved.blobs[key]
         needed = await asyncio.gather(*map(self._files_of, backup.collections))
         files = dict(zip(backup.label.epochs, map(set, needed), strict=True))
         entry = HeldBackup(id=backup.id, left=asked.keep, automatic=automatic, attempt=True)

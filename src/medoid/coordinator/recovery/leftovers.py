@@ -12,6 +12,7 @@ from medoid.catalog.backups import Backup, Saved
 from medoid.catalog.data import Relative
 from medoid.catalog.holds import HOLDS, Hold, Identity, decode_hold, latest, part_of
 from medoid.catalog.layout import decode_layout
+from medoid.catalog.links import each_link
 from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import RECORD_KEY, NameMarks, Purge, erased_by, ids_name
 from medoid.coordinator.data.fencing.roll import COPIES, read_checked
@@ -97,7 +98,7 @@ class Leftovers:
     def is_unmended(self, saved: Saved) -> bool:
         """Whether a purge may have passed the collection over, since the backup had been released."""
         backup, marks, collection = self._backup, self._last.roll.erased_by, saved.collection
-        named = Relative.of(collection), *collection.relatives.values()
+        named = Relative.of(collection), *(each for _, each in each_link(collection.relatives))
         by_name = max(self._name_marks.of(each.name, each.uid, each.owner) for each in named)
         mark = max(erased_by(marks, collection.uid), by_name)
         can_resume = any(each.is_staged for each in saved.imports.values())
@@ -109,6 +110,15 @@ class Leftovers:
         others = latest(*(each.hold.label.others for each in self.holds.values()))
         mended = max(others.get(key, 0) for key in (backup.id, part_of(backup.id, collection.uid)))
         return backup.id not in self.lost_holds and mark >= mended
+
+    def without_unheld_pieces(self, saved: Saved) -> Saved:
+        """No purge has searched the kept jobs' outside rows since the backup was released."""
+        found = self.holds.get(self._backup.id)
+        held = found.hold.files.get(saved.collection.uid, ()) if found else ()
+        unheld = {name for each in saved.pieces if each.sources for name in each.files if name not in held}
+        return replace(
+            saved, blobs={key: file for key, file in saved.blobs.items() if file.name not in unheld}
+        )
 
     async def mends(self, backup: str, uid: str) -> list[Mend]:
         """Those that may be the last to have been committed, the latest first. Number 0 stands for none."""

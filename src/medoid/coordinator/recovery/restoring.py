@@ -23,6 +23,7 @@ from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, UNKNOWN, Hold, Holds, encode_hold, latest
 from medoid.catalog.jobs import job_blob, snapshot_keys
 from medoid.catalog.layout import Manifest, digest_of, manifest_name
+from medoid.catalog.links import DECLARED, with_links
 from medoid.catalog.mends import Mend, mend_kind, mend_name
 from medoid.catalog.purges import ERASED_BY, EVERY_EPOCH, PURGED_LISTS, PURGES, Moment, Purge, Scope, ids_name
 from medoid.catalog.revocations import narrow_locations, restore_tokens
@@ -129,6 +130,8 @@ class _Restore:
     async def run(self, options: RestoreOptions, request: str) -> None:
         backup, clock, last, left = self._backup, self._data.clock, self._last, self._left
         await last.find()
+        for saved in backup.collections:  # a later link holds for these entries too
+            saved.collection = with_links(saved.collection, last.roll.links.get(saved.collection.uid, ()))
         await left.find()
         roll = last.roll
         self._writers.update(last.stand_ins, (foreign.writer(file.name) for file in roll.blobs.values()))
@@ -169,6 +172,7 @@ class _Restore:
         await self._etcd.in_batches(
             (UNFINISHED_EXPORTS.put(each.key, each) for each in roll.exports), [guard]
         )
+        await self._etcd.in_batches(starmap(DECLARED.put, roll.links.items()), [guard])
         await self._etcd.in_batches((PURGED_LISTS.put(key, True) for key in roll.purged_lists), [guard])
         await self._etcd.in_batches((ASK_AGAIN.put(uid, True) for uid in left.lost_purges), [guard])
         # Taking on the old catalog's name lets garbage collection at its files, so that comes last.
@@ -261,7 +265,7 @@ class _Restore:
         if self._left.is_unmended(saved):
             return None
         for mend in await self._left.mends(self._backup.id, saved.collection.uid):
-            now = backups.mended(saved, mend)
+            now = backups.mended(self._left.without_unheld_pieces(saved), mend)
             now.head = replace(now.head, layout=now.head.layout and places.moved(now.head.layout))
             now.blobs = {key: places.moved(file) for key, file in now.blobs.items()}
             if now.head.layout is None or now.head.layout.name in places:

@@ -184,7 +184,8 @@ class _Export:
 
 
 def _kin_of(snapshot: Snapshot) -> list[Relative]:
-    return [Relative(snapshot.collection, snapshot.uid, snapshot.owner), *dict(snapshot.relatives).values()]
+    own = Relative(snapshot.collection, snapshot.uid, snapshot.owner)
+    return [own, *(each.whole for _, each in snapshot.relatives)]
 
 
 def _cost(partition: PartitionRef) -> int:

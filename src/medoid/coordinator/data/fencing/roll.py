@@ -19,6 +19,7 @@ from medoid.catalog.departures import DEPARTED
 from medoid.catalog.foreign import ABANDONED
 from medoid.catalog.holds import HOLDS, LEDGER
 from medoid.catalog.layout import digest_of
+from medoid.catalog.links import DECLARED, DECLARED_CHANGED
 from medoid.catalog.mends import MENDS
 from medoid.catalog.purges import ERASED_BY, PURGED_LISTS, PURGES, ids_name
 from medoid.catalog.revocations import Rights
@@ -249,7 +250,7 @@ class Rolls:
             if is_needless or (published and have_heard and not draft.is_lost):
                 await self._etcd.txn([same], notes)
             else:
-                short = replace(roll, moved_to=str(location), nodes=[], purged_lists=[], exports=[])
+                short = replace(roll, moved_to=str(location), nodes=[], purged_lists=[], exports=[], links={})
                 if not await self._put_on_nodes(draft, short, [same], notes):
                     return False
         for unneeded in copies - {file.name for file in draft.files.values()}:
@@ -304,10 +305,9 @@ class Rolls:
         """None while the catalog is unused, and so may yet be replaced by a restore, or half restored."""
         single = TIME, RESTORE, PUBLISHED, LEDGER, GAPS
         asked = [*(table.read("") for table in single), BLOBS.read_under(_ON_NODES), etcd.read(CHANGED)]
-        found = await self._etcd.txn(
-            (), [*asked, RIGHTS_CHANGED.read(""), COLLECTIONS.read_under("", limit=1)]
-        )
-        clock, restore, published, ledger, gaps, on_nodes, changed, rights, collections = found.reads
+        asked += DECLARED_CHANGED.read(""), RIGHTS_CHANGED.read(""), COLLECTIONS.read_under("", limit=1)
+        found = await self._etcd.txn((), asked)
+        clock, restore, published, ledger, gaps, on_nodes, changed, linked, rights, collections = found.reads
         now, progress = TIME.one(clock), RESTORE.one(restore)
         if now is None or (progress and progress.record.finished_by is None):
             return None
@@ -333,7 +333,7 @@ class Rolls:
             ask_again=sorted(await scan(ASK_AGAIN) | await scan(MISSED)),
         )
         electorate = None if published else (await scan(ELECTORATE)).get("")
-        revisions = [entry.revision for entry in changed + rights]
+        revisions = [entry.revision for entry in changed + linked + rights]
         digest = digest_of(replace(roll, at=(0, 0)), revisions)
         last_news = max([0, *(each.created for each in purges), *(each.revision for each in rights)])
         last = BLOBS.one(on_nodes)
@@ -356,6 +356,7 @@ class Rolls:
             roll,
             nodes=[each.record for each in nodes],
             departed=[each.record.node for each in await DEPARTED.scan(self._etcd, revision=roll.at[1])],
+            links={each.key: each.record for each in await DECLARED.scan(self._etcd, revision=roll.at[1])},
             purged_lists=[each.key for each in lists],
             rights=await Rights.at(self._etcd, roll.at[1]),
         )

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from medoid.catalog.data import BLOBS, COLLECTIONS, IMPORTS, Collection, Import, forgetting
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.layout import digest_of
+from medoid.catalog.links import links_of
 from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, Aim, Bar, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
@@ -172,9 +173,9 @@ class Bars:
         binding = {each.key: each.record for each in found if each.record.binds(running.record.number)}
         if aims := {key: bar.if_linked_to for key, bar in binding.items() if bar.if_linked_to}:
             now = await COLLECTIONS.get(self._etcd, collection.name)  # the caller's may predate the link
-            link = now and now.record.matched_against
+            links = [each for each in links_of(now.record) if not each.until] if now else []
             for key, aim in aims.items():
-                if not (link and aim.takes(link.name, link.uid, link.owner)):
+                if not any(aim.takes(link.name, link.uid, link.owner) for link in links):
                     del binding[key]
         return Barred(
             {key: (bar, await self._digests.get(key, partial(read, key))) for key, bar in binding.items()},

@@ -31,6 +31,7 @@ from medoid.catalog.data import (
 )
 from medoid.catalog.etcd import Compare, Op, only_if
 from medoid.catalog.fallbacks import FALLBACKS
+from medoid.catalog.links import after_update
 from medoid.catalog.losses import BLOCKED
 from medoid.catalog.purges import BARS, PURGES, ids_name
 from medoid.catalog.segment_names import OLD_SEGMENTS
@@ -274,7 +275,7 @@ class Commits:
         if old.record.withdrawn != head.withdrawn:  # an empty annotation's take no epoch
             return None
         when, ops = stages.ending(running, staging)
-        own, same, writing = await self._collection(collection, now, graft.epoch if graft else epoch)
+        own, same, writing = await self._collection(collection, now, epoch, graft.epoch if graft else epoch)
         when += [same, HEADS.unchanged(staged), await no_restore(self._etcd)]
         when += [BLOCKED.absent(each + "/") for each in (uid, stage.uid)]
         ops += [*writing, *await self._superseding(running)]
@@ -313,9 +314,9 @@ class Commits:
         return any(each.created == revision for each in waiting)
 
     async def _collection(
-        self, collection: Collection, open_one: Open, epoch: int
+        self, collection: Collection, open_one: Open, before: int, epoch: int
     ) -> tuple[Collection, Compare, list[Op]]:
-        """Its record with the import's attributes, and what writes that. The commit ends at `epoch`."""
+        """Its record with the import's attributes, and what writes that. It ends at `epoch`."""
         running, stored = open_one.running.record, await COLLECTIONS.get(self._etcd, collection.name)
         if running.creates and stored:
             raise stages.name_taken(collection.name)
@@ -332,7 +333,7 @@ class Commits:
         if running.judged and (not old.judged or old.judged.bare != running.judged.earlier[-1]):
             raise stages.updated_meanwhile(old.name)
         if judged := running.judged or (running.creates and old.judged):
-            new = replace(new, judged=replace(judged, since=epoch))
+            new = replace(after_update(new, judged.recipe, before + 1), judged=replace(judged, since=epoch))
         put = COLLECTIONS.put(new.name, new)
         if stored:
             return new, COLLECTIONS.unchanged(stored), [put] * (new != old)

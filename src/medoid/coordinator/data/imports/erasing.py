@@ -21,6 +21,7 @@ from medoid.coordinator.data.writes.sealer import Sealer
 from medoid.errors import NotFound, Unavailable
 from medoid.net.loops import all_of
 from medoid.protocol.files import ERASE, Erase, Target
+from medoid.rows.annotating import open_columns
 from medoid.rows.digest import MODULUS
 from medoid.rows.ids import spelled_alike
 from medoid.rows.ipc import encode_table
@@ -69,7 +70,7 @@ class StageEraser:
         if ID in columns:
             own = pa.table({ID: await asyncio.to_thread(spelled_alike, ids[ID], stage.schema.id_type)})
             await self.erase(stage, (await asyncio.to_thread(arrange, own, 1, stage.placement_key))[0])
-        if values := [name for name in columns if name != ID]:
+        if values := [name for name in open_columns(columns) if name != ID]:
             await self.erase(stage, ids.select([ID]), values)
 
     async def erase(self, stage: Collection, ids: pa.Table, columns: Sequence[str] = ()) -> None:

@@ -17,6 +17,7 @@ from medoid.catalog.clock import Clock
 from medoid.catalog.data import BLOBS, COLLECTIONS, HEADS, Batch, Collection, Head
 from medoid.catalog.etcd import Compare, Op
 from medoid.catalog.layout import Layout
+from medoid.catalog.links import columns_reached, each_link
 from medoid.catalog.purges import PURGES, Purge, ids_name
 from medoid.catalog.tables import Stored
 from medoid.coordinator import upgrade
@@ -74,18 +75,18 @@ class Withdrawals:
         if not (erasing and await upgrade.is_finished(self._context, to=8)):
             return []
         now = await COLLECTIONS.get(self._etcd, annotation.name)  # it may have been linked since
-        links = (now.record if now and now.record.uid == annotation.uid else annotation).links
+        links = list(
+            each_link((now.record if now and now.record.uid == annotation.uid else annotation).links)
+        )
         found, lineage = [], None
         for stored in sorted(erasing, key=lambda each: each.created):
             purge = stored.record
             if purge.withdraws and purge.uid == annotation.uid and not purge.bounded:
                 found.append(Withdrawal(stored, purge.columns or [ID]))
-            elif not purge.part_of and any(its.name == purge.info.collection for its in links.values()):
+            elif not purge.part_of and any(its.name == purge.info.collection for _, its in links):
                 lineage = lineage or await Lineage.read(self._etcd)
                 aim = lineage.aim_of(purge, stored.created)
-                if columns := [
-                    name for name, its in links.items() if aim.takes(its.name, its.uid, its.owner)
-                ]:
+                if columns := columns_reached(links, aim):
                     found.append(Withdrawal(stored, columns))
         return found
 
