@@ -30,7 +30,12 @@ anything looks at them, and a commit copies winning versions into later epochs, 
   and the commit requires that the head has no new withdrawal. A job is later only if it read its rows after the delete.
 - A purge of entries is complete in itself. If it is not bounded, as after a restore of an earlier backup, the sealer
   withdraws its entries again. It unbounds itself if it finds one live, as after an accepted loss.
-- Revisions start again after a restore, so a backup notes which unfinished purges each import followed.
+- Revisions start again after a restore, so a backup notes which unfinished purges each import followed. Its
+  label notes the withdrawals too. At first it did not, and a restore of an earlier backup, or a drop of the annotation,
+  then cost a later backup its later entries.
+
+Two tests changed. One let a user's insert after the purge stand in for a job, and expected it to be erased. It now finishes
+an earlier import at that moment. The other expected an earlier job's entry to be readable until the steward came.
 
 It removed the sorting of entries into several purges, the scopes by backup, the rounds of a million entries, and the bars
 of innocent IDs.
@@ -42,8 +47,10 @@ of innocent IDs.
 - The annotation's next snapshot waits for that scan, and fails while a file of the annotation or the purge's list has no
   copy in reach. Writes are acknowledged as before.
 - A purge gives each annotation that it reaches one more epoch, even if no entry goes.
-- Heads and purges gain fields of format 8. So during an upgrade, a purge that finds entries stays open until that is
-  finished. The rows themselves are erased meanwhile.
+- Heads and purges gain fields of format 8. So during an upgrade, a purge that finds its IDs as values stays open until
+  that is finished. The rows, and the entries with their IDs, are erased meanwhile.
+- A withdrawal has no batch. If it is made in an outage and its two copies are then lost, the fallback does not know its IDs,
+  as with an import's commit.
 - These costs were not timed.
 
 ## The search
@@ -53,6 +60,4 @@ Both of its fixed seeds fail on release 0.7.0. Seed 2 shows entries that are gon
 
 ## Left
 
-- A restore of an earlier backup during the purge withdraws anew. A later backup then loses its later entries that name the
-  IDs. So does the backup of an annotation that was dropped while the purge was erasing.
-- Entries that name the IDs and are written during an upgrade are erased too, until that is finished.
+Until an upgrade is finished there are no withdrawals. So a purge then still takes the later entries that name its IDs.

@@ -236,7 +236,6 @@ class TestWithARestore:
         staged(notes := cluster.client().collection(notes.name), entries)()
         assert column(notes, HEAD) == {0: 5, 2: 0, 3: 3}
 
-    @pytest.mark.xfail(strict=True, reason="the restored purge withdraws anew, after every backup's epochs")
     def test_a_restore_leaves_later_entries_in_another_backup(self, cluster, steward, rows, notes, tmp_path):
         back_up(cluster, tmp_path / "earlier")
         begin_purge(rows, [0])
@@ -246,4 +245,14 @@ class TestWithARestore:
             lose_catalog(cluster)
             cluster.run("catalog", "restore", tmp_path / name)
             steward.take_over().until()
+        assert column(cluster.client().collection(notes.name), HEAD) == {2: 0, 3: 3}
+
+    def test_so_does_the_purge_of_a_dropped_annotation(self, cluster, steward, rows, notes, tmp_path):
+        begin_purge(rows, [0])
+        notes.insert([2], representative=[0])
+        back_up(cluster, tmp_path / "backup")
+        notes.drop()
+        steward.until()
+        lose_catalog(cluster)
+        cluster.run("catalog", "restore", tmp_path / "backup")
         assert column(cluster.client().collection(notes.name), HEAD) == {2: 0, 3: 3}

@@ -68,7 +68,7 @@ class PurgeInfo(msgspec.Struct, frozen=True, kw_only=True):
             ],
             "these may hold the rows until `medoid catalog abandon NAME`": catalogs,
             "no segment is deleted until these can be read or are dropped": self.waits_for_collections,
-            "it waits for these annotations, their unfinished imports, or their files in backups": (
+            "it waits for these annotations, their imports, their files in backups, or an upgrade's end": (
                 self.waits_for_annotations
             ),
             "it waits until these jobs' files can be read, or the jobs are deleted": self.waits_for_jobs,

@@ -161,6 +161,7 @@ class Backup(msgspec.Struct, kw_only=True):
         return Label(
             epochs,
             purges,
+            withdrawn={it.collection.uid: it.head.withdrawn for it in self.collections if it.head.withdrawn},
             collections=identities,
             begun=self.begun,
             importing=importing,

@@ -86,6 +86,8 @@ class Label(msgspec.Struct, frozen=True):
     epochs: dict[str, int] = {}
     """Each collection's last, by uid."""
     purges: dict[str, Since] = {}
+    withdrawn: dict[str, dict[str, int]] = {}
+    """By uid, as in each annotation's head."""
     """By key, the unfinished ones whose deletes it has."""
     disks: list[str] = []
     """Those whose files are among the UNKNOWN ones. Any other must be looked at before it loses a file."""

@@ -32,6 +32,7 @@ from medoid.catalog.tables import Stored
 from medoid.coordinator.data.fencing.whereabouts import Whereabouts, identify, whereabouts
 from medoid.coordinator.data.plane import Data
 from medoid.coordinator.data.search import Findings, live_at
+from medoid.coordinator.data.writes.withdrawals import withdrawn_after
 from medoid.coordinator.purge.job_lists import groups_in, list_without, reason_without, without_groups
 from medoid.coordinator.upkeep.held import Held, uncleared
 from medoid.coordinator.upkeep.stock import Stock, Stocktaker
@@ -329,7 +330,9 @@ class Look:
         context, layout, found = self._data.context, "", Findings()
         blobs: dict[str, pa.Buffer | None] = {}
         # A restore of an earlier backup makes the delete again, at another epoch than this backup has it.
-        since = held.label.purges.get(self._purge.key, Since(self._purge.through, []))
+        through = withdrawn_after(self._purge, held.label.withdrawn.get(self._purge.uid, {}))
+        own = Since(self._purge.through if through is None else through, [])
+        since = held.label.purges.get(self._purge.key, own)
         names = sorted(
             held.files.difference(self._clean, since.results, *(each.files for each in held.label.pieces))
         )

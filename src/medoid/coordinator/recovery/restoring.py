@@ -37,6 +37,7 @@ from medoid.coordinator.data.fencing.location import CHOSEN, Chosen, folder_of
 from medoid.coordinator.data.fencing.whereabouts import Whereabouts, disk_of, whereabouts
 from medoid.coordinator.data.imports.bars import barring
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.data.writes.withdrawals import withdrawn_after
 from medoid.coordinator.purge.reach import Look
 from medoid.coordinator.purge.service import encode_list
 from medoid.coordinator.recovery.backups import files_of
@@ -321,8 +322,8 @@ class _Restore:
         if not purge.reaches_live:
             return purge
         saved = self._saved.get(purge.uid)
-        if saved and purge.withdraws and saved.head.epoch > purge.through:  # the withdrawal may precede it
-            return saved.purges.get(purge.key) or replace(purge, bounded=True)
+        if saved and purge.withdraws and (at := withdrawn_after(purge, saved.head.withdrawn)) is not None:
+            return saved.purges.get(purge.key) or replace(purge, through=at, bounded=True)
         # With no later epoch, the backup has nothing from after the purges that this one stands for.
         if (
             saved

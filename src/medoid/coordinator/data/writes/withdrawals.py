@@ -6,7 +6,7 @@ the turns of their entries, and so keep out no other imports than those did.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -44,6 +44,12 @@ class Withdrawal(NamedTuple):
 def mark_for(purge: str, column: str) -> str:
     """Its key in `Head.withdrawn`."""
     return f"{purge}/{column}"
+
+
+def withdrawn_after(part: Purge, marks: Mapping[str, int]) -> int | None:
+    """For a purge of entries, the last epoch before a head with these marks had them withdrawn, if it has."""
+    keys = [mark_for(part.part_of, column) for column in part.columns or [ID]]
+    return max(marks[key] for key in keys) if marks.keys() >= set(keys) else None
 
 
 def _first_few(due: list[Withdrawal], before: float) -> list[Withdrawal]:
@@ -114,7 +120,7 @@ class Withdrawals:
         """The first few, as the epoch after `head` unless another comes first. The `later` batches wait."""
         due = _first_few(due, later[0].created if later else math.inf)
         if not (lists := [ids for each in due if (ids := await self.ids_of(each.purge))]):
-            return
+            raise Unavailable("a purge has ended meanwhile")
         epoch, purges = head.record.epoch, await PURGES.scan(self._etcd)
         when, ops, marks = list[Compare](), list[Op](), dict[str, int]()
         for one in due:
