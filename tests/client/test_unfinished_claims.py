@@ -1,6 +1,8 @@
 """Only a finished import settles whose rows have the IDs of a file, and it does so file by file."""
 
 import os
+from contextlib import nullcontext
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -8,6 +10,7 @@ import pytest
 from medoid.api.collections import BeginImport, MadeIds
 from medoid.api.importing import CLAIMS_A_PAGE
 from medoid.catalog.data import ID_CLAIMS
+from medoid.coordinator.data.imports import claims
 from medoid.errors import Conflict, TooLarge
 from tests.data.helpers import coordinator
 from tests.support.importing import abandon_all, before, claim_widely, column, left_unfinished
@@ -163,3 +166,31 @@ async def test_the_pages_of_an_import_that_is_then_refused_go_too(cluster, clien
     with pytest.raises(TooLarge):
         begin(points, "many", dict.fromkeys(range(CLAIMS_A_PAGE + 1), "x"))
     assert await claimed(cluster, points) == []
+
+
+@pytest.mark.parametrize("is_rival", [False, True])
+async def test_files_are_judged_anew_only_if_a_claim_has_come_meanwhile(cluster, client, name, is_rival):
+    """Another import begins and ends each time that the run has judged its files."""
+    points = client.create_collection(name, 8, id_type="string")
+    made, judge, judged = MadeIds(prefix="p", files={"shard-0000000": "y"}), claims._judge, []
+
+    def slowly(*arguments):
+        judged.append(judge(*arguments))
+        assert len(judged) < 5
+        other = (
+            begin(points, "rival", {0: "x"})
+            if is_rival
+            else points.begin_import(BeginImport(fingerprint="f"))
+        )
+        points.finish_import(other.import_id)
+        return judged[-1]
+
+    async with coordinator(cluster) as data:
+        await data.clock.refresh()
+        collection = (await data.collections.get(name)).record
+        with (
+            mock.patch.object(claims, "_judge", lambda *a: (slowly if a[3].made_ids == made else judge)(*a)),
+            pytest.raises(Conflict, match="an earlier import") if is_rival else nullcontext(),
+        ):
+            await data.imports.begin(collection, BeginImport(fingerprint="slow", made_ids=made))
+    assert len(judged) == 1

@@ -11,6 +11,7 @@ Either goes on in pages, under its key and +NUMBER. Up to release 0.7.0 a *wide*
 a large import: it has the empty name, and one digest of them all.
 """
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -18,7 +19,7 @@ from typing import NamedTuple
 
 from medoid.api.collections import EVERY_FILE, BeginImport, MadeIds
 from medoid.api.importing import CLAIMS_A_PAGE, claim_digest, widened
-from medoid.catalog.data import ID_CLAIMS, IMPORTS, Import, SnapshotRecord
+from medoid.catalog.data import ID_CLAIMS, IMPORTS, Collection, Import, SnapshotRecord
 from medoid.catalog.etcd import Etcd, Op
 from medoid.catalog.tables import Stored
 from medoid.errors import HIDDEN, Conflict
@@ -55,12 +56,22 @@ class Taking:
     """They are written first, and count once the import has begun."""
     outdated: dict[str, int | None] = field(default_factory=dict)
     """As in ImportInfo."""
+    is_admitted: bool = False
+    """It counts against the quota, and its pages are written."""
 
     def add(self, key: str, place: int, name: str, text: str) -> None:
         """`place` is the file's among all, so that any copy of the request puts it on the same page."""
         first, number = self.records.setdefault(key, {}), place // CLAIMS_A_PAGE
         page = self.pages.setdefault(f"{key}+{number:04}", _Page()) if number else first
         page[claim_digest(name)] = text
+
+
+class _Judged(NamedTuple):
+    taking: Taking
+    seen: int
+    imports: int
+    open_turns: list[int]
+    joins: int
 
 
 class _Standing:
@@ -142,7 +153,35 @@ def unclaimed(claims: Claims, unfinished: Sequence[Import], made: MadeIds) -> li
     return [name for name in made.files if not standing.is_claimed(name)]
 
 
-def judge(
+class Claimant:
+    """A run that tries to begin. Its judgement stands until a claim under its prefix is made or finished.
+
+    Many files take long to judge, so a run that did that anew after each other import's start could starve.
+    """
+
+    def __init__(self, store: Etcd, request: BeginImport, with_rows: set[str]) -> None:
+        self._etcd, self._request, self._with_rows = store, request, with_rows
+        self._last: _Judged | None = None
+
+    async def taking(
+        self, collection: Collection, turn: int, unfinished: Sequence[Import], same: Import | None, seen: int
+    ) -> Taking:
+        """`seen` is a revision from before the `unfinished` imports were read."""
+        if not (made := self._request.made_ids):
+            return Taking(resumes=True)
+        under, joins = keys_for(collection.uid, made), same.number if same else 0
+        if (last := self._last) and last.joins == joins:
+            turns = *last.open_turns, *range(last.imports + 1, collection.imports + 1)
+            found = await ID_CLAIMS.get_many(self._etcd, [f"{under}{each:06}" for each in turns])
+            if all(each.revision <= last.seen for each in found):
+                return last.taking
+        asked = f"{under}{turn:06}", await ID_CLAIMS.scan(self._etcd, under), unfinished
+        taking = await asyncio.to_thread(_judge, *asked, self._request, self._with_rows, same)
+        self._last = _Judged(taking, seen, collection.imports, [each.number for each in unfinished], joins)
+        return taking
+
+
+def _judge(
     key: str,
     claims: Claims,
     unfinished: Sequence[Import],

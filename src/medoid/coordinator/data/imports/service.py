@@ -83,13 +83,12 @@ class Imports:
             await upgrade.require_finished(self._context, "a claim on so many files", to=8)
         turn = request.turn or await self._turn_for(collection, request)
         try:
-            with_rows = (
-                await self._with_stray_rows(collection, request.made_ids) if request.made_ids else set()
-            )
+            with_rows = await self._with_stray_rows(collection, made) if made else set()
+            claimant = claims.Claimant(self._etcd, request, with_rows)
             async with self.turns.one_by_one(name):
                 while True:
                     if info := await self._begin(
-                        collection, request, turn, with_rows, columns or ColumnsRead(), concluding, submitted
+                        collection, request, turn, claimant, columns or ColumnsRead(), concluding, submitted
                     ):
                         return info
         except Error:
@@ -129,7 +128,7 @@ class Imports:
         collection: Collection,
         request: BeginImport,
         turn: str,
-        with_rows: set[str],
+        claimant: claims.Claimant,
         columns: ColumnsRead,
         concluding: Concluding,
         submitted: int,
@@ -138,7 +137,8 @@ class Imports:
         stored = await COLLECTIONS.get(self._etcd, collection.name)
         if stored is None or stored.record.uid != collection.uid:
             raise NotFound(f"collection {collection.name!r} has been dropped")
-        collection, unfinished = stored.record, await IMPORTS.scan(self._etcd, collection.uid + "/")
+        collection, seen = stored.record, self._etcd.revision
+        unfinished = await IMPORTS.scan(self._etcd, collection.uid + "/")
         own = next((each for each in unfinished if id_in(each) == turn), None)
         begun = sorted(
             (each for each in unfinished if each.record.stage), key=lambda each: -each.record.number
@@ -151,15 +151,8 @@ class Imports:
             await self.turns.give_back(collection.name, turn)
             return info_of(collection, finished)
         number, others = stages.import_number(collection, turn), [each.record for each in unfinished]
-        taking, replaces = claims.Taking(resumes=True), bool(request.made_ids and request.made_ids.replace)
-        if request.made_ids:
-            held = await ID_CLAIMS.scan(
-                self._etcd, under := claims.keys_for(collection.uid, request.made_ids)
-            )
-            same = known.record if known else None
-            taking = await asyncio.to_thread(
-                claims.judge, f"{under}{number:06}", held, others, request, with_rows, same
-            )
+        taking = await claimant.taking(collection, number, others, known.record if known else None, seen)
+        replaces = bool(request.made_ids and request.made_ids.replace)
         # Each beginning writes the collection's record again, so that of two at once, one sees the other.
         when, ops = [COLLECTIONS.unchanged(stored)], [COLLECTIONS.put(collection.name, collection)]
         if known and taking.resumes:
@@ -193,13 +186,7 @@ class Imports:
                 ),
             )
             ops += starmap(ID_CLAIMS.put, taking.records.items())
-            size = RECORD_BYTES + len(msgspec.json.encode([taking.records, taking.pages, request.plan]))
-            withdraw = await self._quota.reserve(collection.owner, catalog=size)
-            try:
-                pages = starmap(ID_CLAIMS.put, taking.pages.items())
-                await self._etcd.in_batches(pages, [*when, IMPORTS.unchanged(own)])
-            except Outdated:
-                withdraw()
+            if not (taking.is_admitted or await self._admit(collection, own, taking, request)):
                 return None
             if request.copy_of and not await self._copy_claims(request.copy_of, stored):
                 return None
@@ -214,6 +201,21 @@ class Imports:
         ops.append(IMPORTS.put(running.key, replace(record, used=await self._clock.now(), superseded=False)))
         when += map(IMPORTS.unchanged, [running, *([own] if own and own is not running else [])])
         return info if (await self._etcd.txn(when, ops + concluding(info))).succeeded else None
+
+    async def _admit(
+        self, collection: Collection, own: Stored[Import], taking: claims.Taking, request: BeginImport
+    ) -> bool:
+        """False if its turn's record has changed meanwhile."""
+        size = RECORD_BYTES + len(msgspec.json.encode([taking.records, taking.pages, request.plan]))
+        withdraw = await self._quota.reserve(collection.owner, catalog=size)
+        try:
+            await self._etcd.in_batches(
+                starmap(ID_CLAIMS.put, taking.pages.items()), [IMPORTS.unchanged(own)]
+            )
+            taking.is_admitted = True
+        except Outdated:
+            withdraw()
+        return taking.is_admitted
 
     async def _refuse_staged_deletes(self, running: Stored[Import]) -> None:
         """Before a run without --replace, which would not have made them, joins the import."""
