@@ -20,6 +20,7 @@ from medoid.catalog.data import (
     BLOBS,
     COLLECTIONS,
     HEADS,
+    IMPORTED_TABLES,
     IMPORTS,
     RETIRED_BY_PURGE,
     UNTIMED_RECEIPTS,
@@ -96,6 +97,11 @@ class Saved(msgspec.Struct, kw_only=True):
     """An earlier collection may have had it."""
     tables: _Tables = {}
 
+    @property
+    def needs_bars(self) -> bool:
+        """Whether a later purge must keep its rows out of imports, or out of followed tables."""
+        return bool(self.imports or self.tables.get(IMPORTED_TABLES.prefix))
+
     def since(self, purge: Purge) -> Since:
         later = {key for key, each in self.snapshots.items() if each.epoch > purge.through}
         spared = (job for job in self.jobs if job.snapshot_key in later or job.epoch > purge.through)
@@ -156,7 +162,7 @@ class Backup(msgspec.Struct, kw_only=True):
         epochs = {saved.collection.uid: saved.head.epoch for saved in self.collections}
         purges = {key: saved.since(each) for saved in self.collections for key, each in saved.purges.items()}
         identities = {saved.collection.uid: Identity.of(saved.collection) for saved in self.collections}
-        importing = [it.collection.uid for it in self.collections if it.imports]
+        importing = [it.collection.uid for it in self.collections if it.needs_bars]
         requests = {name: result for saved in self.collections for name, result in saved.requests.items()}
         return Label(
             epochs,

@@ -253,6 +253,8 @@ class Receipt(msgspec.Struct, frozen=True, kw_only=True):
     """The ID of the purge that it began."""
     differing: int | UnsetType = UNSET
     """The IDs that it has different rows of."""
+    barred: bytes | UnsetType = UNSET
+    """Of a table's part, the fingerprints of the IDs that bars have kept out, unless they are too many."""
 
 
 class SnapshotRecord(_Splittable, frozen=True, kw_only=True):
@@ -361,13 +363,14 @@ class Import(msgspec.Struct, frozen=True, kw_only=True):
 class ImportedTable(TableInfo, frozen=True, kw_only=True):
     earlier_turns: bytes = b""
     """A compressed bit for each of its turns that are too many to list."""
+    whole: int = 0
+    """The last of its turns that is known to have written every row of its version."""
+    cleared: int = 0
+    """The last that has taken what still holds of the earlier bars into one of the table's own."""
 
     @property
     def least_format(self) -> int:
         return 8 if self.earlier_turns else 7
-
-    whole: int = 0
-    """The last of its turns that is known to have written every row of its version."""
 
 
 class Reserved(msgspec.Struct, frozen=True):

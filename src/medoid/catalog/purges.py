@@ -11,6 +11,7 @@ from medoid.catalog.tables import InBackup, Table
 Moment = tuple[float, int]
 """The cluster's clock, which a restore puts forward, and the catalog's revision."""
 
+EVERY_TABLE = "*"
 EVERY_EPOCH = 1 << 32
 RECORD_KEY = b"medoid.purge"
 """The file of a purge's IDs has its first record under this key, for a restore."""
@@ -122,7 +123,7 @@ class Aim(msgspec.Struct, frozen=True):
 
 
 class Bar(msgspec.Struct, frozen=True):
-    """Of a purge beside unfinished imports, which may not write its IDs."""
+    """Of a purge beside unfinished imports or followed tables, which may not write its IDs."""
 
     last_import: int
     ids: int
@@ -132,16 +133,21 @@ class Bar(msgspec.Struct, frozen=True):
     """If given, it holds only once `nearest` is linked to one of these."""
     spared: tuple[int, ...] = ()
     """Imports that began after the purge, but before that of an earlier job."""
+    table: str = ""
+    """If given, it binds only the imports of the table with this key, or of EVERY_TABLE."""
 
     @property
     def least_format(self) -> int:
-        return 7 if self.columns else 6
+        return 8 if self.table else 7 if self.columns else 6
+
+    def binds_table(self, key: str, cleared: int) -> bool:
+        return not self.columns and self.table in ("", EVERY_TABLE, key) and cleared <= self.last_import
 
     def binds(self, import_number: int) -> bool:
-        return import_number <= self.last_import and import_number not in self.spared
+        return not self.table and import_number <= self.last_import and import_number not in self.spared
 
 
-# uid/purge, until those imports have ended
+# uid/purge, until those imports have ended, and each followed table has had a later one
 BARS = Table("bars/", Bar, InBackup.SAVED, by_uid=True)
 BAR_KIND = "bar"
 BAR_FILES = "bars/"  # blobs with the digests of the IDs, followed by the same key

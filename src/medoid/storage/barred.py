@@ -23,14 +23,14 @@ Ids: TypeAlias = pa.Array | pa.ChunkedArray
 
 def digests_of(ids: Ids, placement_key: int) -> bytes:
     digests = np.zeros(len(ids), _DIGEST)
-    digests["print"] = _prints_of(ids, placement_key)
+    digests["print"] = prints_of(ids, placement_key)
     rests = (blake2b(f"{placement_key} {one}".encode(), digest_size=12).digest() for one in ids.to_pylist())
     digests["rest"] = np.frombuffer(b"".join(rests), _DIGEST["rest"])
     return digests.tobytes()
 
 
 def are_barred(ids: Ids, placement_key: int, digests: bytes) -> np.ndarray:
-    prints, barred = _prints_of(ids, placement_key), np.frombuffer(digests, _DIGEST)
+    prints, barred = prints_of(ids, placement_key), np.frombuffer(digests, _DIGEST)
     near = barred[_among(barred["print"], prints)]
     found = _among(prints, near["print"])
     own = digests_of(ids.filter(found), placement_key)
@@ -62,7 +62,15 @@ def may_bar(digests: bytes, prints: bytes) -> bool:
     return bool(_among(np.frombuffer(digests, _DIGEST)["print"], np.frombuffer(prints, "<u4")).any())
 
 
-def _prints_of(ids: Ids, placement_key: int) -> np.ndarray:
+def still_barred(digests: bytes, prints: bytes | None) -> bytes:
+    """Each once. With `prints`, only those that may stand for IDs with these fingerprints."""
+    barred = np.unique(np.frombuffer(digests, f"V{DIGEST_BYTES}")).view(_DIGEST)
+    if prints is not None:
+        barred = barred[_among(barred["print"], np.frombuffer(prints, "<u4"))]
+    return barred.tobytes()
+
+
+def prints_of(ids: Ids, placement_key: int) -> np.ndarray:
     return np.frombuffer(fingerprints(hash_ids(ids, placement_key)), "<u4")
 
 

@@ -15,7 +15,7 @@ from medoid.rows.digest import count_differing_rows
 from medoid.rows.origins import origins_in
 from medoid.rows.placement import arrange
 from medoid.rows.schema import HASH, ID, VECTOR, AttributeType, Origin, Schema
-from medoid.storage.barred import are_barred, without_barred_values
+from medoid.storage.barred import are_barred, prints_of, without_barred_values
 from medoid.storage.batch import BatchKind, is_bulk, pack_batch, pack_ranged
 from medoid.storage.container import Packed
 from medoid.storage.recounting import fingerprints
@@ -89,6 +89,8 @@ class Prepared(msgspec.Struct, frozen=True, kw_only=True):
     """What its file states."""
     fingerprints: bytes | None = None
     """Of its IDs."""
+    barred: bytes | None = None
+    """Those of the IDs that it has left out, if any were barred and they are few."""
 
 
 def id_set_of(hashes: np.ndarray) -> bytes:
@@ -109,11 +111,14 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         raise Error("rows with no vector cannot be written")
     attributes = attributes_of(rows.schema)
     merge_attributes(shape.schema.attributes, attributes)
-    sent = rows.num_rows
+    sent, met = rows.num_rows, None
     if sent and shape.barred:
-        rows = rows.filter(~are_barred(rows[ID], shape.placement_key, shape.barred))
+        is_barred = are_barred(rows[ID], shape.placement_key, shape.barred)
+        if np.count_nonzero(is_barred) <= _MOST_PRINTS["rows"]:
+            met = prints_of(rows[ID].filter(is_barred), shape.placement_key).tobytes()
+        rows = rows.filter(~is_barred)
     if not rows.num_rows:
-        return Prepared(rows=sent), None
+        return Prepared(rows=sent, barred=met), None
     rows = without_barred_values(rows, shape.placement_key, shape.barred_values)
     untyped = [name for name in rows.column_names if not name.startswith("$") and name not in attributes]
     partitions = shape.partitions << shape.splits
@@ -132,6 +137,7 @@ def prepare(check: Check, shape: Shape) -> tuple[Prepared, Packed | None]:
         splits=shape.splits,
         adds_rows=kind == "rows",
         kind=kind,
+        barred=met,
         fingerprints=fingerprints(arranged[HASH].to_numpy()) if with_prints else None,
     )
     return prepared, (pack_ranged if prepared.bulk else pack_batch)(arranged, kind)

@@ -7,15 +7,16 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
-from medoid.catalog.data import COLLECTIONS, IMPORTS, Collection, Import
+from medoid.catalog.data import COLLECTIONS, IMPORTED_TABLES, IMPORTS, Collection, Import
 from medoid.catalog.links import after_update, columns_reached, each_link
 from medoid.catalog.purges import BARS, PURGES, Purge
 from medoid.catalog.tables import Stored
-from medoid.coordinator.data.imports.bars import bar_from_annotation
+from medoid.coordinator.data.imports.bars import bar_from_annotation, bar_from_tables
 from medoid.coordinator.data.imports.purged_entries import is_later
 from medoid.coordinator.data.imports.stages import drop_stray_stages, stage_of
 from medoid.coordinator.data.lineage import Lineage
 from medoid.coordinator.data.plane import Data
+from medoid.coordinator.upgrade import is_finished
 from medoid.errors import Error, Unavailable
 from medoid.rows.annotating import NEAREST, open_columns
 from medoid.rows.schema import ID
@@ -66,6 +67,7 @@ class Staged:
                 await eraser.erase(stage, self._wanted)
                 clean.add(stage.uid)
         await self._bar_unlinked(stored)  # first, so that an import which links meanwhile meets one or both
+        await self._bar_tables(stored)
         stuck = []
         for each in await self._reached(stored):
             stored = await self._noting(stored, each.annotation)
@@ -96,6 +98,23 @@ class Staged:
     async def _stages(self, imports: list[Stored[Import]], but: set[str] | None = None) -> list[Collection]:
         found = [await stage_of(self._etcd, each.record) for each in imports]
         return [each.record for each in found if each and each.record.uid not in (but or ())]
+
+    async def _bar_tables(self, stored: Stored[Purge]) -> None:
+        """An annotation that follows a table would get the entries back from it."""
+        if stored.record.part_of or not await is_finished(self._data.context, to=8):
+            return
+        revision = (await self._etcd.txn((), ())).revision
+        uids = {each.key.partition("/")[0] for each in await IMPORTED_TABLES.scan(self._etcd, "", revision)}
+        found = await COLLECTIONS.scan(self._etcd, "", revision) if uids else ()
+        if annotations := [it.record for it in found if it.record.uid in uids and it.record.annotates]:
+            aim = (await Lineage.read(self._etcd)).aim_of(stored.record, stored.created)
+            for each in annotations:
+                if each.annotates and aim.takes(
+                    each.annotates.name, each.annotates.uid, each.annotates.owner
+                ):
+                    await bar_from_tables(
+                        self._etcd, self._data.blobs, each, revision, stored, self._wanted[ID]
+                    )
 
     async def _bar_unlinked(self, stored: Stored[Purge]) -> None:
         """An import learns whose IDs its `nearest` holds by examining its files, and links it only then."""

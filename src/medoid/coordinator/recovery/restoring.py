@@ -374,7 +374,7 @@ class _Restore:
         backup, left = self._backup, self._left
         label, named = left.holds[backup.id].hold if backup.id in left.holds else (backup.label, {})
         files = dict(named)
-        for each in (each for each in whole if each.names or each.saved.imports):
+        for each in (each for each in whole if each.names or each.saved.needs_bars):
             names = each.mend.named(frozenset(each.names))
             files[each.mend.uid] = names.union(files.get(each.mend.uid, ()))
         if not has_all_holds:  # so any file may be another backup's

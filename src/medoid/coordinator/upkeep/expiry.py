@@ -1,13 +1,13 @@
 """Dropping what has had its time: jobs, snapshots, the blobs that neither needs, and etcd's history."""
 
 import time
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator
 
 from medoid.api.collections import AUTOMATIC
 from medoid.catalog import etcd, history
 from medoid.catalog.clock import TIME, Clock
-from medoid.catalog.data import BLOBS, DROPPED, IMPORTS, LAST_JOBS, PINS, SNAPSHOTS, Dropped
+from medoid.catalog.data import BLOBS, DROPPED, IMPORTED_TABLES, IMPORTS, LAST_JOBS, PINS, SNAPSHOTS, Dropped
 from medoid.catalog.jobs import OUTLINES, erasing, job_of_blob
 from medoid.catalog.layout import FRAMES, frame_name
 from medoid.catalog.losses import LISTS, SPARE_FILES
@@ -120,8 +120,13 @@ class Expiry:
         for each in await IMPORTS.scan(self._etcd) if bars else ():
             uid, number = each.key.partition("/")[0], each.record.number
             oldest[uid] = min(number, oldest.get(uid, number))
+        tables = defaultdict[str, list[tuple[str, int]]](list)  # after the imports, which become them
+        for table in await IMPORTED_TABLES.scan(self._etcd) if bars else ():
+            tables[table.key.partition("/")[0]].append((table.record.key, table.record.cleared))
         for bar in bars:
-            if (uid := bar.key.partition("/")[0]) not in oldest or not bar.record.binds(oldest[uid]):
+            uid = bar.key.partition("/")[0]
+            binds = uid in oldest and bar.record.binds(oldest[uid])
+            if not (binds or any(bar.record.binds_table(*each) for each in tables[uid])):
                 ops = [BARS.delete(bar.key), BLOBS.delete(BAR_FILES + bar.key)]
                 yield etcd.only_if([BARS.unchanged(bar)], ops)
         named = {BAR_FILES + bar.key for bar in bars}

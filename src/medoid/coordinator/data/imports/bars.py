@@ -13,11 +13,11 @@ import pyarrow as pa
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from medoid.catalog.data import BLOBS, COLLECTIONS, IMPORTS, Collection, Import, forgetting
+from medoid.catalog.data import BLOBS, COLLECTIONS, IMPORTED_TABLES, IMPORTS, Collection, Import, forgetting
 from medoid.catalog.etcd import Compare, Etcd, Op
 from medoid.catalog.layout import digest_of
 from medoid.catalog.links import links_of
-from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, Aim, Bar, Purge
+from medoid.catalog.purges import BAR_FILES, BAR_KIND, BARS, EVERY_TABLE, Aim, Bar, Purge
 from medoid.catalog.tables import Stored
 from medoid.coordinator.data.cache import Cache
 from medoid.coordinator.data.imports.earlier import refuse_purge_beside
@@ -39,6 +39,7 @@ class Barred(NamedTuple):
 
     bars: dict[str, tuple[Bar, bytes]]
     still_all: Compare
+    is_of_table: bool = False
 
     def within(self, shape: Shape) -> Shape:
         by_column = dict[str, bytes]()
@@ -85,9 +86,36 @@ async def barring(
         yield [], []
         return
     unfinished = await IMPORTS.scan(store, under := collection.uid + "/")
-    none_since = IMPORTS.none_under(under, max((each.revision for each in unfinished), default=0))
-    async with _bar(blobs, collection, key, ids, unfinished) as (in_time, ops):
-        yield [none_since, *in_time], ops
+    tables = await IMPORTED_TABLES.scan(store, under)
+    none_since = [
+        IMPORTS.none_under(under, max((each.revision for each in unfinished), default=0)),
+        IMPORTED_TABLES.none_under(under, max((each.revision for each in tables), default=0)),
+    ]
+    if not (turns := [*map(_number, unfinished), *(each.record.turns[-1] for each in tables)]):
+        yield none_since, []
+        return
+    async with _bar(blobs, collection, key, ids, Bar(max(turns), len(ids))) as (in_time, ops):
+        yield [*none_since, *in_time], ops
+
+
+async def bar_from_tables(
+    store: Etcd,
+    blobs: Blobs,
+    annotation: Collection,
+    revision: int,
+    purge: Stored[Purge],
+    ids: pa.ChunkedArray,
+) -> None:
+    """Bar the IDs of its parent's purge from the tables that the annotation, as of that revision, follows."""
+    key = f"{annotation.uid}/{digest_of(purge.key, purge.created, EVERY_TABLE)[:16]}"
+    if await BARS.get(store, key):
+        return
+    if len(own := await asyncio.to_thread(as_barred, ids, annotation.schema.id_type, ())):
+        bar = Bar(annotation.imports, len(own), table=EVERY_TABLE)
+        async with _bar(blobs, annotation, key, own, bar) as (in_time, ops):
+            none_since = IMPORTED_TABLES.none_under(annotation.uid + "/", revision)
+            if not (await store.txn([none_since, *in_time], ops)).succeeded:
+                raise Unavailable("the digests for its tables came too late")
 
 
 async def bar_from_annotation(
@@ -116,7 +144,8 @@ async def bar_from_annotation(
             continue
         if not its:
             await check_purge(store, annotation, len(own), is_asked_for=False)
-        async with _bar(blobs, annotation, key, own, imports, its, if_linked_to, spared) as (in_time, ops):
+        bar = Bar(max(map(_number, imports)), len(own), its, if_linked_to, spared)
+        async with _bar(blobs, annotation, key, own, bar) as (in_time, ops):
             if not (await store.txn(in_time, ops)).succeeded:
                 raise Unavailable("the digests for its unfinished imports came too late")
 
@@ -133,21 +162,10 @@ def as_barred(ids: pa.ChunkedArray, id_type: IdType, columns: tuple[str, ...]) -
 
 @contextlib.asynccontextmanager
 async def _bar(
-    blobs: Blobs,
-    collection: Collection,
-    key: str,
-    ids: Ids,
-    imports: list[Stored[Import]],
-    columns: tuple[str, ...] = (),
-    if_linked_to: Aim | UnsetType = UNSET,
-    spared: tuple[int, ...] = (),
+    blobs: Blobs, collection: Collection, key: str, ids: Ids, bar: Bar
 ) -> AsyncIterator[tuple[list[Compare], list[Op]]]:
-    if not imports:
-        yield [], []
-        return
     digests = await asyncio.to_thread(digests_of, ids, collection.placement_key)
     async with blobs.staged({BAR_FILES + key: digests}, BAR_KIND) as (in_time, named):
-        bar = Bar(max(map(_number, imports)), len(ids), columns, if_linked_to, spared)
         yield in_time, [BARS.put(key, bar), *named]
 
 
@@ -166,11 +184,24 @@ class Bars:
             if blob := await BLOBS.get(self._etcd, BAR_FILES + key):
                 return bytes(await self._replicas.read(blob.record))
             await still_open(self._etcd, collection, id_in(running))
+            if not binding[key].binds(running.record.number):
+                if await BARS.get(self._etcd, key):  # its loss was accepted, and the table must be followed
+                    return b""
+                raise Unavailable("another import of the table has just been finished")
             why = "it is no longer known which of its rows have been purged"
             raise cannot_resume(collection.name, id_in(running), why)
 
-        found = await BARS.scan(self._etcd, under := collection.uid + "/")
-        binding = {each.key: each.record for each in found if each.record.binds(running.record.number)}
+        # The tables first, since a bar goes once they have been cleared of it.
+        under, planned = collection.uid + "/", running.record.plan and running.record.plan.table
+        keys = [under + key for key in (planned.new.key, *planned.joins)] if planned else []
+        tables = [each.record for each in await IMPORTED_TABLES.get_many(self._etcd, keys)] if keys else []
+        found = await BARS.scan(self._etcd, under)
+        binding = {
+            each.key: each.record
+            for each in found
+            if each.record.binds(running.record.number)
+            or any(each.record.binds_table(it.key, it.cleared) for it in tables)
+        }
         if aims := {key: bar.if_linked_to for key, bar in binding.items() if bar.if_linked_to}:
             now = await COLLECTIONS.get(self._etcd, collection.name)  # the caller's may predate the link
             links = [each for each in links_of(now.record) if not each.until] if now else []
@@ -180,4 +211,5 @@ class Bars:
         return Barred(
             {key: (bar, await self._digests.get(key, partial(read, key))) for key, bar in binding.items()},
             BARS.none_under(under, written_after=max((each.revision for each in found), default=0)),
+            bool(tables),
         )

@@ -43,9 +43,11 @@ from medoid.coordinator.data.imports.grafting import Graft, Grafter, Sealed
 from medoid.coordinator.data.imports.passed_files import passing_of
 from medoid.coordinator.data.imports.purged_entries import PurgedEntries
 from medoid.coordinator.data.imports.stages import Open
+from medoid.coordinator.data.imports.table_bars import TableBars
 from medoid.coordinator.data.imports.tables import Succession, succession_of
 from medoid.coordinator.data.layouts import Layouts
 from medoid.coordinator.data.quota import RECORD_BYTES, Quota
+from medoid.coordinator.data.replicas.blobs import Blobs
 from medoid.coordinator.data.replicas.files import Replicas
 from medoid.coordinator.data.writes.sealer import Sealer
 from medoid.coordinator.upgrade import is_finished
@@ -84,6 +86,7 @@ class Commits:
         self._quota = quota
         self._eraser = eraser
         self._purged_entries = PurgedEntries(context.etcd, sealer.withdrawals, eraser)
+        self._table_bars = TableBars(context.etcd, Blobs(context.etcd, clock, replicas), replicas)
         self._grafter = Grafter(context, clock, replicas)
 
     async def finish(
@@ -183,6 +186,9 @@ class Commits:
                 await self._discard(open_one, refusal)
             if follows.is_partly_ahead and ended:
                 await self._discard(open_one, Conflict(_TABLE_CHANGED))
+            if follows.new and is_upgraded:
+                receipts = [each.record for each in parts]
+                await self._table_bars.carry_on(collection, open_one.running, receipts, len(spared) > 0)
             repeated = staged.head.replaced.get(running.number, 0) + sum(
                 each.record.repeated for each in parts
             )

@@ -59,7 +59,12 @@ class Succession(NamedTuple):
 
 
 async def succession_of(
-    store: Etcd, collection: Collection, running: Import, may_pack: bool, skips: bool, as_files: Sequence[int]
+    store: Etcd,
+    collection: Collection,
+    running: Import,
+    is_upgraded: bool,
+    skips: bool,
+    as_files: Sequence[int],
 ) -> Succession:
     """`as_files` are the turns that have read nothing but the table's files, as plain ones."""
     if not (planned := running.plan and running.plan.table):
@@ -89,7 +94,8 @@ async def succession_of(
     # Turns that have ended are kept for a while, since a loss can bring their rows back.
     kept = sorted({*turns, *as_files}) if planned.adds_to else turns[-MOST_TURNS // 2 :]
     whole = whole if planned.adds_to or skips else running.number
-    record = with_turns(ImportedTable(**asdict(new), whole=whole), [*kept, running.number], may_pack)
+    record = ImportedTable(**asdict(new), whole=whole, cleared=running.number if is_upgraded else 0)
+    record = with_turns(record, [*kept, running.number], is_upgraded)
     dropped = (IMPORTED_TABLES.delete(under + key) for key in planned.joins[-_MOST_DROPPED:])
     return Succession(
         () if planned.adds_to else tuple(turns),

@@ -328,6 +328,8 @@ class Intake:
                     )
                 receipt = Receipt(rows=prepared.rows, repeated=prepared.repeated, body=name, purge=once.purge)
                 receipt = msgspec.structs.replace(receipt, differing=prepared.differing or UNSET)
+                if barred and barred.is_of_table and prepared.barred is not None:
+                    receipt = msgspec.structs.replace(receipt, barred=prepared.barred)
                 has_waited = False
                 while True:
                     await self._admit_attributes(stored.record, prepared)
