@@ -1,5 +1,6 @@
 """Rows that had three copies outlive two disks, whatever was sealed or merged while the third was away."""
 
+import asyncio
 import contextlib
 import resource
 from unittest import mock
@@ -8,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from medoid.catalog import layout as layouts
-from medoid.catalog.fallbacks import FALLBACKS, STEPS
+from medoid.catalog.fallbacks import FALLBACKS, STEPS, Base, Fallback
 from medoid.catalog.purges import PURGES
 from medoid.coordinator.data.replicas import fallbacks
 from medoid.coordinator.losses.fallbacks import FallbackKeeper
@@ -30,6 +31,7 @@ from tests.support.losses import (
     waiting,
 )
 from tests.support.outages import files_of, let_pass, listed, lose_disks, on_disk, stepped
+from tests.support.stepping import left_on, tick
 
 pytestmark = pytest.mark.simulated
 
@@ -310,3 +312,26 @@ def test_a_disk_that_never_keeps_up_does_not_keep_a_purge_open(start_cluster):
         start_purge(points, [7])
         steward.run_until(is_purged, within=240)
     assert not has_bytes(cluster, vector)
+
+
+def test_a_drain_waits_for_the_files_that_its_node_keeps_for_a_fallback(start_cluster):
+    cluster, steward = stepped(start_cluster, 4)
+    (points := Tracked(cluster, partitions=1)).insert(range(10))
+    points.snapshot("v1")
+    (segment,) = (each.file for each, _ in points.layout().stored())
+    name, uid = segment.holders[0], points.info["uid"]
+    machine = cluster.slots(name)[0].machine
+
+    async def drain():
+        async with steward.steward(grace=3600) as (data, acting):
+            await data.collections.drop((await data.collections.get(points.name)).record)
+            await data.context.members.set_draining([name], True)
+            for _ in range(3):
+                await tick(data, 60)
+            listed_there = await left_on(acting, name)
+            for takers, is_needed in ((machine,), False), (("two", "others"), True):
+                fallback = Fallback(bases=(Base(takers=takers, epoch=1, layout=None),), through=1)
+                await data.context.etcd.txn((), [FALLBACKS.put(f"{uid}/", fallback)])
+                assert (await left_on(acting, name) > listed_there) == is_needed
+
+    asyncio.run(drain())

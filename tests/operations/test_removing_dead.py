@@ -208,3 +208,17 @@ def test_the_last_machine_of_a_third_rack_stays(racks, may_go):
     context = SimpleNamespace(members=SimpleNamespace(nodes=known, domains=Domains(known)))
     survey = SimpleNamespace(holdings={name: Holdings(answers=name != max(known)) for name in known})
     assert _leaves_enough(context, survey, max(known)) == may_go
+
+
+def test_a_dead_coordinator_is_forgotten_in_its_time_and_may_come_back(cluster):
+    def listed():
+        processes = cluster.client().status().processes
+        return {each.name: each.up for each in processes if each.role == "coordinator"}
+
+    cluster.kill("coordinator-1")
+    time.sleep(AFTER - 10)
+    assert listed() == {"coordinator-0": True, "coordinator-1": False}
+    eventually(lambda: listed() == {"coordinator-0": True}, 80, "its removal")
+    assert cluster.client().status().healthy
+    cluster.start("coordinator-1")
+    eventually(lambda: listed().get("coordinator-1"), 30, "its return")

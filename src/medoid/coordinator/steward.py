@@ -38,7 +38,7 @@ from medoid.coordinator.upkeep.health import check_health, publish_blob_count, p
 from medoid.coordinator.upkeep.held import HeldFiles
 from medoid.coordinator.upkeep.identities import Identities
 from medoid.coordinator.upkeep.ledger import Accountant
-from medoid.coordinator.upkeep.removals import remove_dead
+from medoid.coordinator.upkeep.removals import DeadCoordinators, remove_dead
 from medoid.coordinator.upkeep.repair import Repair
 from medoid.coordinator.upkeep.report import Reporter, basis_of
 from medoid.coordinator.upkeep.stock import Stocktaker
@@ -65,6 +65,7 @@ _DUTY_NAMES = {
     "_migrate": "migrating",
     "_take_precautions": "keeping spare layouts and lists of outdated rows",
     "_identify": "checking the digests of copies",
+    "_forget_coordinators": "forgetting dead coordinators",
     "_forget_compute_nodes": "forgetting compute-only nodes",
 }
 
@@ -100,6 +101,7 @@ class Steward:
         self._health_losses = LossWatch(data, self._health_survey)
         self.acceptor = Acceptor(data, Survey(context, clock, layouts, blobs, held=None))
         self.compute_nodes = ComputeNodes(context)
+        self._dead_coordinators = DeadCoordinators(context)
         self._reporter = Reporter(context.etcd)
         self._failures = Failures(context.etcd, clock, context.config.name, lambda: self.elected)
         self._ticked = time.monotonic()
@@ -124,6 +126,7 @@ class Steward:
             (2, self._take_precautions),
             (20, self._identify),
             (5, self._forget_compute_nodes),
+            (20, self._forget_coordinators),
         ]
 
     async def health(self) -> Health:
@@ -284,6 +287,9 @@ class Steward:
 
     async def _forget_compute_nodes(self) -> None:
         await self.compute_nodes.forget_silent(self.elected)
+
+    async def _forget_coordinators(self) -> None:
+        await self._dead_coordinators.forget(self.elected)
 
     async def _purge(self) -> None:
         start = time.monotonic()

@@ -10,6 +10,7 @@ import msgspec
 from medoid.api.operations import Gauge, Health
 from medoid.catalog import foreign
 from medoid.catalog.etcd import Etcd
+from medoid.catalog.segment_names import is_anothers_segment, is_segment
 from medoid.catalog.tables import InBackup, Table
 from medoid.coordinator.upkeep.held import Held
 from medoid.coordinator.upkeep.report import Reporter, basis_of
@@ -153,11 +154,24 @@ async def _describe(
         if node.draining:
             left = len(listing.unreadable) + sum(each.left_on(node) for each in counts)
             held = survey.holdings[name]
+            left += _kept_for_fallbacks(listing, node, held.names)
             if others:  # a restore needs their layouts, results and rolls too, under whichever name
                 writers = set(map(foreign.writer, held.names)) - {listing.catalog} - listing.abandoned
                 left += len(writers if held.answers else others)
             health.gauges.append(Gauge(ON_DRAINING_NODE, left, {"node": name}))
     return health
+
+
+def _kept_for_fallbacks(listing: Listing, node: NodeInfo, names: set[str]) -> int:
+    """Its replaced files, which may be the third copy of rows until their successors have three."""
+    fallbacks = listing.fallbacks.items()
+    if not (
+        uids := [uid for uid, its in fallbacks if any(node.machine not in it.takers for it in its.bases)]
+    ):
+        return 0
+    unlisted = names.difference(each.file.name for each in listing.files)
+    of_rows = (name for name in unlisted if is_segment(name) or "-batch-" in name)
+    return sum(not all(is_anothers_segment(name, uid) for uid in uids) for name in of_rows)
 
 
 async def _count(

@@ -4,7 +4,9 @@ This deletes no file, and such a node joins again when it is back. So a mistake 
 """
 
 import logging
+import time
 
+from medoid.catalog import coordinators
 from medoid.catalog.departures import departing
 from medoid.catalog.fallbacks import FALLBACKS
 from medoid.catalog.placement import ABSENCES
@@ -16,7 +18,8 @@ from medoid.coordinator.upgrade import is_known_finished
 from medoid.coordinator.upkeep.absences import silent_since
 from medoid.coordinator.upkeep.held import Held
 from medoid.coordinator.upkeep.survey import Listing, Survey
-from medoid.net.loops import breathing
+from medoid.net.loops import all_of, breathing
+from medoid.protocol.coordinators import is_running
 from medoid.protocol.copies import COPIES
 from medoid.protocol.release import RELEASE
 
@@ -73,3 +76,24 @@ def _leaves_enough(context: Context, survey: Survey, name: str) -> bool:
     heard = {other for other, held in survey.holdings.items() if held.answers}
     domains, serving = Domains(left), (other for other in heard & left.keys() if not left[other].draining)
     return domains.safety(serving) >= COPIES and domains.has_racks == members.domains.has_racks
+
+
+class DeadCoordinators:
+    """They hold nothing, and one that is only cut off announces itself again."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._silent_since: dict[str, float] = {}
+
+    async def forget(self, is_steward: bool) -> None:
+        context, now = self._context, time.monotonic()
+        # Forgetting one of an earlier release could finish the upgrade, which is for a person to do.
+        may_forget = is_steward and is_known_finished(context, to=RELEASE)
+        known = await coordinators.list_all(context.etcd) if may_forget else []
+        running = await all_of(is_running(context.peers, each.name, each.url) for each in known)
+        silent = (each.name for each, is_up in zip(known, running, strict=True) if not is_up)
+        self._silent_since = {name: self._silent_since.get(name, now) for name in silent}
+        for name, since in self._silent_since.items():
+            if now - since >= context.config.remove_after:
+                await coordinators.forget(context.etcd, name)
+                log.warning("%s is forgotten, after %d s of silence", name, now - since)

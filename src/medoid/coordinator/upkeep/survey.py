@@ -14,6 +14,7 @@ import msgspec
 from medoid.catalog import foreign
 from medoid.catalog.clock import Clock
 from medoid.catalog.data import BATCHES, COLLECTIONS, HEADS, Batch, Collection, File, Head
+from medoid.catalog.fallbacks import FALLBACKS, Fallback
 from medoid.catalog.holds import UNKNOWN
 from medoid.catalog.layout import Layout
 from medoid.catalog.segment_names import (
@@ -81,6 +82,8 @@ class Listing:
     """The one that is to blame for that, if any is."""
     unread_holds: list[Held] = field(default_factory=list)
     """Their segments are not known, so those are missing from `exposed` too."""
+    fallbacks: dict[str, Fallback] = field(default_factory=dict)
+    """By uid. They are read only while a node is draining."""
 
     def may_have_missed(self, name: str) -> list[str]:
         """The unreadable collections, and the backups of such, that may need this file."""
@@ -176,6 +179,10 @@ class Survey:
         await self._context.members.refresh()
         nodes, turns = self._context.members.nodes, asyncio.Semaphore(_ASKED_AT_ONCE)
         holdings = {name: self.holdings.get(name) or Holdings() for name in nodes}
+
+        if any(node.draining for node in nodes.values()):
+            found = await FALLBACKS.scan(self._context.etcd)
+            listing.fallbacks = {each.key.rstrip("/"): each.record for each in found}
 
         began = time.monotonic()
         prompt = (node for name, node in nodes.items() if not holdings[name].is_slow)
